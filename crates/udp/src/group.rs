@@ -1,0 +1,99 @@
+//! Several sockets on one port, with each peer always steered to the same one.
+//!
+//! The kernel picks the socket by running [`steering_program`]; users predict it with [`shard_of`]. The two
+//! must compute the same function.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use libc::{
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX,
+    BPF_MISC, BPF_MOD, BPF_MSH, BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_W, BPF_X, sock_filter,
+};
+
+use crate::sys::check;
+use crate::{Options, Socket};
+
+/// 2^32 over the golden ratio: multiplying by it spreads neighbouring addresses and ports.
+const SPREAD: u32 = 0x9e37_79b1;
+
+/// Which of a group of `n` sockets receives from `peer`.
+pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
+    let low_word = match peer.ip() {
+        IpAddr::V4(ip) => ip.to_bits(),
+        IpAddr::V6(ip) => ip.to_bits() as u32,
+    };
+    let hash = low_word.wrapping_mul(SPREAD).wrapping_add(peer.port().into()).wrapping_mul(SPREAD);
+    (hash >> 16) as usize % n
+}
+
+impl Socket {
+    /// Opens `n` sockets on one port, or fails with `AddrInUse` if anyone else holds it.
+    ///
+    /// A datagram from `(ip, port + port_offset)` arrives on socket [`shard_of`]`((ip, port), n)`.
+    pub fn bind_group(
+        address: SocketAddr,
+        options: &Options,
+        n: usize,
+        port_offset: u16,
+    ) -> io::Result<Vec<Self>> {
+        // The first binds without sharing, or it would silently join another process's group.
+        let mut group = vec![Self::bind(address, &Options { share_port: false, ..options.clone() })?];
+        if n > 1 {
+            group[0].inner.set_reuse_port(true)?;
+            let (address, shared) = (group[0].local_addr(), Options { share_port: true, ..options.clone() });
+            for _ in 1..n {
+                group.push(Self::bind(address, &shared)?);
+            }
+            group[0].steer(&mut steering_program(n as u32, port_offset))?;
+        }
+        Ok(group)
+    }
+
+    fn steer(&self, program: &mut [sock_filter]) -> io::Result<()> {
+        let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        let (fd, length) = (self.inner.as_raw_fd(), size_of_val(&program) as _);
+        let value = (&raw const program).cast();
+        // SAFETY: `value` and `length` describe `program`, whose instructions the kernel copies.
+        check(unsafe {
+            libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, value, length)
+        })
+        .map(drop)
+    }
+}
+
+/// [`shard_of`] in classic BPF. IPv6 extension headers are not followed.
+fn steering_program(n: u32, port_offset: u16) -> Vec<sock_filter> {
+    let op = |code: u32, k: u32| sock_filter { code: code as u16, jt: 0, jf: 0, k };
+    let ip_header = |offset: i32| (libc::SKF_NET_OFF + offset) as u32;
+    let port_into_x =
+        [op(BPF_ALU | BPF_SUB, port_offset.into()), op(BPF_ALU | BPF_AND, 0xffff), op(BPF_MISC | BPF_TAX, 0)];
+    // Each leaves the peer's port in X, and the low word of its address in A.
+    let v6 = [
+        &[op(BPF_LD | BPF_H | BPF_ABS, ip_header(40))][..],
+        &port_into_x,
+        &[op(BPF_LD | BPF_W | BPF_ABS, ip_header(20))],
+    ]
+    .concat();
+    let v4 = [
+        &[op(BPF_LDX | BPF_B | BPF_MSH, ip_header(0)), op(BPF_LD | BPF_H | BPF_IND, ip_header(0))][..],
+        &port_into_x,
+        &[op(BPF_LD | BPF_W | BPF_ABS, ip_header(12)), op(BPF_JMP | BPF_JA, v6.len() as u32)],
+    ]
+    .concat();
+    let by_version = [
+        op(BPF_LD | BPF_B | BPF_ABS, ip_header(0)),
+        op(BPF_ALU | BPF_RSH, 4),
+        sock_filter { jf: v4.len() as u8, ..op(BPF_JMP | BPF_JEQ, 4) },
+    ];
+    let hash = [
+        op(BPF_ALU | BPF_MUL, SPREAD),
+        op(BPF_ALU | BPF_ADD | BPF_X, 0),
+        op(BPF_ALU | BPF_MUL, SPREAD),
+        op(BPF_ALU | BPF_RSH, 16),
+        op(BPF_ALU | BPF_MOD, n),
+        op(BPF_RET | libc::BPF_A, 0),
+    ];
+    [&by_version[..], &v4, &v6, &hash].concat()
+}

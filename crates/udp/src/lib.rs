@@ -1,0 +1,24 @@
+//! Batched UDP sockets for Linux, and the only unsafe code in the transport.
+//!
+//! A *batch* is a run of packets of one size (the last may be shorter) with the same addresses, DSCP and
+//! ECN. It crosses the kernel once: GSO on the way out, GRO on the way in. Where either is missing, the same
+//! calls work a packet at a time. Sending and receiving neither block nor allocate.
+#![allow(unsafe_code)]
+
+mod ancillary;
+mod ecn;
+mod group;
+mod link;
+mod receive;
+mod send;
+mod socket;
+mod sys;
+mod wait;
+
+pub use ecn::Ecn;
+pub use group::shard_of;
+pub use link::{Link, link_of, link_toward};
+pub use receive::{Batch, Inbox};
+pub use send::{Envelope, MAX_BATCH_BYTES};
+pub use socket::{Options, Socket};
+pub use wait::{Doorbell, tighten_timers, wait};

@@ -1,0 +1,119 @@
+//! Opening a socket, and what can be asked of it afterwards.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP, c_int};
+use socket2::{Domain, Type};
+
+use crate::sys::{check, set_option};
+
+/// The most packets in one batch that every kernel with GSO accepts.
+const MAX_GSO_SEGMENTS: usize = 64;
+
+/// How to open a [`Socket`].
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The receive buffer to ask for. The kernel gives at most `net.core.rmem_max`.
+    pub receive_buffer_bytes: usize,
+    /// The send buffer to ask for. The kernel gives at most `net.core.wmem_max`.
+    pub send_buffer_bytes: usize,
+    /// Whether to use GSO and GRO, where the kernel has them.
+    pub offloads: bool,
+    /// Whether to learn which local address each batch was sent to, as a socket on a wildcard must.
+    pub local_addresses: bool,
+    /// Whether other sockets of this user may bind the same port (`SO_REUSEPORT`).
+    pub share_port: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            receive_buffer_bytes: 4 << 20,
+            send_buffer_bytes: 4 << 20,
+            offloads: true,
+            local_addresses: false,
+            share_port: false,
+        }
+    }
+}
+
+/// A non-blocking UDP socket whose packets are never fragmented.
+///
+/// Bound to `[::]` it serves IPv4 too, and its user sees and gives plain IPv4 addresses.
+#[derive(Debug)]
+pub struct Socket {
+    pub(crate) inner: socket2::Socket,
+    /// Cleared for good once the path turns out not to take batches.
+    pub(crate) gso: AtomicBool,
+    local: SocketAddr,
+}
+
+impl Socket {
+    /// Opens a socket on `address`. Port 0 picks a free one.
+    pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        inner.set_recv_buffer_size(options.receive_buffer_bytes)?;
+        inner.set_send_buffer_size(options.send_buffer_bytes)?;
+        inner.set_reuse_port(options.share_port)?;
+        configure_ip(&inner, address, options)?;
+        let gso = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
+        if options.offloads {
+            // Without GRO, packets arrive as batches of one.
+            let _ = set_option(&inner, SOL_UDP, libc::UDP_GRO, 1);
+        }
+        inner.bind(&address.into())?;
+        let local = inner.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        Ok(Self { inner, gso: gso.into(), local })
+    }
+
+    /// The address that the socket is bound to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    /// The receive buffer that the kernel gave, in the terms of [`Options::receive_buffer_bytes`].
+    ///
+    /// The kernel allows twice this, and charges its own overhead for each batch against that.
+    pub fn receive_buffer_bytes(&self) -> usize {
+        self.inner.recv_buffer_size().map_or(0, |doubled| doubled / 2)
+    }
+
+    /// The most packets that one system call sends: 1 without GSO.
+    pub fn max_segments(&self) -> usize {
+        if self.gso.load(Ordering::Relaxed) { MAX_GSO_SEGMENTS } else { 1 }
+    }
+
+    /// How often the kernel has dropped something that arrived for this socket, for want of buffer.
+    pub fn kernel_drops(&self) -> u64 {
+        const DROPS: usize = libc::SK_MEMINFO_DROPS as usize;
+        let mut counters = [0_u32; DROPS + 1];
+        let mut length = size_of_val(&counters) as libc::socklen_t;
+        let (fd, value) = (self.inner.as_raw_fd(), counters.as_mut_ptr().cast());
+        // SAFETY: the kernel writes at most `length` bytes, which is the size of `counters`.
+        let result = unsafe { libc::getsockopt(fd, SOL_SOCKET, libc::SO_MEMINFO, value, &mut length) };
+        check(result).map_or(0, |_| counters[DROPS].into())
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inner.as_fd()
+    }
+}
+
+/// The IPv4 options are set on every socket, since an IPv6 one obeys them for its IPv4 traffic.
+fn configure_ip(socket: &socket2::Socket, address: SocketAddr, options: &Options) -> io::Result<()> {
+    let local_addresses = c_int::from(options.local_addresses);
+    set_option(socket, IPPROTO_IP, libc::IP_RECVTOS, 1)?;
+    set_option(socket, IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+    if address.is_ipv4() {
+        return set_option(socket, IPPROTO_IP, libc::IP_PKTINFO, local_addresses);
+    }
+    socket.set_only_v6(false)?;
+    set_option(socket, IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 1)?;
+    set_option(socket, IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE)?;
+    set_option(socket, IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, local_addresses)
+}

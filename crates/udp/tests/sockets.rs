@@ -1,0 +1,153 @@
+//! The sockets, over loopback.
+
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, link_toward, shard_of, wait};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+fn bind(address: &str, options: &Options) -> Socket {
+    Socket::bind(address.parse().unwrap(), options).unwrap()
+}
+
+fn has_ipv6() -> bool {
+    UdpSocket::bind("[::1]:0").inspect_err(|_| eprintln!("skipped: no IPv6 here")).is_ok()
+}
+
+fn envelope(to: SocketAddr) -> Envelope {
+    Envelope { to, from: None, segment_bytes: 1000, dscp: 40, ecn: Ecn::Ect0 }
+}
+
+#[derive(Debug)]
+struct Packet {
+    from: SocketAddr,
+    to: Option<IpAddr>,
+    class: (u8, Ecn),
+    bytes: Vec<u8>,
+}
+
+fn receive(socket: &Socket, count: usize) -> Vec<Packet> {
+    let (mut inbox, mut packets, start) = (Inbox::new(4), Vec::new(), Instant::now());
+    while packets.len() < count {
+        assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
+        wait(socket, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+        socket.receive(&mut inbox).unwrap();
+        for batch in inbox.iter_mut() {
+            let (from, to, class) = (batch.from, batch.to, (batch.dscp, batch.ecn));
+            let packet = |bytes: &[u8]| Packet { from, to, class, bytes: bytes.to_vec() };
+            packets.extend(batch.bytes.chunks(batch.segment_bytes).map(packet));
+        }
+    }
+    packets
+}
+
+fn assert_a_long_batch_crosses(sender: &Socket, receiver: &Socket) {
+    let bytes: Vec<u8> = (0..70_300).map(|i| (i % 251) as u8).collect();
+    sender.send(&envelope(receiver.local_addr()), &bytes).unwrap();
+    let packets = receive(receiver, 71);
+    assert!(packets.iter().map(|packet| &packet.bytes[..]).eq(bytes.chunks(1000)));
+    assert!(
+        packets.iter().all(|packet| packet.class == (40, Ecn::Ect0) && packet.from == sender.local_addr())
+    );
+}
+
+#[test]
+fn a_batch_arrives_as_its_packets_with_or_without_offloads_at_either_end() {
+    let addresses = if has_ipv6() { &["127.0.0.1:0", "[::1]:0"][..] } else { &["127.0.0.1:0"] };
+    for address in addresses {
+        for (sending, receiving) in [(true, true), (true, false), (false, true), (false, false)] {
+            let socket = |offloads| bind(address, &Options { offloads, ..Options::default() });
+            assert_a_long_batch_crosses(&socket(sending), &socket(receiving));
+        }
+    }
+}
+
+#[test]
+fn a_socket_whose_batches_are_refused_sends_packet_by_packet_from_then_on() {
+    use std::os::fd::{AsFd, AsRawFd};
+    let sender = bind("127.0.0.1:0", &Options::default());
+    // Linux refuses GSO on a socket that sends no checksums.
+    let (fd, on) = (sender.as_fd().as_raw_fd(), 1_i32);
+    #[allow(unsafe_code)]
+    // SAFETY: the pointer and the length describe `on`.
+    let result =
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_NO_CHECK, (&raw const on).cast(), 4) };
+    assert_eq!(result, 0);
+    assert_a_long_batch_crosses(&sender, &bind("127.0.0.1:0", &Options::default()));
+    assert_eq!(sender.max_segments(), 1);
+}
+
+#[test]
+fn a_wildcard_socket_answers_ipv4_from_the_address_that_was_called() {
+    let wildcards = if has_ipv6() { &["0.0.0.0:0", "[::]:0"][..] } else { &["0.0.0.0:0"] };
+    for wildcard in wildcards {
+        let server = bind(wildcard, &Options { local_addresses: true, ..Options::default() });
+        let client = bind("127.0.0.2:0", &Options::default());
+        let called = SocketAddr::from(([127, 0, 0, 9], server.local_addr().port()));
+        client.send(&envelope(called), b"ping").unwrap();
+        let ping = receive(&server, 1).remove(0);
+        assert_eq!(
+            (ping.from, ping.to, ping.class),
+            (client.local_addr(), Some(called.ip()), (40, Ecn::Ect0))
+        );
+        server.send(&Envelope { from: ping.to, ..envelope(ping.from) }, &[7; 1500]).unwrap();
+        assert!(receive(&client, 2).iter().all(|pong| pong.from == called && pong.class == (40, Ecn::Ect0)));
+    }
+}
+
+#[test]
+fn a_group_steers_each_peer_to_its_shard() {
+    let mut cases = vec![("127.0.0.1:0", "127.0.3.7")];
+    if has_ipv6() {
+        cases.extend([("[::1]:0", "::1"), ("[::]:0", "127.0.3.7")]);
+    }
+    for (address, peer_ip) in cases {
+        let peer_ip: IpAddr = peer_ip.parse().unwrap();
+        let group = Socket::bind_group(address.parse().unwrap(), &Options::default(), 3, 1).unwrap();
+        let mut to = group[0].local_addr();
+        if to.ip().is_unspecified() {
+            to.set_ip([127, 0, 0, 1].into());
+        }
+        for _ in 0..30 {
+            let peer = Socket::bind((peer_ip, 0).into(), &Options::default()).unwrap();
+            peer.send(&envelope(to), b"hello").unwrap();
+            let shard = shard_of((peer_ip, peer.local_addr().port() - 1).into(), 3);
+            assert_eq!(receive(&group[shard], 1)[0].from, peer.local_addr());
+        }
+    }
+}
+
+#[test]
+fn a_second_group_cannot_join_the_first() {
+    let group = Socket::bind_group("127.0.0.1:0".parse().unwrap(), &Options::default(), 2, 0).unwrap();
+    let error = Socket::bind_group(group[0].local_addr(), &Options::default(), 2, 0).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::AddrInUse);
+}
+
+#[test]
+fn what_overflows_the_receive_buffer_is_counted() {
+    let small = bind("127.0.0.1:0", &Options { receive_buffer_bytes: 4096, ..Options::default() });
+    assert_eq!((small.receive_buffer_bytes(), small.kernel_drops()), (4096, 0));
+    let sender = bind("127.0.0.1:0", &Options::default());
+    (0..100).for_each(|_| sender.send(&envelope(small.local_addr()), &[0; 1000]).unwrap());
+    assert!((50..100).contains(&small.kernel_drops()));
+}
+
+#[test]
+fn a_ring_ends_one_wait_only() {
+    let (socket, doorbell) = (bind("127.0.0.1:0", &Options::default()), Doorbell::new().unwrap());
+    doorbell.ring();
+    wait(&socket, &doorbell, false, None);
+    let (start, timeout) = (Instant::now(), Duration::from_millis(5));
+    wait(&socket, &doorbell, false, Some(timeout));
+    assert!(start.elapsed() >= timeout);
+    assert_eq!(socket.receive(&mut Inbox::new(1)).unwrap(), 0);
+}
+
+#[test]
+fn loopback_has_an_mtu_and_no_speed() {
+    let link = link_toward([127, 1, 2, 3].into()).unwrap();
+    assert!(link.mtu >= 1500 && link.bits_per_second.is_none());
+}
