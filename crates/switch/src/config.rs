@@ -1,0 +1,83 @@
+//! What one switch process is told.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::AddressPlan;
+
+/// The settings of one rack's switch. A switch that is started again with the same ones takes over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// The network, and the address of everything in it.
+    pub plan: AddressPlan,
+    /// The rack that this switch serves.
+    pub rack: usize,
+    /// The file of this rack's [`Panel`](crate::Panel), which must exist.
+    pub panel: PathBuf,
+    /// Decides which packets the faults hit.
+    pub seed: u64,
+    /// The threads that relay the hosts' first port.
+    pub express: Threads,
+    /// The threads that relay the hosts' second port.
+    pub bulk: Threads,
+}
+
+impl Config {
+    /// A switch with one sleeping thread for each lane.
+    pub fn new(plan: AddressPlan, rack: usize, panel: PathBuf) -> Self {
+        let threads = Threads { count: 1, waiting: Waiting::Sleep };
+        Self { plan, rack, panel, seed: 0, express: threads, bulk: threads }
+    }
+}
+
+/// The threads of one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Threads {
+    /// How many: from 1 to [`Threads::MAX`]. The packets from one host to another all go through one.
+    pub count: usize,
+    /// What each does when it has no work.
+    pub waiting: Waiting,
+}
+
+impl Threads {
+    /// The most threads in one lane.
+    pub const MAX: usize = 4;
+}
+
+/// What a thread does when it has no work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiting {
+    /// Polls. For a thread with a core of its own.
+    Poll,
+    /// Polls, and yields the core between polls. For a core shared with other such threads.
+    Yield,
+    /// Sleeps until a packet arrives or is due to leave. For many switches on few cores.
+    Sleep,
+}
+
+/// Which of a host's two consecutive ports a packet uses. Each lane has its own threads, so that a small
+/// packet never waits for a copy of a large batch. Both lanes share every switch port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// The port in the host's address.
+    Express,
+    /// The port after it.
+    Bulk,
+}
+
+impl Lane {
+    /// Both lanes.
+    pub const ALL: [Self; 2] = [Self::Express, Self::Bulk];
+}
+
+/// What a thread of the switch does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Relays the express lane.
+    Express(usize),
+    /// Relays the bulk lane.
+    Bulk(usize),
+    /// Wakes every few milliseconds to write statistics. It should keep off the other threads' cores.
+    Monitor,
+}

@@ -1,0 +1,17 @@
+//! The rack: switch ports and faults as pure logic, and a top-of-rack switch that runs them on real packets.
+//!
+//! - [`model`] has no I/O, clock or thread. The simulator and the switch share it.
+//! - [`Config`] and [`AddressPlan`] say what a switch is to do, and where hosts find it.
+//! - [`Panel`] is how another process turns faults on and reads statistics, even after the switch is killed.
+//!
+//! The switch reads addresses, length, DSCP and ECN, and nothing of the protocol that it carries.
+
+mod addresses;
+mod config;
+pub mod model;
+#[expect(dead_code, reason = "the switch that writes to the panel comes next")]
+mod panel;
+
+pub use addresses::{AddressPlan, Reservation};
+pub use config::{Config, Lane, Role, Threads, Waiting};
+pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};

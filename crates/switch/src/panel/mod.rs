@@ -1,0 +1,187 @@
+//! A switch's front panel: a memory-mapped file with the fault settings going in and the statistics coming out.
+//!
+//! The file outlives the switch. So a killed switch loses no figures, and the next one finds the same faults in
+//! force and goes on counting. Every word has one writer.
+
+mod statistics;
+mod tally;
+mod words;
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+pub use statistics::{Counter, Lag, LaneLag, PortId, QueueSample, Statistics};
+pub(crate) use tally::{Delay, Tally};
+use words::SharedWords;
+
+use crate::model::{Fabric, Fault, Faults, PRIORITIES};
+use crate::{Role, Threads};
+
+/// A sample is its port, its time and its depths.
+const SAMPLE_WORDS: usize = 2 + PRIORITIES;
+const MAX_SAMPLES: usize = 1 << 20;
+
+/// The express threads', the bulk threads' and the monitor's.
+const TALLIES: usize = 2 * Threads::MAX + 1;
+
+/// The faults and statistics of one rack's switch, shared between processes.
+#[derive(Debug)]
+pub struct Panel {
+    words: SharedWords,
+    layout: Layout,
+    fabric: Fabric,
+    rack: usize,
+}
+
+/// Where each part of the file is, in words.
+#[derive(Debug)]
+struct Layout {
+    tallies: Range<usize>,
+    faults: Range<usize>,
+    peaks: Range<usize>,
+    starts: usize,
+    sample_count: usize,
+    samples: Range<usize>,
+}
+
+impl Layout {
+    fn new(fabric: &Fabric) -> Self {
+        let mut end = 0_usize;
+        // Parts begin on cache lines of their own.
+        let mut part = |words: usize| {
+            let start = end.next_multiple_of(16);
+            end = start + words;
+            start..end
+        };
+        Self {
+            tallies: part(TALLIES * Tally::WORDS),
+            faults: part(fabric.hosts_per_rack * Fault::ALL.len()),
+            peaks: part(PortId::all(fabric, 0).len()),
+            starts: part(1).start,
+            sample_count: part(1).start,
+            samples: part(MAX_SAMPLES * SAMPLE_WORDS),
+        }
+    }
+
+    fn file_bytes(&self) -> u64 {
+        (self.samples.end * size_of::<AtomicU64>()) as u64
+    }
+}
+
+impl Panel {
+    /// Makes a blank panel for `rack`. The file is sparse. Put it in memory (`/dev/shm`), where writing to it
+    /// never waits for a disk.
+    pub fn create(path: &Path, fabric: &Fabric, rack: usize) -> io::Result<Self> {
+        File::create(path)?.set_len(Layout::new(fabric).file_bytes())?;
+        Self::open(path, fabric, rack)
+    }
+
+    pub(crate) fn open(path: &Path, fabric: &Fabric, rack: usize) -> io::Result<Self> {
+        let (file, layout) = (File::options().read(true).write(true).open(path)?, Layout::new(fabric));
+        if file.metadata()?.len() != layout.file_bytes() {
+            return Err(io::Error::other(format!("{} is not a panel for this network", path.display())));
+        }
+        Ok(Self { words: SharedWords::map(&file)?, layout, fabric: *fabric, rack })
+    }
+
+    /// How many times a switch has become ready on this panel. Wait for it to grow after starting one.
+    pub fn starts(&self) -> u64 {
+        self.words[self.layout.starts].load(Acquire)
+    }
+
+    /// From now on, `fault` hits `percent` of the packets at the port of `host`, each way. 0 ends it.
+    ///
+    /// # Panics
+    ///
+    /// If `host` is in another rack.
+    pub fn set_fault(&self, host: usize, fault: Fault, percent: f64) {
+        assert_eq!(self.fabric.rack_of(host), self.rack, "host {host} is not in this panel's rack");
+        self.fault_words(host)[fault as usize].store(percent.to_bits(), Release);
+    }
+
+    /// What the switch has seen so far. Kernel drops and queue samples lag by up to one interval.
+    pub fn statistics(&self) -> Statistics {
+        let tallies: Vec<_> = self.tallies().collect();
+        let lag = |lane: usize| {
+            let tallies = &tallies[lane * Threads::MAX..][..Threads::MAX];
+            LaneLag {
+                reading: Tally::lag(tallies, Delay::Reading),
+                sending: Tally::lag(tallies, Delay::Sending),
+            }
+        };
+        let ports = PortId::all(&self.fabric, self.rack);
+        Statistics {
+            counters: std::array::from_fn(|counter| tallies.iter().map(|tally| tally.count(counter)).sum()),
+            peak_bytes: ports.iter().map(|&port| (port, self.peak_word(port).load(Relaxed))).collect(),
+            queues: self.samples(&ports),
+            express_lag: lag(0),
+            bulk_lag: lag(1),
+        }
+    }
+
+    pub(crate) fn announce_start(&self) {
+        self.words[self.layout.starts].fetch_add(1, Release);
+    }
+
+    pub(crate) fn faults(&self, host: usize) -> Faults {
+        let mut faults = Faults::default();
+        for (fault, word) in Fault::ALL.into_iter().zip(self.fault_words(host)) {
+            faults.set(fault, f64::from_bits(word.load(Acquire)));
+        }
+        faults
+    }
+
+    pub(crate) fn tally(&self, role: Role) -> Tally<'_> {
+        let index = match role {
+            Role::Express(thread) => thread,
+            Role::Bulk(thread) => Threads::MAX + thread,
+            Role::Monitor => 2 * Threads::MAX,
+        };
+        self.tallies().nth(index).expect("a lane has at most Threads::MAX threads")
+    }
+
+    pub(crate) fn raise_peak(&self, port: PortId, bytes: u64) {
+        self.peak_word(port).fetch_max(bytes, Relaxed);
+    }
+
+    /// The count is written last, so a sample cut short by a kill is never read.
+    pub(crate) fn append(&self, sample: &QueueSample) {
+        let count = &self.words[self.layout.sample_count];
+        let Some(words) = self.sample_words().nth(count.load(Relaxed) as usize) else { return };
+        let values =
+            [sample.port.index(&self.fabric) as u64, sample.at_ns].into_iter().chain(sample.depth_bytes);
+        words.iter().zip(values).for_each(|(word, value)| word.store(value, Relaxed));
+        count.fetch_add(1, Release);
+    }
+
+    fn samples(&self, ports: &[PortId]) -> Vec<QueueSample> {
+        let count = self.words[self.layout.sample_count].load(Acquire) as usize;
+        let read = |words: &[AtomicU64]| QueueSample {
+            port: ports[words[0].load(Relaxed) as usize],
+            at_ns: words[1].load(Relaxed),
+            depth_bytes: std::array::from_fn(|priority| words[2 + priority].load(Relaxed)),
+        };
+        self.sample_words().take(count).map(read).collect()
+    }
+
+    fn tallies(&self) -> impl Iterator<Item = Tally<'_>> {
+        self.words[self.layout.tallies.clone()].chunks_exact(Tally::WORDS).map(Tally)
+    }
+
+    fn sample_words(&self) -> impl Iterator<Item = &[AtomicU64]> {
+        self.words[self.layout.samples.clone()].chunks_exact(SAMPLE_WORDS)
+    }
+
+    fn fault_words(&self, host: usize) -> &[AtomicU64] {
+        let first = host % self.fabric.hosts_per_rack * Fault::ALL.len();
+        &self.words[self.layout.faults.start + first..][..Fault::ALL.len()]
+    }
+
+    fn peak_word(&self, port: PortId) -> &AtomicU64 {
+        &self.words[self.layout.peaks.start + port.index(&self.fabric)]
+    }
+}
