@@ -1,0 +1,29 @@
+//! What is asked of a transport, what it did, and whether that kept the promises.
+//!
+//! A [`Workload`] goes in: a folder of input files, or one of the built-in [`scenarios`]. The lab or the
+//! simulator runs it and yields a [`History`]. This crate knows nothing of either, nor of the protocol, so
+//! it judges every transport alike. `docs/lab.md` describes the files.
+
+mod error;
+mod history;
+mod input;
+mod payloads;
+pub mod scenarios;
+mod table;
+
+pub use error::FileError;
+pub use history::{
+    CallRecord, Counters, Event, Execution, History, Outcome, PortSamples, QueueSample, Setup, Stall,
+    longest_stall_ms,
+};
+pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
+pub use payloads::Payloads;
+
+/// A microsecond, in the nanoseconds that every time in this crate is counted in.
+pub const US: u64 = 1_000;
+/// A millisecond.
+pub const MS: u64 = 1_000_000;
+/// A second.
+pub const SECOND: u64 = 1_000_000_000;
+/// Every call ends within this long of being issued.
+pub const DEADLINE_NS: u64 = 2 * SECOND;

@@ -1,0 +1,70 @@
+//! The built-in scenarios. A name, a seed and a scale always give the same workload.
+
+mod builder;
+mod failures;
+mod fleet;
+mod pressure;
+mod rounds;
+#[cfg(test)]
+mod tests;
+
+use builder::{Builder, Direction};
+
+use crate::Tolerance::{AnyErrors, ErrorsNearFaults, NoErrors};
+use crate::{MS, SECOND, Tolerance, Workload};
+
+/// A workload that is known by name.
+pub struct Scenario {
+    /// Its name on the command line.
+    pub name: &'static str,
+    /// Which of its calls may fail.
+    pub tolerance: Tolerance,
+    recipe: fn(&mut Builder),
+}
+
+impl Scenario {
+    /// Draws the workload. A `scale` below 1 shrinks the links, the shards and the rates of calls by that
+    /// factor for a small machine, and leaves the timeline as it is.
+    pub fn build(&self, seed: u64, scale: f64) -> Workload {
+        let mut builder = Builder::new(seed, scale);
+        (self.recipe)(&mut builder);
+        Workload { built_in: Some(self.name), ..builder.finish() }
+    }
+}
+
+const fn scenario(name: &'static str, tolerance: Tolerance, recipe: fn(&mut Builder)) -> Scenario {
+    Scenario { name, tolerance, recipe }
+}
+
+/// Every built-in scenario. `docs/lab.md` describes them.
+pub const ALL: &[Scenario] = &[
+    scenario("incast", NoErrors, |b| rounds::incast(b, Direction::Push, 10.0)),
+    scenario("incast-pull", NoErrors, |b| rounds::incast(b, Direction::Pull, 10.0)),
+    scenario("steps", NoErrors, |b| rounds::steps(b, 10.0)),
+    scenario("starve", NoErrors, pressure::starve),
+    scenario("crash", AnyErrors, failures::crash),
+    scenario("overload", AnyErrors, pressure::overload),
+    scenario("fleet", NoErrors, |b| fleet::fleet(b, 60, 100.0)),
+    scenario("incast-25g", NoErrors, |b| rounds::incast(b, Direction::Push, 25.0)),
+    scenario("incast-pull-25g", NoErrors, |b| rounds::incast(b, Direction::Pull, 25.0)),
+    scenario("steps-25g", NoErrors, |b| rounds::steps(b, 25.0)),
+    scenario("mixed", NoErrors, pressure::mixed),
+    scenario("saturate", NoErrors, pressure::saturate),
+    scenario("uplink", NoErrors, pressure::uplink),
+    scenario("incast-loss", NoErrors, failures::incast_loss),
+    scenario("cut", NoErrors, failures::cut),
+    scenario("frozen", NoErrors, failures::frozen),
+    scenario("steps-kill", ErrorsNearFaults, failures::steps_kill),
+    scenario("chaos", ErrorsNearFaults, failures::chaos),
+    scenario("barrier", NoErrors, fleet::barrier),
+    scenario("fleet-600", NoErrors, |b| fleet::fleet(b, 15, 100.0)),
+    scenario("fleet-10k", NoErrors, |b| fleet::fleet(b, 250, 100.0)),
+    scenario("fleet-400g", NoErrors, |b| fleet::fleet(b, 60, 400.0)),
+    scenario("rack-loss", ErrorsNearFaults, |b| fleet::rack_loss(b, 20 * MS, 10 * MS)),
+    scenario("rack-loss-long", ErrorsNearFaults, |b| fleet::rack_loss(b, 6 * SECOND, 3 * SECOND)),
+];
+
+/// The built-in scenario called `name`.
+pub fn find(name: &str) -> Option<&'static Scenario> {
+    ALL.iter().find(|scenario| scenario.name == name)
+}
