@@ -1,9 +1,10 @@
-//! The control messages that travel beside a batch: segment size, traffic class and local address.
+//! The control messages that travel beside a batch: segment size, traffic class, local address and time.
 //!
 //! Each is a header (length, level, type) and a value, padded to a word. They are written and read as plain
 //! bytes, so no pointer is followed here.
 
 use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
@@ -27,6 +28,7 @@ pub(crate) struct Received {
     pub(crate) to: Option<IpAddr>,
     pub(crate) traffic_class: u8,
     pub(crate) segment_bytes: Option<usize>,
+    pub(crate) arrived: Option<SystemTime>,
 }
 
 impl Ancillary {
@@ -77,6 +79,7 @@ impl Ancillary {
                     received.to = field::<16>(value, 0).map(|ip| IpAddr::from(ip).to_canonical());
                 }
                 (SOL_UDP, libc::UDP_GRO) => received.segment_bytes = integer.map(|bytes| bytes as usize),
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => received.arrived = time_in(value),
                 _ => {}
             }
         }
@@ -92,6 +95,11 @@ fn take_message<'a>(bytes: &mut &'a [u8]) -> Option<(c_int, c_int, &'a [u8])> {
     let value = bytes.get(HEADER_BYTES..length)?;
     *bytes = bytes.get(length.next_multiple_of(WORD)..).unwrap_or_default();
     Some((level, kind, value))
+}
+
+fn time_in(timespec: &[u8]) -> Option<SystemTime> {
+    let word = |offset| field(timespec, offset).map(usize::from_ne_bytes);
+    SystemTime::UNIX_EPOCH.checked_add(Duration::new(word(0)? as u64, word(WORD)? as u32))
 }
 
 fn field<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {

@@ -4,6 +4,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::time::SystemTime;
 
 use crate::ancillary::Ancillary;
 use crate::sys::{RawAddress, check, message_header};
@@ -45,36 +46,58 @@ pub struct Batch<'a> {
     pub ecn: Ecn,
     /// The size of each packet but the last, which may be shorter. Never 0, even for an empty datagram.
     pub segment_bytes: usize,
+    /// When they reached the kernel, after [`Socket::stamp_arrivals`].
+    pub arrived: Option<SystemTime>,
     /// The packets, back to back.
     pub bytes: &'a mut [u8],
+}
+
+impl Slot {
+    fn new() -> Self {
+        let buffer = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 };
+        Self { from: RawAddress::default(), ancillary: Ancillary::EMPTY, buffer, length: 0 }
+    }
+
+    /// A header with which the kernel fills this slot and `bytes`.
+    fn header(&mut self, bytes: &mut [u8]) -> libc::msghdr {
+        self.buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        message_header(&mut self.from, &mut self.buffer, &mut self.ancillary.bytes)
+    }
+
+    fn note_lengths(&mut self, header: &libc::msghdr, length: usize) {
+        self.length = length;
+        self.ancillary.length = header.msg_controllen as _;
+    }
+
+    fn batch<'a>(&self, bytes: &'a mut [u8]) -> Batch<'a> {
+        let received = self.ancillary.parse();
+        Batch {
+            from: self.from.canonical(),
+            to: received.to,
+            dscp: received.traffic_class >> 2,
+            ecn: Ecn::of_traffic_class(received.traffic_class),
+            segment_bytes: received.segment_bytes.unwrap_or(self.length).max(1),
+            arrived: received.arrived,
+            bytes: &mut bytes[..self.length],
+        }
+    }
 }
 
 impl Inbox {
     /// An inbox for `slots` batches: at least 1, at most 64.
     pub fn new(slots: usize) -> Self {
         let slots = slots.clamp(1, MAX_SLOTS);
-        let slot = |_| Slot {
-            from: RawAddress::default(),
-            ancillary: Ancillary::EMPTY,
-            buffer: libc::iovec { iov_base: std::ptr::null_mut(), iov_len: SLOT_BYTES },
-            length: 0,
-        };
-        Self { bytes: vec![0; slots * SLOT_BYTES], slots: (0..slots).map(slot).collect(), filled: 0 }
+        Self {
+            bytes: vec![0; slots * SLOT_BYTES],
+            slots: (0..slots).map(|_| Slot::new()).collect(),
+            filled: 0,
+        }
     }
 
     /// The batches of the last receive, in order of arrival.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Batch<'_>> {
-        self.slots[..self.filled].iter().zip(self.bytes.chunks_exact_mut(SLOT_BYTES)).map(|(slot, bytes)| {
-            let received = slot.ancillary.parse();
-            Batch {
-                from: slot.from.canonical(),
-                to: received.to,
-                dscp: received.traffic_class >> 2,
-                ecn: Ecn::of_traffic_class(received.traffic_class),
-                segment_bytes: received.segment_bytes.unwrap_or(slot.length).max(1),
-                bytes: &mut bytes[..slot.length],
-            }
-        })
+        let rooms = self.bytes.chunks_exact_mut(SLOT_BYTES);
+        self.slots[..self.filled].iter().zip(rooms).map(|(slot, bytes)| slot.batch(bytes))
     }
 }
 
@@ -85,25 +108,39 @@ impl Socket {
         let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; MAX_SLOTS];
         let rooms = inbox.slots.iter_mut().zip(inbox.bytes.chunks_exact_mut(SLOT_BYTES));
         for (header, (slot, bytes)) in headers.iter_mut().zip(rooms) {
-            slot.buffer.iov_base = bytes.as_mut_ptr().cast();
-            let msg_hdr = message_header(&mut slot.from, &mut slot.buffer, &mut slot.ancillary.bytes);
-            header.write(libc::mmsghdr { msg_hdr, msg_len: 0 });
+            header.write(libc::mmsghdr { msg_hdr: slot.header(bytes), msg_len: 0 });
         }
         let (fd, slots) = (self.inner.as_raw_fd(), inbox.slots.len() as _);
         // SAFETY: the first `slots` headers are written, and each points at parts of `inbox` of its own.
         let result =
             unsafe { libc::recvmmsg(fd, headers.as_mut_ptr().cast(), slots, 0, std::ptr::null_mut()) };
-        inbox.filled = match check(result) {
-            Ok(count) => count as usize,
-            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => 0,
-            Err(error) => return Err(error),
-        };
+        inbox.filled = unless_empty(check(result))?.unwrap_or(0) as usize;
         for (slot, header) in inbox.slots[..inbox.filled].iter_mut().zip(&headers) {
             // SAFETY: there is a written header for every slot.
             let header = unsafe { header.assume_init_ref() };
-            slot.length = header.msg_len as usize;
-            slot.ancillary.length = header.msg_hdr.msg_controllen as _;
+            slot.note_lengths(&header.msg_hdr, header.msg_len as usize);
         }
         Ok(inbox.filled)
+    }
+
+    /// Receives one batch into memory that the caller can keep. Under 64 KiB of it may cut the batch short.
+    pub fn receive_into<'a>(&self, bytes: &'a mut [u8]) -> io::Result<Option<Batch<'a>>> {
+        let mut slot = Slot::new();
+        let mut header = slot.header(bytes);
+        // SAFETY: `header` points at `slot` and `bytes`, which outlive the call.
+        let result = unsafe { libc::recvmsg(self.inner.as_raw_fd(), &mut header, 0) };
+        Ok(unless_empty(check(result))?.map(|length| {
+            slot.note_lengths(&header, length as usize);
+            slot.batch(bytes)
+        }))
+    }
+}
+
+fn unless_empty<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }

@@ -69,6 +69,11 @@ impl Socket {
         Ok(Self { inner, gso: gso.into(), local })
     }
 
+    /// Has the kernel note when each batch arrives, for [`Batch::arrived`](crate::Batch::arrived).
+    pub fn stamp_arrivals(&self) -> io::Result<()> {
+        set_option(&self.inner, SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
+    }
+
     /// The address that the socket is bound to.
     pub fn local_addr(&self) -> SocketAddr {
         self.local

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, link_toward, shard_of, wait};
 
@@ -133,6 +133,19 @@ fn what_overflows_the_receive_buffer_is_counted() {
     let sender = bind("127.0.0.1:0", &Options::default());
     (0..100).for_each(|_| sender.send(&envelope(small.local_addr()), &[0; 1000]).unwrap());
     assert!((50..100).contains(&small.kernel_drops()));
+}
+
+#[test]
+fn a_batch_can_be_received_into_the_callers_memory_with_its_time_of_arrival() {
+    let (socket, mut memory) = (bind("127.0.0.1:0", &Options::default()), [0; 100]);
+    socket.stamp_arrivals().unwrap();
+    assert!(socket.receive_into(&mut memory).unwrap().is_none());
+    let before = SystemTime::now();
+    socket.send(&envelope(socket.local_addr()), b"hello").unwrap();
+    wait(&socket, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+    let batch = socket.receive_into(&mut memory).unwrap().unwrap();
+    assert_eq!(batch.bytes, b"hello");
+    assert!((before..=SystemTime::now()).contains(&batch.arrived.unwrap()));
 }
 
 #[test]
