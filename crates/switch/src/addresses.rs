@@ -78,11 +78,11 @@ impl AddressPlan {
         (host < self.fabric.hosts()).then_some(host)
     }
 
-    fn host_ip(&self, host: usize) -> Ipv4Addr {
+    pub(crate) fn host_ip(&self, host: usize) -> Ipv4Addr {
         Ipv4Addr::from_bits(FIRST_HOST.to_bits() + host as u32)
     }
 
-    fn host_port(&self) -> u16 {
+    pub(crate) fn host_port(&self) -> u16 {
         self.first_port + HOSTS_OFFSET
     }
 

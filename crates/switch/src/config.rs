@@ -1,5 +1,6 @@
 //! What one switch process is told.
 
+use std::io;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,27 @@ impl Config {
     pub fn new(plan: AddressPlan, rack: usize, panel: PathBuf) -> Self {
         let threads = Threads { count: 1, waiting: Waiting::Sleep };
         Self { plan, rack, panel, seed: 0, express: threads, bulk: threads }
+    }
+
+    pub(crate) fn threads(&self, lane: Lane) -> Threads {
+        match lane {
+            Lane::Express => self.express,
+            Lane::Bulk => self.bulk,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> io::Result<()> {
+        let fabric = self.plan.fabric();
+        let problem = if self.rack >= fabric.racks {
+            format!("there is no rack {} in a network of {}", self.rack, fabric.racks)
+        } else if fabric.link_bits_per_second == 0 || fabric.uplink_bits_per_second == 0 {
+            "a link's rate must be at least 1 bit/s".to_owned()
+        } else if Lane::ALL.iter().any(|&lane| !(1..=Threads::MAX).contains(&self.threads(lane).count)) {
+            format!("each lane of a switch needs from 1 to {} threads", Threads::MAX)
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
     }
 }
 
@@ -69,6 +91,18 @@ pub enum Lane {
 impl Lane {
     /// Both lanes.
     pub const ALL: [Self; 2] = [Self::Express, Self::Bulk];
+
+    /// This lane's port, given the express lane's.
+    pub(crate) fn port(self, express_port: u16) -> u16 {
+        express_port + self as u16
+    }
+
+    pub(crate) fn role(self, thread: usize) -> Role {
+        match self {
+            Self::Express => Role::Express(thread),
+            Self::Bulk => Role::Bulk(thread),
+        }
+    }
 }
 
 /// What a thread of the switch does.
@@ -80,4 +114,18 @@ pub enum Role {
     Bulk(usize),
     /// Wakes every few milliseconds to write statistics. It should keep off the other threads' cores.
     Monitor,
+}
+
+impl Role {
+    /// The most threads in a switch.
+    pub(crate) const MAX: usize = 2 * Threads::MAX + 1;
+
+    /// A number below [`Role::MAX`] that no other thread of the switch has.
+    pub(crate) fn index(self) -> usize {
+        match self {
+            Self::Express(thread) => thread,
+            Self::Bulk(thread) => Threads::MAX + thread,
+            Self::Monitor => 2 * Threads::MAX,
+        }
+    }
 }

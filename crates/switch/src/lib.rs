@@ -2,16 +2,21 @@
 //!
 //! - [`model`] has no I/O, clock or thread. The simulator and the switch share it.
 //! - [`Config`] and [`AddressPlan`] say what a switch is to do, and where hosts find it.
+//! - [`run`] is the switch: threads that move packets from a medium, through the model, and back.
 //! - [`Panel`] is how another process turns faults on and reads statistics, even after the switch is killed.
 //!
 //! The switch reads addresses, length, DSCP and ECN, and nothing of the protocol that it carries.
 
 mod addresses;
+mod clock;
 mod config;
+mod medium;
 pub mod model;
-#[expect(dead_code, reason = "the switch that writes to the panel comes next")]
 mod panel;
+mod relay;
+mod switch;
 
 pub use addresses::{AddressPlan, Reservation};
 pub use config::{Config, Lane, Role, Threads, Waiting};
 pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};
+pub use switch::{run, run_until};

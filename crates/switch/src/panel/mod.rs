@@ -19,14 +19,11 @@ pub(crate) use tally::{Delay, Tally};
 use words::SharedWords;
 
 use crate::model::{Fabric, Fault, Faults, PRIORITIES};
-use crate::{Role, Threads};
+use crate::{Lane, Role, Threads};
 
 /// A sample is its port, its time and its depths.
 const SAMPLE_WORDS: usize = 2 + PRIORITIES;
 const MAX_SAMPLES: usize = 1 << 20;
-
-/// The express threads', the bulk threads' and the monitor's.
-const TALLIES: usize = 2 * Threads::MAX + 1;
 
 /// The faults and statistics of one rack's switch, shared between processes.
 #[derive(Debug)]
@@ -58,7 +55,7 @@ impl Layout {
             start..end
         };
         Self {
-            tallies: part(TALLIES * Tally::WORDS),
+            tallies: part(Role::MAX * Tally::WORDS),
             faults: part(fabric.hosts_per_rack * Fault::ALL.len()),
             peaks: part(PortId::all(fabric, 0).len()),
             starts: part(1).start,
@@ -106,8 +103,8 @@ impl Panel {
     /// What the switch has seen so far. Kernel drops and queue samples lag by up to one interval.
     pub fn statistics(&self) -> Statistics {
         let tallies: Vec<_> = self.tallies().collect();
-        let lag = |lane: usize| {
-            let tallies = &tallies[lane * Threads::MAX..][..Threads::MAX];
+        let lag = |lane: Lane| {
+            let tallies = &tallies[lane.role(0).index()..][..Threads::MAX];
             LaneLag {
                 reading: Tally::lag(tallies, Delay::Reading),
                 sending: Tally::lag(tallies, Delay::Sending),
@@ -118,8 +115,8 @@ impl Panel {
             counters: std::array::from_fn(|counter| tallies.iter().map(|tally| tally.count(counter)).sum()),
             peak_bytes: ports.iter().map(|&port| (port, self.peak_word(port).load(Relaxed))).collect(),
             queues: self.samples(&ports),
-            express_lag: lag(0),
-            bulk_lag: lag(1),
+            express_lag: lag(Lane::Express),
+            bulk_lag: lag(Lane::Bulk),
         }
     }
 
@@ -136,12 +133,7 @@ impl Panel {
     }
 
     pub(crate) fn tally(&self, role: Role) -> Tally<'_> {
-        let index = match role {
-            Role::Express(thread) => thread,
-            Role::Bulk(thread) => Threads::MAX + thread,
-            Role::Monitor => 2 * Threads::MAX,
-        };
-        self.tallies().nth(index).expect("a lane has at most Threads::MAX threads")
+        self.tallies().nth(role.index()).expect("a lane has at most Threads::MAX threads")
     }
 
     pub(crate) fn raise_peak(&self, port: PortId, bytes: u64) {

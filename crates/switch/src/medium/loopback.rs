@@ -1,0 +1,110 @@
+//! The medium that needs no root: a UDP socket that relays between addresses in 127/8.
+//!
+//! See [`AddressPlan`] for who listens where. A batch comes in by GRO and goes out by GSO from the same memory.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use lanebreak_udp::{Batch, Envelope, Options, Socket};
+
+use super::{Arrival, Medium, Received, Run};
+use crate::model::IPV4_UDP_HEADER_BYTES;
+use crate::{AddressPlan, Config, Lane};
+
+/// As much as the kernel will give. What overflows it is lost outside the model.
+const SOCKET_BUFFER_BYTES: usize = 256 << 20;
+
+pub(crate) struct Loopback {
+    socket: Arc<Socket>,
+    plan: AddressPlan,
+    rack: usize,
+    lane: Lane,
+}
+
+impl Loopback {
+    /// One for each thread of `lane`. The kernel picks among them by a hash of both hosts' addresses, which
+    /// spreads a fan-out and a fan-in alike, and keeps each pair's packets in order.
+    pub(crate) fn open(config: &Config, lane: Lane) -> io::Result<Vec<Self>> {
+        let port = lane.port(config.plan.switch_port(config.rack));
+        let options = Options {
+            receive_buffer_bytes: SOCKET_BUFFER_BYTES,
+            local_addresses: true,
+            share_port: true,
+            ..Options::default()
+        };
+        let bind = |options: &Options| {
+            Socket::bind((Ipv4Addr::UNSPECIFIED, port).into(), options).map_err(|error| {
+                let message =
+                    format!("the switch of rack {} cannot use UDP port {port}: {error}", config.rack);
+                io::Error::new(error.kind(), message)
+            })
+        };
+        // Sharing the port with a switch that still runs would split the rack in two.
+        bind(&Options::default())?;
+        let open_one = |_| {
+            let socket = bind(&options)?;
+            socket.stamp_arrivals()?;
+            Ok(Self { socket: socket.into(), plan: config.plan.clone(), rack: config.rack, lane })
+        };
+        (0..config.threads(lane).count).map(open_one).collect()
+    }
+
+    /// The port at which this switch meets `host`: the host's own, or that of the host's switch.
+    fn port_toward(&self, host: usize) -> u16 {
+        let rack = self.plan.fabric().rack_of(host);
+        self.lane.port(if rack == self.rack { self.plan.host_port() } else { self.plan.switch_port(rack) })
+    }
+
+    fn describe(&self, batch: &Batch) -> Option<Arrival> {
+        let source = self.plan.host_at(batch.from)?;
+        let destination = self.plan.host_at((batch.to?, 0).into())?;
+        (batch.from.port() == self.port_toward(source)).then_some(Arrival {
+            source,
+            destination,
+            dscp: batch.dscp,
+            ecn: batch.ecn,
+            header_bytes: IPV4_UDP_HEADER_BYTES as usize,
+            payload: 0..batch.bytes.len(),
+            segment_bytes: batch.segment_bytes,
+            stamp: batch.arrived,
+        })
+    }
+}
+
+impl Medium for Loopback {
+    fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
+        let Some(batch) = self.socket.receive_into(frame)? else { return Ok(Received::Nothing) };
+        Ok(self.describe(&batch).map_or(Received::Stray, Received::Batch))
+    }
+
+    fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {
+        let envelope = Envelope {
+            to: SocketAddr::from((
+                self.plan.host_ip(arrival.destination),
+                self.port_toward(arrival.destination),
+            )),
+            from: Some(self.plan.host_ip(arrival.source).into()),
+            segment_bytes: arrival.segment_bytes,
+            dscp: arrival.dscp,
+            ecn: run.ecn,
+        };
+        let payload = &mut frame[arrival.payload_of(run.packets.clone())];
+        run.flip.inspect(|flip| flip.apply(payload));
+        let result = self.socket.send(&envelope, payload);
+        run.flip.inspect(|flip| flip.apply(payload));
+        result
+    }
+
+    fn kernel_drops(&self) -> Box<dyn Fn() -> u64> {
+        let socket = self.socket.clone();
+        Box::new(move || socket.kernel_drops())
+    }
+}
+
+impl AsFd for Loopback {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}

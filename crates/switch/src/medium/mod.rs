@@ -1,0 +1,74 @@
+//! How real packets get into and out of a switch. A medium moves bytes, and decides nothing about them.
+
+mod loopback;
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::time::SystemTime;
+
+pub(crate) use loopback::Loopback;
+
+use crate::model::{BitFlip, Ecn};
+
+/// The room that [`Medium::receive`] needs for any batch.
+pub(crate) const MAX_FRAME_BYTES: usize = 1 << 16;
+
+/// One thread's share of one lane. Its descriptor is readable when a batch waits.
+pub(crate) trait Medium: AsFd + Send + Sized {
+    /// Reads one batch into `frame`, without blocking.
+    fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received>;
+
+    /// Sends some packets of the batch in `frame` to their host, or to its switch if that is another.
+    /// Leaves `frame` as it was.
+    fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()>;
+
+    /// A function for another thread to call, which says how many batches the kernel has dropped so far
+    /// on their way to this medium.
+    fn kernel_drops(&self) -> Box<dyn Fn() -> u64>;
+}
+
+pub(crate) enum Received {
+    Nothing,
+    /// Something that is not from one host to another through this switch.
+    Stray,
+    Batch(Arrival),
+}
+
+/// All that the switch reads of a batch.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Arrival {
+    pub(crate) source: usize,
+    pub(crate) destination: usize,
+    pub(crate) dscp: u8,
+    pub(crate) ecn: Ecn,
+    /// The IP and transport headers that each packet has on a wire.
+    pub(crate) header_bytes: usize,
+    /// Where the packets' payloads lie in the frame, back to back.
+    pub(crate) payload: Range<usize>,
+    /// The payload of each packet but the last. Never 0.
+    pub(crate) segment_bytes: usize,
+    /// When the kernel got it, if the medium can tell.
+    pub(crate) stamp: Option<SystemTime>,
+}
+
+impl Arrival {
+    pub(crate) fn packets(&self) -> usize {
+        self.payload.len().div_ceil(self.segment_bytes).max(1)
+    }
+
+    /// Where the payloads of `packets` lie in the frame.
+    pub(crate) fn payload_of(&self, packets: Range<usize>) -> Range<usize> {
+        let offset = |packet: usize| self.payload.end.min(self.payload.start + packet * self.segment_bytes);
+        offset(packets.start)..offset(packets.end)
+    }
+}
+
+/// Consecutive packets of one batch that leave together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub(crate) packets: Range<usize>,
+    pub(crate) ecn: Ecn,
+    /// Only a run of one packet has any.
+    pub(crate) flip: Option<BitFlip>,
+}

@@ -1,0 +1,155 @@
+//! The batches that one thread has read and not yet finished sending.
+//!
+//! A batch stays where the kernel put it while a ticket for each of its packets crosses the model. Tickets
+//! that come out are gathered back into runs, as a NIC's receive offload would, so that what arrived in one
+//! system call leaves in few. A flight's memory is reused once it has no ticket out and no run unsent.
+
+use std::io;
+
+use memmap2::{MmapMut, MmapOptions};
+
+use crate::medium::{Arrival, MAX_FRAME_BYTES, Run};
+use crate::model::{BitFlip, Departure};
+
+/// Enough for five full ports of 100-byte packets. When all are in use, the thread stops reading.
+const MAX_FLIGHTS: usize = 1 << 15;
+
+/// Not a power of two, or the start of every frame would compete for the same few cache lines.
+const FRAME_STRIDE: usize = MAX_FRAME_BYTES + 320;
+
+/// The longest that a packet which has left its last port waits for the rest of its batch.
+const HOLD_NS: u64 = 25_000;
+
+type FlightId = u16;
+
+/// Stands for one packet inside the model.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    /// The thread whose flight this is.
+    pub(super) owner: u8,
+    pub(super) flight: FlightId,
+    pub(super) packet: u16,
+    /// The host that the packet is for.
+    pub(super) to: u32,
+    pub(super) flip: Option<BitFlip>,
+}
+
+#[derive(Default)]
+struct Flight {
+    arrival: Arrival,
+    tickets_out: usize,
+    gathering: Option<Outgoing>,
+}
+
+/// A run, and when it is due to be sent.
+pub(super) struct Outgoing {
+    flight: FlightId,
+    pub(super) run: Run,
+    pub(super) due_ns: u64,
+}
+
+pub(super) struct Flights {
+    /// Address space only, until a frame is first used.
+    frames: MmapMut,
+    flights: Vec<Flight>,
+    /// Last in, first out, so that few frames are ever touched and those stay in the cache.
+    free: Vec<FlightId>,
+    /// The flights that have a run `gathering`.
+    gathering: Vec<FlightId>,
+    ready: Vec<Outgoing>,
+    /// To be freed once `ready` is sent.
+    finished: Vec<FlightId>,
+}
+
+impl Flights {
+    pub(super) fn new() -> io::Result<Self> {
+        let frames = MmapOptions::new().len(MAX_FLIGHTS * FRAME_STRIDE).no_reserve_swap().map_anon()?;
+        Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: vec![], finished: vec![] })
+    }
+
+    /// The frame that the next flight will have, unless all are in use.
+    pub(super) fn vacant_frame(&mut self) -> Option<&mut [u8]> {
+        if self.free.is_empty() && self.flights.len() < MAX_FLIGHTS {
+            self.free.push(self.flights.len() as FlightId);
+            self.flights.push(Flight::default());
+        }
+        Some(frame(&mut self.frames, *self.free.last()?))
+    }
+
+    /// Begins a flight for the batch in the vacant frame, with a ticket out for each packet.
+    pub(super) fn begin(&mut self, arrival: Arrival) -> FlightId {
+        let id = self.free.pop().expect("the batch was read into a vacant frame");
+        self.flights[usize::from(id)] = Flight { tickets_out: arrival.packets(), arrival, gathering: None };
+        id
+    }
+
+    /// One more copy of `ticket` will come back.
+    pub(super) fn duplicate(&mut self, ticket: Ticket) {
+        self.flights[usize::from(ticket.flight)].tickets_out += 1;
+    }
+
+    /// Takes back a ticket, whose packet was dropped or has joined a run.
+    pub(super) fn retire(&mut self, ticket: Ticket, at_ns: u64) {
+        let flight = &mut self.flights[usize::from(ticket.flight)];
+        flight.tickets_out -= 1;
+        if flight.tickets_out == 0 {
+            self.close_run(ticket.flight, at_ns);
+            self.finished.push(ticket.flight);
+        }
+    }
+
+    /// Takes back a ticket that has crossed the whole switch.
+    pub(super) fn deliver(&mut self, Departure { at_ns, packet }: Departure<Ticket>) {
+        let Ticket { flight: id, flip, .. } = packet.cargo;
+        let index = usize::from(packet.cargo.packet);
+        let next = Run { packets: index..index + 1, ecn: packet.ecn, flip };
+        match &mut self.flights[usize::from(id)].gathering {
+            Some(Outgoing { run, .. }) if continues(run, &next) => run.packets.end += 1,
+            _ => {
+                self.close_run(id, at_ns);
+                let outgoing = Outgoing { flight: id, run: next, due_ns: at_ns + HOLD_NS };
+                self.flights[usize::from(id)].gathering = Some(outgoing);
+                self.gathering.push(id);
+            }
+        }
+        self.retire(packet.cargo, at_ns);
+    }
+
+    /// When the first run that is still gathering must leave as it is.
+    pub(super) fn next_due(&self) -> Option<u64> {
+        Some(self.flights[usize::from(*self.gathering.first()?)].gathering.as_ref()?.due_ns)
+    }
+
+    /// Hands every run that is complete, or has waited long enough, to `send`. Returns how many.
+    pub(super) fn flush(
+        &mut self,
+        now_ns: u64,
+        mut send: impl FnMut(&Arrival, &mut [u8], &Outgoing),
+    ) -> usize {
+        while self.next_due().is_some_and(|due_ns| due_ns <= now_ns) {
+            self.close_run(self.gathering[0], now_ns);
+        }
+        let count = self.ready.len();
+        for outgoing in self.ready.drain(..) {
+            let arrival = &self.flights[usize::from(outgoing.flight)].arrival;
+            send(arrival, frame(&mut self.frames, outgoing.flight), &outgoing);
+        }
+        self.free.append(&mut self.finished);
+        count
+    }
+
+    fn close_run(&mut self, id: FlightId, at_ns: u64) {
+        if let Some(outgoing) = self.flights[usize::from(id)].gathering.take() {
+            self.gathering.retain(|&other| other != id);
+            self.ready.push(Outgoing { due_ns: outgoing.due_ns.min(at_ns), ..outgoing });
+        }
+    }
+}
+
+fn frame(frames: &mut [u8], id: FlightId) -> &mut [u8] {
+    &mut frames[usize::from(id) * FRAME_STRIDE..][..MAX_FRAME_BYTES]
+}
+
+fn continues(run: &Run, next: &Run) -> bool {
+    run.packets.end == next.packets.start && run.ecn == next.ecn && run.flip.is_none() && next.flip.is_none()
+}

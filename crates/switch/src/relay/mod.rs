@@ -1,0 +1,175 @@
+//! One thread of a switch: it reads batches, walks their packets through the model, and sends what comes out.
+//!
+//! The thread that reads a batch is the one that sends it. Threads meet only inside a [`SharedPort`].
+
+mod cable;
+mod flights;
+mod shared_port;
+mod stage;
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flights::{Flights, Outgoing, Ticket};
+use lanebreak_udp::Doorbell;
+pub(crate) use shared_port::SharedPort;
+use stage::Stage;
+
+use crate::clock::now_ns;
+use crate::medium::{Arrival, Medium, Received};
+use crate::model::{Departure, Dice, Packet, Priority};
+use crate::panel::{Delay, Tally};
+use crate::switch::Rack;
+use crate::{Counter, Role, Waiting};
+
+/// How often a polling bulk thread looks at a busy port. It leaves the lock free nearly all the time.
+const BULK_STRIDE_NS: u64 = 4_000;
+
+/// The same for a sleeping one, which could not wake much more often.
+const SLEEPING_BULK_STRIDE_NS: u64 = 50_000;
+
+/// An express thread keeps its core for a packet that is due this soon. Getting it back would take longer.
+const IMMINENT_NS: u64 = 5_000;
+
+/// The most batches read between two rounds of sending.
+const MAX_READS: usize = 64;
+
+pub(crate) struct Relay<'a, M> {
+    rack: &'a Rack,
+    role: Role,
+    waiting: Waiting,
+    tally: Tally<'a>,
+    medium: M,
+    flights: Flights,
+    ingress: Stage<'a>,
+    egress: Stage<'a>,
+    /// Packets on their way from `ingress` to `egress`. Empty between turns.
+    crossing: Vec<Departure<Ticket>>,
+}
+
+impl<'a, M: Medium> Relay<'a, M> {
+    pub(crate) fn new(
+        rack: &'a Rack,
+        role: Role,
+        waiting: Waiting,
+        medium: M,
+        seed: u64,
+    ) -> io::Result<Self> {
+        let stride_ns = match (role, waiting) {
+            (Role::Bulk(_), Waiting::Sleep) => SLEEPING_BULK_STRIDE_NS,
+            (Role::Bulk(_), _) => BULK_STRIDE_NS,
+            _ => 0,
+        };
+        let stream = 2 * (rack.number * Role::MAX + role.index()) as u64;
+        let stage = |stream: u64| Stage::new(rack, role, stride_ns, Dice::new(seed ^ stream.reverse_bits()));
+        Ok(Self {
+            rack,
+            role,
+            waiting,
+            tally: rack.panel.tally(role),
+            medium,
+            flights: Flights::new()?,
+            ingress: stage(stream),
+            egress: stage(stream + 1),
+            crossing: vec![],
+        })
+    }
+
+    /// Relays until `stop` is set. Whoever sets it must ring `doorbell`.
+    pub(crate) fn run(&mut self, stop: &AtomicBool, doorbell: &Doorbell) -> io::Result<()> {
+        let mut sent = 0;
+        while !stop.load(Relaxed) {
+            // A lone packet goes on without another look at the socket, while under load reading keeps up
+            // with sending.
+            let read = self.read(MAX_READS.min(1 + sent))?;
+            let now_ns = now_ns();
+            self.advance(now_ns);
+            sent = self.send(now_ns);
+            if read + sent == 0 {
+                self.idle(doorbell, now_ns);
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, most: usize) -> io::Result<usize> {
+        for count in 0..most {
+            let Some(frame) = self.flights.vacant_frame() else { return Ok(count) };
+            match self.medium.receive(frame)? {
+                Received::Nothing => return Ok(count),
+                Received::Stray => self.tally.add(Counter::Strays, 1),
+                Received::Batch(arrival) => self.admit(arrival),
+            }
+        }
+        Ok(most)
+    }
+
+    /// A batch enters the model at the time the kernel got it, so that a late read does not make a burst.
+    fn admit(&mut self, arrival: Arrival) {
+        let Some(port) = self.rack.ingress(arrival.source, arrival.destination) else {
+            return self.tally.add(Counter::Strays, 1);
+        };
+        let ip_bytes =
+            |packet: usize| (arrival.header_bytes + arrival.payload_of(packet..packet + 1).len()) as u32;
+        if ip_bytes(0) > self.rack.fabric.mtu {
+            return self.tally.add(Counter::OversizeDrops, arrival.packets() as u64);
+        }
+        let age_ns = arrival.stamp.and_then(|stamp| stamp.elapsed().ok()).map(|age| age.as_nanos() as u64);
+        age_ns.inspect(|&age_ns| self.tally.record(Delay::Reading, age_ns));
+        let now_ns = now_ns();
+        let at_ns = now_ns.saturating_sub(age_ns.unwrap_or(0));
+        let (owner, flight) = (self.role.index() as u8, self.flights.begin(arrival.clone()));
+        let packets = (0..arrival.packets()).map(|index| {
+            let cargo =
+                Ticket { owner, flight, packet: index as u16, to: arrival.destination as u32, flip: None };
+            let priority = Priority::of_dscp(arrival.dscp);
+            (at_ns, Packet { ip_bytes: ip_bytes(index), priority, ecn: arrival.ecn, cargo })
+        });
+        self.ingress.offer(port, packets, &mut self.flights, now_ns);
+    }
+
+    fn advance(&mut self, now_ns: u64) {
+        self.ingress.advance(&mut self.flights, now_ns);
+        self.crossing.extend(std::iter::from_fn(|| self.ingress.pop(now_ns)));
+        for bound_alike in self.crossing.chunk_by(|a, b| a.packet.cargo.to == b.packet.cargo.to) {
+            let port = self.rack.egress(bound_alike[0].packet.cargo.to as usize);
+            let packets = bound_alike.iter().map(|departure| (departure.at_ns, departure.packet));
+            self.egress.offer(port, packets, &mut self.flights, now_ns);
+        }
+        self.crossing.clear();
+        self.egress.advance(&mut self.flights, now_ns);
+        while let Some(departure) = self.egress.pop(now_ns) {
+            self.flights.deliver(departure);
+        }
+    }
+
+    fn send(&mut self, due_by_ns: u64) -> usize {
+        self.flights.flush(due_by_ns, |arrival, frame, Outgoing { run, due_ns, .. }| {
+            self.tally.record(Delay::Sending, now_ns() - due_ns);
+            let packets = run.packets.len() as u64;
+            self.tally.add(Counter::Forwarded, packets);
+            self.tally.add(Counter::ForwardedBatches, 1);
+            self.tally.add(Counter::Marked, if run.ecn == arrival.ecn { 0 } else { packets });
+            if self.medium.send(arrival, frame, run).is_err() {
+                self.tally.add(Counter::KernelDrops, 1);
+            }
+        })
+    }
+
+    fn idle(&self, doorbell: &Doorbell, now_ns: u64) {
+        if self.waiting == Waiting::Poll {
+            return;
+        }
+        let due_ns = [self.ingress.next_due(), self.egress.next_due(), self.flights.next_due()];
+        let left_ns = due_ns.into_iter().flatten().min().map(|due_ns| due_ns.saturating_sub(now_ns));
+        match (self.waiting, left_ns) {
+            (_, Some(..IMMINENT_NS)) if matches!(self.role, Role::Express(_)) => {}
+            (Waiting::Sleep, _) => {
+                lanebreak_udp::wait(&self.medium, doorbell, false, left_ns.map(Duration::from_nanos));
+            }
+            _ => std::thread::yield_now(),
+        }
+    }
+}

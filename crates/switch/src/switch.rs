@@ -1,0 +1,134 @@
+//! The top-of-rack switch: its ports, its threads, and the monitor that keeps its panel up to date.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread;
+use std::time::Duration;
+
+use lanebreak_udp::Doorbell;
+
+use crate::clock::now_ns;
+use crate::medium::{Loopback, Medium};
+use crate::model::Fabric;
+use crate::relay::{Relay, SharedPort};
+use crate::{Config, Counter, Lane, Panel, PortId, QueueSample, Role};
+
+/// Is the switch of `config.rack` until the process ends. Returns only an error.
+///
+/// Each thread first calls `on_thread_start`, which is the place to pin it. The calling thread becomes the
+/// [`Role::Monitor`]. Once packets can flow, [`Panel::starts`] grows.
+pub fn run(config: &Config, on_thread_start: impl Fn(Role) + Sync) -> io::Result<Infallible> {
+    run_until(config, on_thread_start, &AtomicBool::new(false))?;
+    unreachable!("nothing can have asked the switch to stop")
+}
+
+/// Like [`run`], but returns soon after `stop` is set. The packets in the switch are then lost.
+pub fn run_until(
+    config: &Config,
+    on_thread_start: impl Fn(Role) + Sync,
+    stop: &AtomicBool,
+) -> io::Result<()> {
+    config.validate()?;
+    let rack = Rack::new(config)?;
+    serve(&rack, config, Loopback::open, &on_thread_start, stop)
+}
+
+/// What the threads of a switch share.
+pub(crate) struct Rack {
+    pub(crate) number: usize,
+    pub(crate) fabric: Fabric,
+    pub(crate) panel: Panel,
+    ports: Vec<SharedPort>,
+}
+
+impl Rack {
+    fn new(config: &Config) -> io::Result<Self> {
+        let fabric = *config.plan.fabric();
+        let ports = PortId::all(&fabric, config.rack).into_iter().map(|id| SharedPort::new(id, &fabric));
+        let panel = Panel::open(&config.panel, &fabric, config.rack)?;
+        Ok(Self { number: config.rack, fabric, panel, ports: ports.collect() })
+    }
+
+    pub(crate) fn port(&self, id: PortId) -> &SharedPort {
+        &self.ports[id.index(&self.fabric)]
+    }
+
+    /// The port that a packet comes in by, unless it has no business in this rack.
+    pub(crate) fn ingress(&self, source: usize, destination: usize) -> Option<PortId> {
+        if self.holds(source) {
+            Some(PortId::HostLink(source))
+        } else {
+            self.holds(destination).then_some(PortId::UplinkIn(self.number))
+        }
+    }
+
+    /// The port that a packet leaves by.
+    pub(crate) fn egress(&self, destination: usize) -> PortId {
+        if self.holds(destination) { PortId::Downlink(destination) } else { PortId::UplinkOut(self.number) }
+    }
+
+    fn holds(&self, host: usize) -> bool {
+        self.fabric.hosts_in(self.number).contains(&host)
+    }
+
+    fn sample_queues(&self) {
+        let at_ns = now_ns();
+        for port in &self.ports {
+            if let Some(depth_bytes) = port.take_deepest() {
+                self.panel.append(&QueueSample { port: port.id, at_ns, depth_bytes });
+            }
+        }
+    }
+}
+
+fn serve<M: Medium>(
+    rack: &Rack,
+    config: &Config,
+    open: impl Fn(&Config, Lane) -> io::Result<Vec<M>>,
+    on_thread_start: &(impl Fn(Role) + Sync),
+    stop: &AtomicBool,
+) -> io::Result<()> {
+    let (mut relays, mut drop_counts) = (Vec::new(), Vec::new());
+    for lane in Lane::ALL {
+        for (thread, medium) in open(config, lane)?.into_iter().enumerate() {
+            drop_counts.push(medium.kernel_drops());
+            let role = lane.role(thread);
+            relays.push((role, Relay::new(rack, role, config.threads(lane).waiting, medium, config.seed)?));
+        }
+    }
+    let doorbells = relays.iter().map(|_| Doorbell::new()).collect::<io::Result<Vec<_>>>()?;
+    let (halt, starting) = (AtomicBool::new(false), AtomicUsize::new(relays.len()));
+    let relay = |role, mut relay: Relay<M>, doorbell| {
+        on_thread_start(role);
+        lanebreak_udp::tighten_timers();
+        if starting.fetch_sub(1, Relaxed) == 1 {
+            rack.panel.announce_start();
+        }
+        relay.run(&halt, doorbell)
+    };
+    thread::scope(|scope| {
+        let spawn = |((role, state), doorbell)| scope.spawn(move || relay(role, state, doorbell));
+        let threads: Vec<_> = relays.into_iter().zip(&doorbells).map(spawn).collect();
+        on_thread_start(Role::Monitor);
+        monitor(rack, &drop_counts, || {
+            stop.load(Relaxed) || threads.iter().any(|thread| thread.is_finished())
+        });
+        halt.store(true, Relaxed);
+        doorbells.iter().for_each(Doorbell::ring);
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a thread of the switch panicked"))
+    })
+}
+
+/// Does the statistics that would cost a relaying thread a system call or a page fault.
+fn monitor(rack: &Rack, drop_counts: &[Box<dyn Fn() -> u64>], should_stop: impl Fn() -> bool) {
+    let mut reported_drops = 0;
+    while !should_stop() {
+        thread::sleep(Duration::from_nanos(QueueSample::INTERVAL_NS));
+        rack.sample_queues();
+        let drops = drop_counts.iter().map(|count| count()).sum::<u64>().max(reported_drops);
+        rack.panel.tally(Role::Monitor).add(Counter::KernelDrops, drops - reported_drops);
+        reported_drops = drops;
+    }
+}
