@@ -1,13 +1,19 @@
 //! What is asked of a transport, what it did, and whether that kept the promises.
 //!
 //! A [`Workload`] goes in: a folder of input files, or one of the built-in [`scenarios`]. The lab or the
-//! simulator runs it and yields a [`History`]. This crate knows nothing of either, nor of the protocol, so
-//! it judges every transport alike. `docs/lab.md` describes the files.
+//! simulator runs it and yields a [`History`]. [`conclude`] checks the [`promises`], works out the [`figures`]
+//! and writes every file. This crate knows nothing of the lab, the simulator or the protocol, so it judges
+//! every transport alike. `docs/lab.md` describes the files.
 
 mod error;
+#[cfg(test)]
+mod example;
+pub mod figures;
 mod history;
 mod input;
 mod payloads;
+pub mod promises;
+mod report;
 pub mod scenarios;
 mod table;
 
@@ -18,6 +24,7 @@ pub use history::{
 };
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;
+pub use report::{Facts, Report, check, conclude};
 
 /// A microsecond, in the nanoseconds that every time in this crate is counted in.
 pub const US: u64 = 1_000;
