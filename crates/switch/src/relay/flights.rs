@@ -4,6 +4,7 @@
 //! that come out are gathered back into runs, as a NIC's receive offload would, so that what arrived in one
 //! system call leaves in few. A flight's memory is reused once it has no ticket out and no run unsent.
 
+use std::collections::VecDeque;
 use std::io;
 
 use memmap2::{MmapMut, MmapOptions};
@@ -38,6 +39,7 @@ pub(super) struct Ticket {
 struct Flight {
     arrival: Arrival,
     tickets_out: usize,
+    runs_ready: usize,
     gathering: Option<Outgoing>,
 }
 
@@ -56,15 +58,13 @@ pub(super) struct Flights {
     free: Vec<FlightId>,
     /// The flights that have a run `gathering`.
     gathering: Vec<FlightId>,
-    ready: Vec<Outgoing>,
-    /// To be freed once `ready` is sent.
-    finished: Vec<FlightId>,
+    ready: VecDeque<Outgoing>,
 }
 
 impl Flights {
     pub(super) fn new() -> io::Result<Self> {
         let frames = MmapOptions::new().len(MAX_FLIGHTS * FRAME_STRIDE).no_reserve_swap().map_anon()?;
-        Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: vec![], finished: vec![] })
+        Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: VecDeque::new() })
     }
 
     /// The frame that the next flight will have, unless all are in use.
@@ -79,7 +79,8 @@ impl Flights {
     /// Begins a flight for the batch in the vacant frame, with a ticket out for each packet.
     pub(super) fn begin(&mut self, arrival: Arrival) -> FlightId {
         let id = self.free.pop().expect("the batch was read into a vacant frame");
-        self.flights[usize::from(id)] = Flight { tickets_out: arrival.packets(), arrival, gathering: None };
+        self.flights[usize::from(id)] =
+            Flight { tickets_out: arrival.packets(), arrival, ..Flight::default() };
         id
     }
 
@@ -94,7 +95,7 @@ impl Flights {
         flight.tickets_out -= 1;
         if flight.tickets_out == 0 {
             self.close_run(ticket.flight, at_ns);
-            self.finished.push(ticket.flight);
+            self.free_if_done(ticket.flight);
         }
     }
 
@@ -120,28 +121,39 @@ impl Flights {
         Some(self.flights[usize::from(*self.gathering.first()?)].gathering.as_ref()?.due_ns)
     }
 
-    /// Hands every run that is complete, or has waited long enough, to `send`. Returns how many.
-    pub(super) fn flush(
+    /// Hands the next run that is complete, or has waited long enough, to `send`. Says whether there was one.
+    ///
+    /// While older runs wait to be sent, younger ones go on gathering. So a thread that falls behind sends
+    /// longer runs, and catches up.
+    pub(super) fn send_next(
         &mut self,
         now_ns: u64,
-        mut send: impl FnMut(&Arrival, &mut [u8], &Outgoing),
-    ) -> usize {
-        while self.next_due().is_some_and(|due_ns| due_ns <= now_ns) {
+        send: impl FnOnce(&Arrival, &mut [u8], &Outgoing),
+    ) -> bool {
+        let reached_ns = self.ready.front().map_or(now_ns, |first| first.due_ns);
+        if self.next_due().is_some_and(|due_ns| due_ns <= reached_ns) {
             self.close_run(self.gathering[0], now_ns);
         }
-        let count = self.ready.len();
-        for outgoing in self.ready.drain(..) {
-            let arrival = &self.flights[usize::from(outgoing.flight)].arrival;
-            send(arrival, frame(&mut self.frames, outgoing.flight), &outgoing);
-        }
-        self.free.append(&mut self.finished);
-        count
+        let Some(outgoing) = self.ready.pop_front() else { return false };
+        let flight = &mut self.flights[usize::from(outgoing.flight)];
+        send(&flight.arrival, frame(&mut self.frames, outgoing.flight), &outgoing);
+        flight.runs_ready -= 1;
+        self.free_if_done(outgoing.flight);
+        true
     }
 
     fn close_run(&mut self, id: FlightId, at_ns: u64) {
-        if let Some(outgoing) = self.flights[usize::from(id)].gathering.take() {
+        let flight = &mut self.flights[usize::from(id)];
+        if let Some(outgoing) = flight.gathering.take() {
+            flight.runs_ready += 1;
             self.gathering.retain(|&other| other != id);
-            self.ready.push(Outgoing { due_ns: outgoing.due_ns.min(at_ns), ..outgoing });
+            self.ready.push_back(Outgoing { due_ns: outgoing.due_ns.min(at_ns), ..outgoing });
+        }
+    }
+
+    fn free_if_done(&mut self, id: FlightId) {
+        if let Flight { tickets_out: 0, runs_ready: 0, .. } = self.flights[usize::from(id)] {
+            self.free.push(id);
         }
     }
 }

@@ -33,9 +33,6 @@ const SLEEPING_BULK_STRIDE_NS: u64 = 50_000;
 /// An express thread keeps its core for a packet that is due this soon. Getting it back would take longer.
 const IMMINENT_NS: u64 = 5_000;
 
-/// The most batches read between two rounds of sending.
-const MAX_READS: usize = 64;
-
 pub(crate) struct Relay<'a, M> {
     rack: &'a Rack,
     role: Role,
@@ -78,32 +75,29 @@ impl<'a, M: Medium> Relay<'a, M> {
     }
 
     /// Relays until `stop` is set. Whoever sets it must ring `doorbell`.
+    ///
+    /// A turn reads one batch and sends one run at most. So the model is never left for long, and an express
+    /// thread that comes to a port finds little of the bulk threads' arithmetic undone.
     pub(crate) fn run(&mut self, stop: &AtomicBool, doorbell: &Doorbell) -> io::Result<()> {
-        let mut sent = 0;
         while !stop.load(Relaxed) {
-            // A lone packet goes on without another look at the socket, while under load reading keeps up
-            // with sending.
-            let read = self.read(MAX_READS.min(1 + sent))?;
+            let read = self.read()?;
             let now_ns = now_ns();
             self.advance(now_ns);
-            sent = self.send(now_ns);
-            if read + sent == 0 {
+            if !self.send(now_ns) && !read {
                 self.idle(doorbell, now_ns);
             }
         }
         Ok(())
     }
 
-    fn read(&mut self, most: usize) -> io::Result<usize> {
-        for count in 0..most {
-            let Some(frame) = self.flights.vacant_frame() else { return Ok(count) };
-            match self.medium.receive(frame)? {
-                Received::Nothing => return Ok(count),
-                Received::Stray => self.tally.add(Counter::Strays, 1),
-                Received::Batch(arrival) => self.admit(arrival),
-            }
+    fn read(&mut self) -> io::Result<bool> {
+        let Some(frame) = self.flights.vacant_frame() else { return Ok(false) };
+        match self.medium.receive(frame)? {
+            Received::Nothing => return Ok(false),
+            Received::Stray => self.tally.add(Counter::Strays, 1),
+            Received::Batch(arrival) => self.admit(arrival),
         }
-        Ok(most)
+        Ok(true)
     }
 
     /// A batch enters the model at the time the kernel got it, so that a late read does not make a burst.
@@ -145,8 +139,8 @@ impl<'a, M: Medium> Relay<'a, M> {
         }
     }
 
-    fn send(&mut self, due_by_ns: u64) -> usize {
-        self.flights.flush(due_by_ns, |arrival, frame, Outgoing { run, due_ns, .. }| {
+    fn send(&mut self, due_by_ns: u64) -> bool {
+        self.flights.send_next(due_by_ns, |arrival, frame, Outgoing { run, due_ns, .. }| {
             self.tally.record(Delay::Sending, now_ns() - due_ns);
             let packets = run.packets.len() as u64;
             self.tally.add(Counter::Forwarded, packets);
