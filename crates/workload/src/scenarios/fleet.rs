@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::builder::{Builder, Direction, MB, Popularity, RECEIVER, TOKEN_BYTES, whole_microseconds};
-use crate::{Action, Fault, Host, Load, MS, Row, SECOND, Topology, US};
+use crate::{Action, Fault, Host, Load, MS, Row, Topology, US};
 
 /// The length of the flood at full load.
 const PEAK_NS: u64 = 20 * MS;
@@ -46,7 +46,7 @@ pub(super) fn barrier(builder: &mut Builder) {
 fn traffic(builder: &mut Builder, length_ns: u64) -> Range<u64> {
     let hosts = builder.workload.topology.hosts();
     let popularity = Popularity::zipf(0..hosts, Popularity::skew_for(hosts, 10.0), &mut builder.rng);
-    let lone = builder.phase(Load::Lone, SECOND / 2);
+    let lone = builder.phase(Load::Lone, 200 * MS);
     let flood = builder.phase(Load::Flood, length_ns);
     let busy_hosts = f64::from(hosts) * PEAK_NS as f64 / length_ns as f64;
 
@@ -55,7 +55,7 @@ fn traffic(builder: &mut Builder, length_ns: u64) -> Range<u64> {
     let steady = mean * 18.0 / 19.0;
     let middle = flood.start + length_ns / 2;
     let starts = [
-        builder.every(500 * US, lone),
+        builder.every(200 * US, lone),
         builder.poisson(steady, flood.clone()),
         builder.poisson(2.0 * mean - steady, middle..middle + length_ns / 20),
     ];
