@@ -1,1 +1,78 @@
-//! The Lanebreak protocol.
+//! The Lanebreak protocol, with no I/O, clock, thread or `unsafe`.
+//!
+//! An endpoint is two state machines that share nothing:
+//!
+//! - [`Express`] owns sessions, calls and short messages, and gives every verdict.
+//! - [`Bulk`] moves the long messages that the express lane has announced: grants, pacing, reassembly.
+//!
+//! Inputs are `handle_*`, outputs are `poll_*`, and time is an argument. Whoever drives the lanes carries
+//! [`ToBulk`] and [`ToExpress`] between them, in order. One turn of a lane is:
+//!
+//! 1. `handle_handoff` for all that the other lane has left, then `handle_packet` for all that has arrived;
+//! 2. `handle_timeout`, last, so that what sat in the socket is not taken for lost;
+//! 3. `poll_event` (express) and `poll_handoff` until they are empty, then `poll_transmit` likewise;
+//! 4. sleep until `poll_timeout` at the latest.
+//!
+//! `docs/protocol.md` is the specification. Comments and tests cite its rules, such as "rule O2".
+
+#![forbid(unsafe_code)]
+
+mod bulk;
+mod config;
+mod counters;
+mod crypto;
+mod express;
+mod failure;
+mod handoff;
+mod ranges;
+mod rtt;
+mod timers;
+mod units;
+mod wire;
+
+#[cfg(test)]
+mod tests;
+
+pub use bulk::{Buffer, Bulk, Heap, Load, Memory};
+pub use config::{Config, ConfigError, Tuning};
+pub use counters::Counters;
+pub use crypto::{Key, Keys, ParseKeyError};
+pub use express::{Answer, CallHandle, Event, Express, NewCall, Request, RequestId};
+pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
+pub use handoff::{ToBulk, ToExpress};
+pub use units::{Method, Priority, Rate, Time};
+pub use wire::{Transmit, VERSION};
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The longest message.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// The longest that a call may run. The promise is two seconds; the rest is slack for a late timer.
+pub const MAX_TIMEOUT: Duration = Duration::from_millis(1_950);
+
+/// The size of the buffer that `poll_transmit` fills: the most that one UDP send can carry.
+pub const MAX_BATCH_BYTES: usize = 65_507;
+
+/// A message went this long without a new byte, counted from when it was ready to send.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    /// The message's sender.
+    pub peer: SocketAddr,
+    /// The wait, which has just ended.
+    pub length: Duration,
+}
+
+impl Stall {
+    /// Shorter waits are not worth a report.
+    fn worth_telling(peer: SocketAddr, length: Duration) -> Option<Self> {
+        (length >= Duration::from_millis(1)).then_some(Self { peer, length })
+    }
+}
+
+/// Where the bulk lane of the endpoint at `address` listens (rule W1).
+pub fn bulk_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_port(address.port().wrapping_add(1));
+    address
+}

@@ -1,0 +1,54 @@
+//! Where arriving long messages go. The driver supplies it, since good large buffers take system calls.
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+/// Room for one message. Until it is finished it may hold anything, forged bytes included.
+pub trait Buffer: Debug + Send {
+    /// The longest message that fits.
+    fn capacity(&self) -> usize;
+
+    /// Some of the room, to write into.
+    fn window(&mut self, range: Range<usize>) -> &mut [u8];
+
+    /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
+    fn finish(self: Box<Self>, length: usize) -> Bytes;
+}
+
+/// A source of buffers.
+pub trait Memory: Send {
+    /// A buffer with at least this capacity.
+    fn allocate(&mut self, bytes: usize) -> Box<dyn Buffer>;
+
+    /// Takes a message that the protocol has done with, which may be slow to free.
+    fn release(&mut self, message: Bytes) {
+        drop(message);
+    }
+}
+
+/// Memory from the global allocator.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Heap;
+
+impl Memory for Heap {
+    fn allocate(&mut self, bytes: usize) -> Box<dyn Buffer> {
+        Box::new(vec![0; bytes])
+    }
+}
+
+impl Buffer for Vec<u8> {
+    fn capacity(&self) -> usize {
+        self.len()
+    }
+
+    fn window(&mut self, range: Range<usize>) -> &mut [u8] {
+        &mut self[range]
+    }
+
+    fn finish(mut self: Box<Self>, length: usize) -> Bytes {
+        self.truncate(length);
+        Bytes::from(*self)
+    }
+}

@@ -1,0 +1,136 @@
+//! Policy: which long message goes next, and which cannot go at all (rules A1 to A3).
+//!
+//! Shortest first is best for everyone until it costs somebody a deadline. So from time to time the messages are
+//! laid end to end in order of deadline. One with little time to spare then moves up, along with all that are due
+//! before it. One that does not fit moves to the back, where it cannot make the others late too.
+//! Receivers and senders plan alike.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::units::{Rate, Time};
+
+/// How often a lane with messages plans.
+pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
+/// A pressed message goes ahead of all that are longer than this. Smaller ones cost it little.
+const PRESSED_RANK_BYTES: usize = 64_000;
+/// The parts of a message's allowed time that must be to spare, or it is pressed, or critical.
+/// The first is generous because the handler and the response have to fit in as well.
+const PRESSED_BELOW: f64 = 0.35;
+const CRITICAL_BELOW: f64 = 0.05;
+/// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
+const CAUTION: f64 = 0.92;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// Does not fit at the present rate.
+    Deferred,
+    #[default]
+    Relaxed,
+    Pressed,
+    Critical,
+}
+
+/// Lower goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank(usize, Time);
+
+impl Urgency {
+    pub fn rank(self, remaining_bytes: usize, deadline: Time) -> Rank {
+        let bytes = match self {
+            Self::Deferred => usize::MAX / 2 + remaining_bytes,
+            Self::Relaxed => remaining_bytes,
+            Self::Pressed => remaining_bytes.min(PRESSED_RANK_BYTES),
+            Self::Critical => 0,
+        };
+        Rank(bytes, deadline)
+    }
+}
+
+/// Moves a message within a list ordered by rank, or onto or off it.
+pub(super) fn relist<K: Ord>(list: &mut BTreeSet<(Rank, K)>, old: Option<(Rank, K)>, new: Option<(Rank, K)>) {
+    if old != new {
+        old.map(|entry| list.remove(&entry));
+        list.extend(new);
+    }
+}
+
+/// What one message needs of the link.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim<K> {
+    pub key: K,
+    pub bytes: usize,
+    pub began: Time,
+    pub deadline: Time,
+}
+
+impl<K> Claim<K> {
+    fn allowed(&self) -> Duration {
+        self.deadline - self.began
+    }
+}
+
+/// The messages that compete for one link, in order of deadline.
+pub(super) struct Plan<K> {
+    now: Time,
+    claims: Vec<Claim<K>>,
+}
+
+impl<K: Copy + Ord> Plan<K> {
+    pub fn new(now: Time, claims: impl Iterator<Item = Claim<K>>) -> Self {
+        let mut claims: Vec<_> = claims.collect();
+        claims.sort_unstable_by_key(|claim| (claim.deadline, claim.key));
+        Self { now, claims }
+    }
+
+    /// How long to leave before planning again, so that planning stays a small part of the work.
+    pub fn good_for(&self) -> Duration {
+        PLAN_EVERY.max(Duration::from_micros(5) * self.claims.len() as u32)
+    }
+
+    /// How urgent each message is, if the link gives `rate`.
+    pub fn urgencies(&self, rate: Rate) -> impl Iterator<Item = (K, Urgency)> {
+        let spare: Vec<_> = self.spare_times(rate, 1.0).collect();
+        self.claims.iter().zip(spare).rev().scan(Urgency::Relaxed, |later, (claim, spare)| {
+            let own = match spare {
+                None => return Some((claim.key, Urgency::Deferred)),
+                Some(spare) if spare < claim.allowed().mul_f64(CRITICAL_BELOW) => Urgency::Critical,
+                Some(spare) if spare < claim.allowed().mul_f64(PRESSED_BELOW) => Urgency::Pressed,
+                Some(_) => Urgency::Relaxed,
+            };
+            *later = own.max(*later);
+            Some((claim.key, *later))
+        })
+    }
+
+    /// The messages to refuse if the link can give no more than `rate`. None, if all of them fit.
+    pub fn misfits(&self, rate: Rate) -> Vec<K> {
+        if self.spare_times(rate, 1.0).all(|spare| spare.is_some()) {
+            return Vec::new();
+        }
+        let spare = self.spare_times(rate, CAUTION);
+        self.claims
+            .iter()
+            .zip(spare)
+            .filter(|(_, spare)| spare.is_none())
+            .map(|(claim, _)| claim.key)
+            .collect()
+    }
+
+    /// A guess at when a message refused now would find room.
+    pub fn retry_after(&self, rate: Rate) -> Duration {
+        (rate.time_for(self.claims.iter().map(|claim| claim.bytes).sum()) / 2).min(crate::MAX_TIMEOUT)
+    }
+
+    /// For each claim, how long before its deadline it would finish. `None` if it would not; it then takes no time.
+    fn spare_times(&self, rate: Rate, caution: f64) -> impl Iterator<Item = Option<Duration>> {
+        self.claims.iter().scan(0, move |ahead, claim| {
+            let left = claim.deadline - self.now;
+            let newcomer = left > claim.allowed() / 2;
+            let rate = if newcomer { rate.times(caution) } else { rate };
+            let spare = left.checked_sub(rate.time_for(*ahead + claim.bytes));
+            *ahead += if spare.is_some() { claim.bytes } else { 0 };
+            Some(spare)
+        })
+    }
+}

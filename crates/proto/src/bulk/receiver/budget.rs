@@ -1,0 +1,196 @@
+//! Policy: how many bytes may be granted and not yet received, over all senders (rules B1 to B3).
+//!
+//! The ceiling is one bandwidth-delay product plus a fixed headroom, so a receiver that is alone behind its port
+//! can never queue more than the headroom there. Below the ceiling the budget is a congestion window, for what a
+//! receiver cannot see: a crowded uplink, or neighbours behind the same port. It answers to ECN marks, and where
+//! there are none, to a standing delay and to heavy loss.
+
+use std::time::Duration;
+
+use crate::config::Config;
+use crate::units::{Rate, Time};
+
+/// The queue that keeps the link full while a thread is late. A quarter of a 1 MB port.
+const HEADROOM_BYTES: usize = 256_000;
+const FIRST_BYTES: usize = 96_000;
+const MIN_PACKETS: usize = 4;
+/// A standing queue may add this much delay, or one round trip if that is more.
+const TARGET_DELAY: Duration = Duration::from_micros(300);
+/// Less loss than this is taken for a bad link, which a smaller budget would not mend.
+const TOLERATED_LOSS: f64 = 0.06;
+/// The weight of each round in the averages of marks and loss.
+const GAIN: f64 = 0.125;
+/// After this many rounds with no sign of congestion, growth turns from additive to multiplicative.
+const CALM_ROUNDS: u32 = 8;
+/// The shortest time over which a delivery rate is measured.
+const RATE_SPAN: Duration = Duration::from_millis(1);
+
+/// What happened from when a grant was made until it was answered.
+#[derive(Debug, Default)]
+struct Round {
+    began: Time,
+    received: usize,
+    marked: usize,
+    lost: usize,
+    /// The least is the queue that stands. The rest is jitter, which calls for more credit, not less.
+    least_delay: Option<Duration>,
+    /// More would have been granted if it could.
+    limited: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Budget {
+    fixed: Option<usize>,
+    stated_rate: Option<Rate>,
+    packet_bytes: usize,
+    socket_bytes: usize,
+    window: usize,
+    /// Below this the window doubles each round.
+    doubling_until: usize,
+    calm_rounds: u32,
+    marked_part: f64,
+    lost_part: f64,
+    round: Round,
+    /// Of the senders' paths when empty, weighted by their traffic.
+    base_rtt: Option<Duration>,
+    /// The latest delivery rates, and the one being measured.
+    rates: [Option<Rate>; 8],
+    measuring: (Time, usize),
+    /// This lane's part of the endpoint's link.
+    share: f64,
+}
+
+impl Budget {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            fixed: config.tuning.fixed_budget_bytes,
+            stated_rate: config.goodput(),
+            packet_bytes: config.mtu,
+            socket_bytes: config.socket_bytes,
+            window: FIRST_BYTES,
+            doubling_until: usize::MAX,
+            calm_rounds: 0,
+            marked_part: 1.0,
+            lost_part: 0.0,
+            round: Round::default(),
+            base_rtt: None,
+            rates: [None; 8],
+            measuring: (Time(0), 0),
+            share: 1.0,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = self.fixed.map_or(self.window, |fixed| (fixed as f64 * self.share) as usize);
+        bytes.min(self.socket_bytes).max(MIN_PACKETS * self.packet_bytes)
+    }
+
+    /// The most for one sender. The rest goes to the next, who fills the link if the first is slow.
+    pub fn sender_bytes(&self) -> usize {
+        self.bytes() - (self.bytes() / 4).min(HEADROOM_BYTES / 3)
+    }
+
+    /// The most for one grant: small enough that several are always under way.
+    pub fn grant_bytes(&self) -> usize {
+        (self.bytes() / 6).clamp(self.packet_bytes, 63_000)
+    }
+
+    pub fn base_rtt(&self) -> Option<Duration> {
+        self.base_rtt
+    }
+
+    /// The best delivery rate of late, or the stated one if that is more.
+    pub fn rate(&self) -> Option<Rate> {
+        self.rates
+            .iter()
+            .flatten()
+            .copied()
+            .chain(self.stated_rate.map(|rate| rate.times(self.share)))
+            .reduce(Rate::max)
+    }
+
+    /// The rate at which to hand out a budget too large for the port to take in one lump.
+    pub fn pace(&self) -> Option<(Rate, Duration)> {
+        let rate =
+            Rate::of(self.bytes(), self.base_rtt.filter(|_| self.bytes() > 2 * HEADROOM_BYTES)?).times(1.1);
+        Some((rate, rate.time_for(HEADROOM_BYTES)))
+    }
+
+    pub fn set_share(&mut self, share: f64) {
+        self.share = share;
+    }
+
+    pub fn on_limited(&mut self) {
+        self.round.limited = true;
+    }
+
+    pub fn on_data(&mut self, bytes: usize, marked: bool) {
+        self.round.received += bytes;
+        self.round.marked += if marked { bytes } else { 0 };
+        self.measuring.1 += bytes;
+    }
+
+    pub fn on_loss(&mut self, bytes: usize) {
+        self.round.lost += bytes;
+    }
+
+    /// Credit has run out with nothing arriving from anyone. It may all still come, so do not replace all of it.
+    pub fn on_silence(&mut self) {
+        self.doubling_until = self.doubling_until.max(self.window);
+        self.window = (self.window / 2).max(MIN_PACKETS * self.packet_bytes);
+    }
+
+    /// A grant made at `issued` has been answered, `delay` later than on its path's `base` round trip.
+    pub fn on_answer(&mut self, now: Time, issued: Time, base: Duration, delay: Duration) {
+        self.base_rtt = Some(self.base_rtt.map_or(base, |old| (old * 7 + base) / 8));
+        self.round.least_delay = Some(self.round.least_delay.map_or(delay, |least| least.min(delay)));
+        if now - self.measuring.0 >= RATE_SPAN.max(base) {
+            self.rates.rotate_right(1);
+            self.rates[0] = Some(Rate::of(self.measuring.1, now - self.measuring.0));
+            self.measuring = (now, 0);
+        }
+        if issued >= self.round.began {
+            let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
+            self.adjust(&round, self.base_rtt.unwrap_or(base));
+        }
+    }
+
+    fn adjust(&mut self, round: &Round, base: Duration) {
+        let total = (round.received + round.lost).max(1) as f64;
+        self.marked_part += GAIN * (round.marked as f64 / total - self.marked_part);
+        self.lost_part += GAIN * (round.lost as f64 / total - self.lost_part);
+        let (delay, target) = (round.least_delay.unwrap_or_default(), TARGET_DELAY.max(base));
+
+        let by_marks = if round.marked > 0 { 1.0 - self.marked_part / 2.0 } else { 1.0 };
+        let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
+        let by_loss = if round.lost > 0 && self.lost_part > TOLERATED_LOSS { 0.7 } else { 1.0 };
+        let cut = by_marks.min(by_delay).min(by_loss);
+        if cut < 1.0 {
+            self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);
+            (self.doubling_until, self.calm_rounds) = (0, 0);
+        } else if round.limited {
+            self.calm_rounds += 1;
+            self.window += self.growth(delay < target / 4);
+        }
+        self.window = self.window.min(self.ceiling(base, delay));
+    }
+
+    fn growth(&self, queue_is_short: bool) -> usize {
+        let step = 2 * self.packet_bytes;
+        if self.window < self.doubling_until {
+            self.window.min(self.doubling_until - self.window).max(step)
+        } else if queue_is_short && self.calm_rounds > CALM_ROUNDS {
+            (self.window / 8).max(step)
+        } else {
+            step
+        }
+    }
+
+    fn ceiling(&self, base: Duration, delay: Duration) -> usize {
+        let product = self.rate().map_or(0, |rate| rate.bytes_in(base));
+        // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
+        let untried = self.stated_rate.is_none() && self.doubling_until == usize::MAX && delay < base / 16;
+        (product * if untried { 3 } else { 1 } + (HEADROOM_BYTES as f64 * self.share) as usize)
+            .min(self.socket_bytes)
+    }
+}

@@ -1,0 +1,90 @@
+//! Policy: when a granted chunk that has not come is taken for lost (rules G6 and G7).
+
+use std::time::Duration;
+
+use crate::rtt::Rtt;
+use crate::units::{Priority, Time};
+
+/// The least wait for a silent sender, beyond its path's round trip. Waiting too little costs few duplicates,
+/// since only one chunk is asked for again until the sender has answered.
+const MIN_SILENCE: Duration = Duration::from_micros(500);
+/// The round trip to assume before any has been measured. A late answer corrects it.
+const FIRST_RTT: Duration = Duration::from_millis(1);
+/// The most that a sender is waited for.
+pub(super) const MAX_SILENCE: Duration = Duration::from_millis(20);
+const MIN_REORDER: Duration = Duration::from_micros(50);
+
+#[derive(Debug)]
+pub(super) struct Delays {
+    fixed: Option<Duration>,
+    /// The least round trip ever seen to anyone.
+    least: Duration,
+    /// What queues add to a round trip.
+    queueing: Rtt,
+    /// What queues and senders add together.
+    waiting: Rtt,
+    reorder: Duration,
+    /// When data last arrived at each level.
+    arrived_at: [Time; Priority::COUNT],
+}
+
+impl Delays {
+    pub fn new(fixed: Option<Duration>) -> Self {
+        Self {
+            fixed,
+            least: Duration::MAX,
+            queueing: Rtt::new(Duration::ZERO),
+            waiting: Rtt::new(Duration::ZERO),
+            reorder: MIN_REORDER,
+            arrived_at: [Time(0); Priority::COUNT],
+        }
+    }
+
+    /// Takes a grant's round trip, of which the sender took `held`. Returns the path's new base round trip.
+    pub fn on_answer(&mut self, total: Duration, held: Duration, base: Option<Duration>) -> Duration {
+        let rtt = total.saturating_sub(held).max(Duration::from_micros(1));
+        self.least = self.least.min(rtt);
+        // A path first seen through our own queue must not take that queue for distance, or the queue would grow.
+        let base =
+            base.unwrap_or_else(|| rtt.saturating_sub(self.queueing.smoothed()).max(self.least)).min(rtt);
+        self.queueing.sample(rtt - base);
+        self.waiting.sample(total.saturating_sub(base));
+        base
+    }
+
+    pub fn on_data(&mut self, now: Time, priority: Priority) {
+        self.arrived_at[priority.level()] = now;
+    }
+
+    pub fn on_loss(&mut self) {
+        self.reorder = (self.reorder - self.reorder / 16).max(MIN_REORDER);
+    }
+
+    /// A chunk that was overtaken has turned up after all.
+    pub fn on_reordering(&mut self) {
+        self.reorder = (self.reorder + self.reorder / 4).min(MAX_SILENCE / 4);
+    }
+
+    /// How long to wait for a chunk that a later one has overtaken.
+    pub fn reorder(&self) -> Duration {
+        self.fixed.unwrap_or(self.reorder)
+    }
+
+    /// How long to wait for a sender, at `base` round trip, that has let `strikes` waits pass already.
+    pub fn silence(&self, base: Option<Duration>, strikes: u32) -> Duration {
+        let base = base.unwrap_or(FIRST_RTT);
+        let first = self.fixed.unwrap_or(self.waiting.upper().max(MIN_SILENCE).max(base / 2));
+        base + (first * (1 << strikes.min(6))).min(MAX_SILENCE)
+    }
+
+    /// When data last arrived at `priority` or below.
+    pub fn served_at(&self, priority: Priority) -> Time {
+        self.arrived_at[..=priority.level()].iter().copied().max().unwrap_or_default()
+    }
+
+    /// Whether higher levels have kept the port busy for the past `wait`, so that silence at this one means nothing.
+    pub fn is_starved(&self, now: Time, priority: Priority, wait: Duration) -> bool {
+        let above = self.arrived_at[priority.level()..].iter().skip(1).any(|&at| now < at + wait / 8);
+        above && now >= self.served_at(priority) + wait / 2
+    }
+}

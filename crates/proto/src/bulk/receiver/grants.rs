@@ -1,0 +1,143 @@
+//! Handing out credit: to the best message whose sender has room, within the budget (rules G3 to G5).
+//!
+//! Nudges go beside that. They are single chunks, outside the budget and at a capped rate, that keep a waiting
+//! message moving and find out whether a silent sender is back.
+
+use std::time::Duration;
+
+use super::inbound::Ask;
+use super::{InboundKey, Receiver};
+use crate::bulk::{Shared, share_of_link};
+use crate::units::{Priority, Rate, Time};
+
+/// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
+const NUDGE_PART: f64 = 0.125;
+const NUDGE_CYCLE: Duration = Duration::from_millis(250);
+const NUDGE_BURST_PACKETS: usize = 8;
+/// With no scheduled data for this long, short calls may be filling the link.
+const SHUT_AFTER: Duration = Duration::from_millis(10);
+/// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
+const TRY_SHUT_EVERY: Duration = Duration::from_millis(4);
+
+impl Receiver {
+    pub fn grant(&mut self, now: Time, shared: &mut Shared) {
+        self.settle_all();
+        self.paced_until = Time::NEVER;
+        if self.messages.is_empty() {
+            return self.admission.spoil_sample();
+        }
+        self.budget.set_share(share_of_link(self.total.remaining_bytes, shared.siblings.inbound_bytes));
+        self.send_nudges(now, shared);
+        while let Some(&(_, key)) = self.candidates.first()
+            && self.grant_to(now, key, shared)
+        {}
+        if self.wanting == 0 {
+            self.admission.spoil_sample();
+        }
+    }
+
+    /// Gives the best candidate one grant, or takes it off the list. Returns whether another could have one now.
+    fn grant_to(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> bool {
+        let patience = self.patience(key);
+        let message = &mut self.messages[key];
+        let Some(path) = self.paths.get_mut(&message.identity.peer) else { return false };
+        let chunk_bytes = message.identity.layout.chunk_bytes;
+        // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
+        // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
+        let window = if path.heard_at < self.doubt_at { 0 } else { path.window(self.budget.sender_bytes()) };
+        let count =
+            (self.budget.grant_bytes().min(window) / chunk_bytes).clamp(1, message.ledger.ungranted());
+        let bytes = count * chunk_bytes;
+
+        if path.credit_bytes > 0 && path.credit_bytes + bytes > window {
+            // It is listed again when some of its credit is spent or taken back.
+            path.listed.take().map(|entry| self.candidates.remove(&entry));
+            self.budget.on_limited();
+            return true;
+        }
+        if self.total.credit_bytes > 0 && self.total.credit_bytes + bytes > self.budget.bytes() {
+            self.budget.on_limited();
+            return false;
+        }
+        let pace = self.budget.pace();
+        if let Some(at) = pace.map(|(_, burst)| self.grant_pacer.ready_at(burst)).filter(|&at| at > now) {
+            self.paced_until = self.paced_until.min(at);
+            self.budget.on_limited();
+            return false;
+        }
+        if message.storage.is_staged() && window > 0 {
+            let (length, limit) = (message.identity.layout.length, shared.config.memory_bytes);
+            let [all, own] =
+                [self.total.held_bytes, path.held_bytes].map(|held| held - message.booked.held_bytes);
+            // What is only staged must not keep a message out for good, so the first always fits.
+            if (all + length > limit && all > limit / 8) || (own + length > limit / 2 && own > limit / 8) {
+                message.short_of_memory = true;
+                self.short_of_memory.push(key);
+                shared.counters.memory_waits += 1;
+                self.settle(key);
+                return true;
+            }
+            message.storage.reserve(length, &mut *shared.memory);
+        }
+        let granted =
+            message.grant(now, Ask { count, priority: message.priority(), nudge: false, patience }, shared);
+        if let Some((rate, _)) = pace {
+            self.grant_pacer.charge(now, granted, rate);
+        }
+        self.settle(key);
+        true
+    }
+
+    /// Lets the messages that were waiting for memory try again.
+    pub(super) fn offer_memory(&mut self) {
+        for key in std::mem::take(&mut self.short_of_memory) {
+            if let Some(message) = self.messages.get_mut(key) {
+                message.short_of_memory = false;
+                self.settle(key);
+            }
+        }
+    }
+
+    fn send_nudges(&mut self, now: Time, shared: &mut Shared) {
+        while let Some(&key) = self.nudges.front() {
+            let needed = Rate::of(self.messages.len() * shared.config.mtu, NUDGE_CYCLE);
+            let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).max(needed));
+            let ready_at = self.nudge_pacer.ready_at(rate.time_for(NUDGE_BURST_PACKETS * shared.config.mtu));
+            if ready_at > now {
+                self.paced_until = ready_at;
+                return;
+            }
+            self.nudges.pop_front();
+            // It may have been granted to in earnest while it was queued.
+            if self.messages.get(key).is_some_and(|message| message.nudge_at == Time::NEVER) {
+                let bytes = self.nudge(now, key, shared);
+                self.nudge_pacer.charge(now, bytes, rate);
+            }
+        }
+    }
+
+    fn nudge(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> usize {
+        let patience = self.patience(key);
+        let message = &mut self.messages[key];
+        message.nudge_at = now;
+        let mut bytes = 0;
+        if message.ledger.oldest().is_none() {
+            let seem_open = now < self.delays.served_at(Priority::TOP_SCHEDULED) + SHUT_AFTER;
+            let may_try = seem_open || now >= self.tried_scheduled_at + TRY_SHUT_EVERY;
+            let scheduled = may_try && (message.strikes == 0 || message.strikes % 2 == 1);
+            if scheduled && !seem_open {
+                self.tried_scheduled_at = now;
+            }
+            let priority = if scheduled { Priority::TOP_SCHEDULED } else { Priority::TOP };
+            bytes = message.grant(now, Ask { count: 1, priority, nudge: true, patience }, shared);
+            shared.counters.nudges_sent += 1;
+        }
+        self.settle(key);
+        bytes
+    }
+
+    /// Well short of what we would wait, so that credit comes back before it has to be taken.
+    fn patience(&self, key: InboundKey) -> Duration {
+        self.delays.silence(self.base_rtt(&self.messages[key]), 0) / 3
+    }
+}

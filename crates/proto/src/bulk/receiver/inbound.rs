@@ -1,0 +1,124 @@
+//! One long message on its way to us.
+
+use std::time::Duration;
+
+use super::ledger::Ledger;
+use super::storage::Storage;
+use crate::bulk::plan::{Rank, Urgency};
+use crate::bulk::{Identity, Shared};
+use crate::units::{GrantNumber, Priority, Time};
+use crate::wire::bulk::Grant;
+
+/// A message that has had no new byte for this long is nudged. The promise's aim is 100 ms.
+pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(30);
+/// Scheduled data rides the top scheduled level, one lower for each of these that its message is longer than.
+/// The level goes by length, not by rank, so that it seldom changes under packets that are already queued.
+const CUTOFFS_BYTES: [usize; 2] = [200_000, 2_000_000];
+
+pub(super) struct Inbound {
+    pub identity: Identity,
+    pub ledger: Ledger,
+    pub storage: Storage,
+    pub urgency: Urgency,
+    /// Waits that have passed with no answer at a scheduled level. While there are any, it gets only nudges.
+    pub strikes: u32,
+    /// Its sender has better things to send, and will say when that changes. Meanwhile it gets only nudges.
+    pub parked: bool,
+    /// The sender has said so for every grant below this, so news that it was busy then is stale.
+    pub ready_below: GrantNumber,
+    pub short_of_memory: bool,
+    /// When it last got a new byte.
+    pub progress_at: Time,
+    /// When to nudge it, if it has no open grant by then. `NEVER` while it is queued for one.
+    pub nudge_at: Time,
+    pub due: Time,
+    /// What the receiver's totals and lists include of it. [`Receiver::settle`](super::Receiver::settle) keeps this up.
+    pub booked: Booked,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Booked {
+    pub credit_bytes: usize,
+    pub held_bytes: usize,
+    pub remaining_bytes: usize,
+    pub rank: Option<Rank>,
+}
+
+impl Inbound {
+    pub fn new(now: Time, identity: Identity, storage: Storage) -> Self {
+        // Messages that were announced together are not nudged together.
+        let first_nudge = NUDGE_AFTER * (256 + (identity.tag.0 % 768) as u32) / 1_024;
+        Self {
+            ledger: Ledger::new(identity.layout.end()),
+            identity,
+            storage,
+            urgency: Urgency::default(),
+            strikes: 0,
+            parked: false,
+            ready_below: GrantNumber(0),
+            short_of_memory: false,
+            progress_at: now,
+            nudge_at: now + first_nudge,
+            due: Time::NEVER,
+            booked: Booked::default(),
+        }
+    }
+
+    pub fn remaining_bytes(&self) -> usize {
+        self.ledger.missing() * self.identity.layout.chunk_bytes
+    }
+
+    /// What the receiver's totals and lists should include of it now.
+    pub fn booking(&self) -> Booked {
+        let wants_credit =
+            self.ledger.ungranted() > 0 && self.strikes == 0 && !self.parked && !self.short_of_memory;
+        Booked {
+            credit_bytes: self.ledger.credit() * self.identity.layout.chunk_bytes,
+            held_bytes: self.storage.held_bytes(),
+            remaining_bytes: self.remaining_bytes(),
+            rank: wants_credit.then(|| self.urgency.rank(self.remaining_bytes(), self.identity.deadline)),
+        }
+    }
+
+    /// The level for its next grant (rule G4).
+    pub fn priority(&self) -> Priority {
+        if self.urgency >= Urgency::Pressed || self.ledger.has_lost() {
+            return Priority::TOP_SCHEDULED;
+        }
+        Priority::TOP_SCHEDULED
+            .lowered(CUTOFFS_BYTES.iter().filter(|&&cutoff| self.identity.layout.length > cutoff).count())
+    }
+
+    /// Asks for up to `count` more chunks. Returns how many bytes that is.
+    pub fn grant(&mut self, now: Time, ask: Ask, shared: &mut Shared) -> usize {
+        let Ask { count, priority, nudge, patience } = ask;
+        let open = self.ledger.grant(now, count, priority, nudge);
+        self.storage.extend_to(self.identity.layout.offset(open.chunks.end()));
+        let void_below = self.ledger.oldest().map_or(open.number, |oldest| oldest.number);
+        let grant = Grant { number: open.number, chunks: open.chunks, priority, nudge, void_below, patience };
+        shared.send_grant(&self.identity, &grant);
+        open.chunks.len() * self.identity.layout.chunk_bytes
+    }
+
+    /// Takes note that the sender was busy when it had grant `number`.
+    pub fn park(&mut self, number: GrantNumber) {
+        self.parked |= number >= self.ready_below;
+    }
+
+    /// Takes note that the sender was ready when it had grant `number`.
+    pub fn unpark(&mut self, number: GrantNumber) {
+        if number >= self.ready_below {
+            self.ready_below = GrantNumber(number.0.saturating_add(1));
+            self.parked = false;
+        }
+    }
+}
+
+/// The terms of a grant, without its chunks.
+#[derive(Clone, Copy)]
+pub(super) struct Ask {
+    pub count: usize,
+    pub priority: Priority,
+    pub nudge: bool,
+    pub patience: Duration,
+}

@@ -1,0 +1,217 @@
+//! Where each missing chunk of one message stands.
+//!
+//! A chunk that has not arrived is in exactly one place: not yet granted, in one open grant, or lost and waiting
+//! to be granted again. A chunk that is in none has arrived. So a duplicate is known without a bitmap, and a
+//! resend needs no mechanism of its own.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::ranges::Ranges;
+use crate::units::{Chunk, Chunks, GrantNumber, Priority, Time};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct OpenGrant {
+    pub number: GrantNumber,
+    /// Those that are still to come.
+    pub chunks: Chunks,
+    pub priority: Priority,
+    pub issued: Time,
+    /// Nudges are outside the budget.
+    pub nudge: bool,
+    answered: bool,
+    /// When something that was sent after its missing chunks arrived.
+    overtaken_at: Time,
+}
+
+/// What a chunk's arrival shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    /// It is the first answer to a grant made at this time.
+    First(Time),
+    Further,
+    /// Its grant had been given up. If this is the first sign of that grant, when it was made.
+    Late(Option<Time>),
+}
+
+#[derive(Debug)]
+pub(super) struct Ledger {
+    /// The first chunk never granted.
+    next: Chunk,
+    end: Chunk,
+    /// In order of number.
+    open: VecDeque<OpenGrant>,
+    lost: Ranges,
+    next_number: GrantNumber,
+    /// The oldest grant given up unanswered, so that a late answer can still teach us to wait longer.
+    given_up: Option<(GrantNumber, Time)>,
+    missing: usize,
+    in_open_grants: usize,
+}
+
+impl Ledger {
+    pub fn new(end: Chunk) -> Self {
+        Self {
+            next: Chunk(0),
+            end,
+            open: VecDeque::new(),
+            lost: Ranges::default(),
+            next_number: GrantNumber(0),
+            given_up: None,
+            missing: end.0 as usize,
+            in_open_grants: 0,
+        }
+    }
+
+    /// How many chunks have not arrived.
+    pub fn missing(&self) -> usize {
+        self.missing
+    }
+
+    /// How many of them no open grant asks for.
+    pub fn ungranted(&self) -> usize {
+        self.missing - self.in_open_grants
+    }
+
+    /// How many of them count against the budget.
+    pub fn credit(&self) -> usize {
+        self.in_open_grants - usize::from(self.oldest().is_some_and(|grant| grant.nudge))
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.lost.pieces() > 0
+    }
+
+    pub fn oldest(&self) -> Option<&OpenGrant> {
+        self.open.front()
+    }
+
+    pub fn next_number(&self) -> GrantNumber {
+        self.next_number
+    }
+
+    /// Opens a grant for up to `count` chunks, lost ones first. There must be some [ungranted](Self::ungranted).
+    /// A nudge may be opened only when no other grant is.
+    pub fn grant(&mut self, now: Time, count: usize, priority: Priority, nudge: bool) -> OpenGrant {
+        let count = count.min(Chunks::SPAN as usize) as u32;
+        let chunks = self.take_lost(count).unwrap_or_else(|| {
+            let run = Chunks::run(self.next, count.min(self.end.0 - self.next.0));
+            self.next = run.end();
+            run
+        });
+        let number = self.next_number;
+        self.next_number.0 += 1;
+        self.in_open_grants += chunks.len();
+        let grant = OpenGrant {
+            number,
+            chunks,
+            priority,
+            issued: now,
+            nudge,
+            answered: false,
+            overtaken_at: Time::NEVER,
+        };
+        self.open.push_back(grant);
+        grant
+    }
+
+    fn take_lost(&mut self, count: u32) -> Option<Chunks> {
+        let first = self.lost.first()?.start;
+        let mut chunks = Chunks { first: Chunk(first as u32), bits: 0 };
+        while let Some(range) = self.lost.first() {
+            let room = u64::from(count) - chunks.len() as u64;
+            let end = range.end.min(first + u64::from(Chunks::SPAN)).min(range.start + room);
+            if end <= range.start {
+                break;
+            }
+            chunks.bits |= Chunks::run(Chunk(0), (end - range.start) as u32).bits << (range.start - first);
+            self.lost.remove(range.start..end);
+        }
+        Some(chunks)
+    }
+
+    /// Whether `chunk`, sent for grant `number`, is one that we lack and have asked for.
+    pub fn wants(&self, number: GrantNumber, chunk: Chunk) -> bool {
+        self.holder(number, chunk).is_some() || self.lost.contains(chunk.0.into())
+    }
+
+    /// Records a chunk that was [wanted](Self::wants).
+    pub fn arrive(&mut self, now: Time, number: GrantNumber, chunk: Chunk) -> Arrival {
+        self.missing -= 1;
+        let Some(at) = self.holder(number, chunk) else {
+            self.lost.remove(chunk.0.into()..u64::from(chunk.0) + 1);
+            return self.late(number);
+        };
+        let grant = &mut self.open[at];
+        let was_last = grant.chunks.end() == Chunk(chunk.0 + 1);
+        grant.chunks.remove(chunk);
+        self.in_open_grants -= 1;
+        let arrival = match *grant {
+            OpenGrant { number: own, .. } if own != number => self.late(number),
+            OpenGrant { answered, issued, priority, overtaken_at, .. } => {
+                grant.answered = true;
+                if was_last || overtaken_at != Time::NEVER {
+                    grant.overtaken_at = now;
+                }
+                if !answered {
+                    self.overtake(now, at, priority);
+                }
+                if answered { Arrival::Further } else { Arrival::First(issued) }
+            }
+        };
+        if self.open[at].chunks.is_empty() {
+            self.open.remove(at);
+        }
+        arrival
+    }
+
+    /// A sender serves grants in order, and a queue keeps order. But a lower queue may just be waiting (rule G6).
+    fn overtake(&mut self, now: Time, at: usize, priority: Priority) {
+        for earlier in self.open.range_mut(..at).filter(|earlier| earlier.priority >= priority) {
+            earlier.overtaken_at = earlier.overtaken_at.min(now);
+        }
+    }
+
+    fn late(&mut self, number: GrantNumber) -> Arrival {
+        Arrival::Late(self.given_up.take_if(|(given_up, _)| *given_up == number).map(|(_, issued)| issued))
+    }
+
+    fn holder(&self, number: GrantNumber, chunk: Chunk) -> Option<usize> {
+        let named = self.open.binary_search_by_key(&number, |grant| grant.number).ok();
+        let holds = |at: &usize| self.open[*at].chunks.contains(chunk);
+        named.filter(holds).or_else(|| (0..self.open.len()).find(holds))
+    }
+
+    /// When the first open grant was overtaken. Those that were stand near the front.
+    pub fn overtaken_at(&self) -> Time {
+        self.open.iter().take(16).map(|grant| grant.overtaken_at).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Gives up what was overtaken at least `wait` ago. Returns how many chunks that is.
+    pub fn lose_overtaken(&mut self, now: Time, wait: Duration) -> usize {
+        self.void(|grant| grant.overtaken_at + wait <= now)
+    }
+
+    /// Gives up the grants from `number` on. Returns how many chunks that is.
+    pub fn void_from(&mut self, number: GrantNumber) -> usize {
+        self.void(|grant| grant.number >= number)
+    }
+
+    fn void(&mut self, doomed: impl Fn(&OpenGrant) -> bool) -> usize {
+        let before = self.in_open_grants;
+        for grant in self.open.iter().filter(|grant| doomed(grant)) {
+            let mut chunks = grant.chunks;
+            while let Some(Chunk(chunk)) = chunks.pop_first() {
+                self.lost.insert(chunk.into()..u64::from(chunk) + 1);
+            }
+            self.in_open_grants -= grant.chunks.len();
+            if !grant.answered
+                && self.given_up.is_none_or(|(_, issued)| issued + Duration::from_millis(50) < grant.issued)
+            {
+                self.given_up = Some((grant.number, grant.issued));
+            }
+        }
+        self.open.retain(|grant| !doomed(grant));
+        before - self.in_open_grants
+    }
+}

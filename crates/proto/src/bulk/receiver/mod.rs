@@ -1,0 +1,306 @@
+//! The receiving half of the bulk lane: the messages, and the books that are kept over them.
+//!
+//! Whatever changes a message ends by calling [`Receiver::settle`], which alone touches the totals, the lists and
+//! the timer. `grants` hands out credit, `recovery` takes it back, and `admission` plans by deadline.
+
+mod admission;
+mod budget;
+mod delays;
+mod grants;
+mod inbound;
+mod ledger;
+mod path;
+mod recovery;
+mod storage;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use slotmap::SlotMap;
+
+use self::admission::Admission;
+use self::budget::Budget;
+use self::delays::Delays;
+use self::inbound::{Booked, Inbound, NUDGE_AFTER};
+use self::ledger::Arrival;
+use self::path::Path;
+use self::storage::Storage;
+use super::pacer::Pacer;
+use super::plan::{Rank, relist};
+use super::{Buffer, Identity, Shared};
+use crate::Stall;
+use crate::config::Config;
+use crate::handoff::{MessageId, Report};
+use crate::timers::Timers;
+use crate::units::{Priority, Tag, Time};
+use crate::wire::bulk::{Header, Packet};
+use crate::wire::{Dropped, kind};
+
+slotmap::new_key_type! {
+    struct InboundKey;
+}
+
+pub(super) struct Receiver {
+    messages: SlotMap<InboundKey, Inbound>,
+    by_tag: FxHashMap<Tag, InboundKey>,
+    by_id: FxHashMap<MessageId, InboundKey>,
+    paths: FxHashMap<SocketAddr, Path>,
+    /// The best message of each sender that may have room for a grant.
+    candidates: BTreeSet<(Rank, InboundKey)>,
+    /// The message that the latest packets were for. It is settled once for the whole batch.
+    unsettled: Option<InboundKey>,
+    nudges: VecDeque<InboundKey>,
+    short_of_memory: Vec<InboundKey>,
+    /// Sums over all messages.
+    total: Booked,
+    /// How many messages want credit, whether or not their senders have room.
+    wanting: usize,
+    /// When credit was last taken back. A sender not heard from since may be silent for the same reason.
+    doubt_at: Time,
+    /// When a nudge last tried the scheduled levels while they seemed shut.
+    tried_scheduled_at: Time,
+    budget: Budget,
+    delays: Delays,
+    admission: Admission,
+    grant_pacer: Pacer,
+    nudge_pacer: Pacer,
+    /// When one of those pacers will let more go.
+    paced_until: Time,
+    timers: Timers<InboundKey>,
+}
+
+impl Receiver {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            messages: SlotMap::with_key(),
+            by_tag: FxHashMap::default(),
+            by_id: FxHashMap::default(),
+            paths: FxHashMap::default(),
+            candidates: BTreeSet::new(),
+            unsettled: None,
+            nudges: VecDeque::new(),
+            short_of_memory: Vec::new(),
+            total: Booked::default(),
+            wanting: 0,
+            doubt_at: Time(0),
+            tried_scheduled_at: Time(0),
+            budget: Budget::new(config),
+            delays: Delays::new(config.tuning.fixed_resend),
+            admission: Admission::default(),
+            grant_pacer: Pacer::default(),
+            nudge_pacer: Pacer::default(),
+            paced_until: Time::NEVER,
+            timers: Timers::default(),
+        }
+    }
+
+    pub fn start(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        head: &[u8],
+        into: Option<Box<dyn Buffer>>,
+        shared: &mut Shared,
+    ) {
+        if into.is_none() && identity.layout.length > shared.config.memory_bytes {
+            return shared.report(identity.id, Report::TooLarge);
+        }
+        let (id, tag) = (identity.id, identity.tag);
+        let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now));
+        path.messages += 1;
+        path.heard_at = now;
+        let key = self.messages.insert(Inbound::new(now, identity, Storage::new(head, into)));
+        self.by_tag.insert(tag, key);
+        self.by_id.insert(id, key);
+        self.admission.begin(now);
+        self.settle(key);
+    }
+
+    pub fn stop(&mut self, now: Time, id: MessageId, shared: &mut Shared) {
+        if let Some(&key) = self.by_id.get(&id) {
+            self.remove(now, key, shared);
+        }
+    }
+
+    pub fn handle_data(
+        &mut self,
+        now: Time,
+        packet: &Packet<'_>,
+        marked: bool,
+        shared: &mut Shared,
+    ) -> Result<(), Dropped> {
+        let header = packet.header;
+        let key = self.find(header.tag())?;
+        let message = &mut self.messages[key];
+        if !message.ledger.wants(header.grant(), header.chunk()) {
+            return Err(Dropped::Replayed);
+        }
+        // A forgery scribbles only on a chunk that is still missing, and so will be written again.
+        let place = message.storage.window(message.identity.layout.bytes(header.chunk()));
+        packet.open(&message.identity.data, place)?;
+
+        let arrival = message.ledger.arrive(now, header.grant(), header.chunk());
+        if now != message.progress_at {
+            shared.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
+            message.progress_at = now;
+        }
+        shared.counters.bulk_bytes_received += packet.body.len() as u64;
+        shared.counters.chunks_marked += u64::from(marked);
+        shared.counters.chunks_late += u64::from(matches!(arrival, Arrival::Late(_)));
+        self.budget.on_data(packet.body.len(), marked);
+        self.learn(now, key, header, arrival, marked);
+
+        if self.messages[key].ledger.missing() == 0
+            && let Some(Inbound { identity, ledger, storage, .. }) = self.remove(now, key, shared)
+        {
+            shared.send_bare(&identity, kind::DONE, ledger.next_number());
+            shared.report(identity.id, Report::Received(storage.finish(identity.layout.length)));
+        }
+        Ok(())
+    }
+
+    /// Takes from a chunk what it shows about its sender and its path.
+    fn learn(&mut self, now: Time, key: InboundKey, header: &Header, arrival: Arrival, marked: bool) {
+        let message = &mut self.messages[key];
+        let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
+        path.on_data(marked);
+        self.delays.on_data(now, header.priority());
+        if arrival == Arrival::Late(None) && message.strikes == 0 && !message.parked {
+            self.delays.on_reordering();
+        }
+        if let Arrival::First(issued) | Arrival::Late(Some(issued)) = arrival {
+            let base = self.delays.on_answer(now - issued, header.held(), path.base_rtt);
+            path.base_rtt = Some(base);
+            path.on_answer(now, issued);
+            if !header.is_nudge() {
+                self.budget.on_answer(now, issued, base, (now - issued).saturating_sub(header.held() + base));
+            }
+        }
+        match header.sender_is_busy() {
+            true => message.park(header.grant()),
+            false if header.is_nudge() => message.unpark(header.grant()),
+            false => {}
+        }
+        let mut rest = NUDGE_AFTER;
+        if header.priority() < Priority::TOP {
+            (path.heard_at, message.strikes) = (now, 0);
+        } else if message.strikes > 0 {
+            // The sender lives, but the scheduled levels may still be shut. The next nudge tries them.
+            message.strikes |= 1;
+            rest = self.delays.silence(path.base_rtt, message.strikes);
+        }
+        message.nudge_at = now + rest;
+    }
+
+    /// Takes `BUSY` or `READY` (rule G8).
+    pub fn handle_signal(
+        &mut self,
+        now: Time,
+        packet: &Packet<'_>,
+        shared: &mut Shared,
+    ) -> Result<(), Dropped> {
+        let key = self.find(packet.header.tag())?;
+        let message = &mut self.messages[key];
+        packet.open(&message.identity.data, &mut [])?;
+        let number = packet.header.grant();
+        if packet.header.kind == kind::READY {
+            message.unpark(number);
+            if let Some(path) = self.paths.get_mut(&message.identity.peer) {
+                path.heard_at = now;
+            }
+        } else if number >= message.ready_below && message.ledger.void_from(number) > 0 {
+            message.park(number);
+            shared.counters.credit_returned += 1;
+        }
+        Ok(())
+    }
+
+    /// Finds the message that a packet is for, and leaves it to be settled later.
+    fn find(&mut self, tag: Tag) -> Result<InboundKey, Dropped> {
+        let key = *self.by_tag.get(&tag).ok_or(Dropped::Stray)?;
+        if let Some(other) = self.unsettled.replace(key).filter(|&other| other != key) {
+            self.settle(other);
+        }
+        Ok(key)
+    }
+
+    fn settle_all(&mut self) {
+        if let Some(key) = self.unsettled.take() {
+            self.settle(key);
+        }
+    }
+
+    /// Brings the totals, the lists and the timer up to date with a message.
+    fn settle(&mut self, key: InboundKey) {
+        let Some(booking) = self.messages.get(key).map(Inbound::booking) else { return };
+        self.book(key, booking);
+        let at = self.next_check(&self.messages[key]);
+        self.timers.advance(key, &mut self.messages[key].due, at);
+    }
+
+    fn book(&mut self, key: InboundKey, new: Booked) {
+        let message = &mut self.messages[key];
+        let old = std::mem::replace(&mut message.booked, new);
+        let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
+        for credit_bytes in [&mut self.total.credit_bytes, &mut path.credit_bytes] {
+            *credit_bytes = *credit_bytes + new.credit_bytes - old.credit_bytes;
+        }
+        for held_bytes in [&mut self.total.held_bytes, &mut path.held_bytes] {
+            *held_bytes = *held_bytes + new.held_bytes - old.held_bytes;
+        }
+        self.total.remaining_bytes = self.total.remaining_bytes + new.remaining_bytes - old.remaining_bytes;
+        self.wanting = self.wanting + usize::from(new.rank.is_some()) - usize::from(old.rank.is_some());
+        relist(&mut path.wanting, old.rank.map(|rank| (rank, key)), new.rank.map(|rank| (rank, key)));
+        let best = path.wanting.first().copied();
+        relist(&mut self.candidates, std::mem::replace(&mut path.listed, best), best);
+    }
+
+    fn remove(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> Option<Inbound> {
+        self.messages.contains_key(key).then(|| self.book(key, Booked::default()))?;
+        let message = self.messages.remove(key)?;
+        let Identity { id, tag, peer, .. } = message.identity;
+        self.by_tag.remove(&tag);
+        self.by_id.remove(&id);
+        let path = self.paths.get_mut(&peer)?;
+        path.messages -= 1;
+        if path.messages == 0 {
+            self.paths.remove(&peer);
+        }
+        shared.stalls.extend(Stall::worth_telling(peer, now - message.progress_at));
+        if !message.storage.is_staged() {
+            self.offer_memory();
+        }
+        Some(message)
+    }
+
+    /// The base round trip to a message's sender, or failing that a typical one.
+    fn base_rtt(&self, message: &Inbound) -> Option<Duration> {
+        self.paths.get(&message.identity.peer).and_then(|path| path.base_rtt).or(self.budget.base_rtt())
+    }
+
+    pub fn next_timeout(&mut self) -> Time {
+        let message = self.timers.next(|key| Some(self.messages.get(key)?.due));
+        message.min(self.paced_until).min(self.admission.due())
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.total.remaining_bytes
+    }
+
+    pub fn budget_bytes(&self) -> usize {
+        self.budget.bytes()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.total.held_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let Booked { credit_bytes, held_bytes, remaining_bytes, .. } = self.total;
+        let listed =
+            self.by_tag.len() + self.by_id.len() + self.paths.len() + self.candidates.len() + self.wanting;
+        self.messages.is_empty() && listed + credit_bytes + held_bytes + remaining_bytes == 0
+    }
+}

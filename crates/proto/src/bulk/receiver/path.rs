@@ -1,0 +1,67 @@
+//! One sender, for as long as it has messages on their way to us.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::InboundKey;
+use crate::bulk::plan::Rank;
+use crate::units::Time;
+
+/// However congested its path, a sender may have this part of what others may.
+const MIN_SHARE: f64 = 1.0 / 16.0;
+
+pub(super) struct Path {
+    pub messages: usize,
+    /// Its messages that could use a grant now, best first.
+    pub wanting: BTreeSet<(Rank, InboundKey)>,
+    /// The entry that stands for this path among the receiver's candidates.
+    pub listed: Option<(Rank, InboundKey)>,
+    pub credit_bytes: usize,
+    pub held_bytes: usize,
+    /// The round trip when nothing is queued.
+    pub base_rtt: Option<Duration>,
+    /// When it last announced a message or delivered scheduled data.
+    pub heard_at: Time,
+    /// Falls while its packets carry congestion marks, so that credit moves to senders whose paths are clear.
+    share: f64,
+    round_began: Time,
+    packets: u32,
+    marked: u32,
+}
+
+impl Path {
+    pub fn new(now: Time) -> Self {
+        Self {
+            messages: 0,
+            wanting: BTreeSet::new(),
+            listed: None,
+            credit_bytes: 0,
+            held_bytes: 0,
+            base_rtt: None,
+            heard_at: now,
+            share: 1.0,
+            round_began: now,
+            packets: 0,
+            marked: 0,
+        }
+    }
+
+    /// How much credit it may hold, when a sender with a clear path may hold `full_bytes`.
+    pub fn window(&self, full_bytes: usize) -> usize {
+        (full_bytes as f64 * self.share) as usize
+    }
+
+    pub fn on_data(&mut self, marked: bool) {
+        self.packets += 1;
+        self.marked += u32::from(marked);
+    }
+
+    /// A grant made at `issued` has been answered.
+    pub fn on_answer(&mut self, now: Time, issued: Time) {
+        if issued >= self.round_began {
+            let marked_part = f64::from(self.marked) / f64::from(self.packets.max(1));
+            self.share = (self.share * (1.0 - marked_part / 4.0) + MIN_SHARE / 2.0).clamp(MIN_SHARE, 1.0);
+            (self.round_began, self.packets, self.marked) = (now, 0, 0);
+        }
+    }
+}

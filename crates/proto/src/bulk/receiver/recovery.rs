@@ -1,0 +1,88 @@
+//! Taking credit back: for chunks that later ones have overtaken, and from senders that have gone silent.
+//!
+//! Either way the chunks return to the ledger, and are granted again like any others (rules G6 and G7).
+
+use std::time::Duration;
+
+use super::delays::MAX_SILENCE;
+use super::inbound::Inbound;
+use super::{InboundKey, Receiver};
+use crate::bulk::Shared;
+use crate::timers::TIMERS_PER_TURN;
+use crate::units::{GrantNumber, Priority, Time};
+
+impl Receiver {
+    pub fn handle_timeout(&mut self, now: Time, shared: &mut Shared) {
+        self.settle_all();
+        for _ in 0..TIMERS_PER_TURN {
+            let Some(key) = self.timers.pop(now, |key| Some(self.messages.get(key)?.due)) else { break };
+            self.messages[key].due = Time::NEVER;
+            self.check(now, key, shared);
+        }
+        if now >= self.admission.due() {
+            self.plan(now, shared);
+        }
+    }
+
+    /// When [`Self::check`] may next find something to do.
+    pub(super) fn next_check(&self, message: &Inbound) -> Time {
+        let at = match self.silence(message) {
+            Some((since, wait)) => (since + wait).min(message.ledger.overtaken_at() + self.delays.reorder()),
+            None => message.nudge_at,
+        };
+        at.min(message.identity.deadline)
+    }
+
+    /// Since when a message's open grants have had no answer, and how long that may last.
+    fn silence(&self, message: &Inbound) -> Option<(Time, Duration)> {
+        let since = message.ledger.oldest()?.issued.max(message.progress_at);
+        Some((since, self.delays.silence(self.base_rtt(message), message.strikes)))
+    }
+
+    fn check(&mut self, now: Time, key: InboundKey, shared: &mut Shared) {
+        let message = &mut self.messages[key];
+        if now >= message.identity.deadline {
+            self.remove(now, key, shared);
+            return;
+        }
+        let lost = message.ledger.lose_overtaken(now, self.delays.reorder());
+        if lost > 0 {
+            shared.counters.chunks_lost += lost as u64;
+            self.budget.on_loss(lost * message.identity.layout.chunk_bytes);
+            self.delays.on_loss();
+        }
+        if let Some((since, wait)) =
+            self.silence(&self.messages[key]).filter(|&(since, wait)| now >= since + wait)
+        {
+            let message = &mut self.messages[key];
+            let priority = message.ledger.oldest().map_or(Priority::TOP, |grant| grant.priority);
+            if now < since + MAX_SILENCE && self.delays.is_starved(now, priority, wait) {
+                // Its chunks are most likely in the port, behind higher levels.
+                let booking = message.booking();
+                self.timers.set(key, &mut message.due, (now + wait).min(message.identity.deadline));
+                return self.book(key, booking);
+            }
+            self.reclaim(now, key, since, shared);
+        }
+        let message = &mut self.messages[key];
+        if message.ledger.oldest().is_none() && now >= message.nudge_at {
+            message.nudge_at = Time::NEVER;
+            self.nudges.push_back(key);
+        }
+        self.settle(key);
+    }
+
+    fn reclaim(&mut self, now: Time, key: InboundKey, silent_since: Time, shared: &mut Shared) {
+        let message = &mut self.messages[key];
+        if message.ledger.credit() > 1 {
+            self.doubt_at = now;
+            if self.delays.served_at(Priority::TOP_SCHEDULED) <= silent_since {
+                self.budget.on_silence();
+            }
+        }
+        shared.counters.credit_reclaimed += u64::from(message.ledger.credit() > 0);
+        message.ledger.void_from(GrantNumber(0));
+        message.strikes += 1;
+        message.nudge_at = now;
+    }
+}

@@ -1,0 +1,131 @@
+//! One long message that we are sending: its bytes, and the grants that have not been served.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::MAX_BATCH_BYTES;
+use crate::bulk::Identity;
+use crate::bulk::plan::{Rank, Urgency};
+use crate::bulk_address;
+use crate::crypto::ReplayWindow;
+use crate::units::{Chunk, GrantNumber, Time};
+use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
+use crate::wire::{Dropped, Transmit};
+
+/// Enough for 400 Gbit/s at a round trip of 5 ms.
+const MAX_GRANTS: usize = 8_192;
+
+/// A grant, and when it came.
+pub(super) struct Held {
+    pub grant: Grant,
+    pub since: Time,
+}
+
+pub(super) struct Outbound {
+    pub identity: Identity,
+    pub data: Bytes,
+    pub urgency: Urgency,
+    /// Not yet begun, oldest first.
+    pub grants: VecDeque<Held>,
+    /// We told the receiver that we are busy. Until we take that back, only its nudges are served.
+    pub parked: bool,
+    /// Since when others have been served while it had grants.
+    pub passed_over_at: Option<Time>,
+    /// When its receiver was last heard.
+    pub granted_at: Option<Time>,
+    /// What the sender's lists and total include of it.
+    pub booked: Booked,
+    /// Serving a grant twice would use its nonces twice (rule K4).
+    seen: ReplayWindow,
+    void_below: GrantNumber,
+    /// One past the highest chunk sent.
+    sent_to: Chunk,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Booked {
+    pub ready: Option<Rank>,
+    pub parked: Option<Rank>,
+    pub remaining_bytes: usize,
+}
+
+impl Outbound {
+    pub fn new(identity: Identity, data: Bytes) -> Self {
+        Self {
+            identity,
+            data,
+            urgency: Urgency::default(),
+            grants: VecDeque::new(),
+            parked: false,
+            passed_over_at: None,
+            granted_at: None,
+            booked: Booked::default(),
+            seen: ReplayWindow::default(),
+            void_below: GrantNumber(0),
+            sent_to: Chunk(0),
+        }
+    }
+
+    pub fn remaining_bytes(&self) -> usize {
+        self.data.len() - self.identity.layout.offset(self.sent_to)
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.urgency.rank(self.remaining_bytes(), self.identity.deadline)
+    }
+
+    pub fn booking(&self) -> Booked {
+        Booked {
+            ready: (!self.grants.is_empty()).then(|| self.rank()),
+            parked: self.parked.then(|| self.rank()),
+            remaining_bytes: self.remaining_bytes(),
+        }
+    }
+
+    /// Opens a grant that is new and still stands, and drops those that it voids.
+    pub fn accept(&mut self, now: Time, packet: &Packet<'_>) -> Result<Held, Dropped> {
+        let number = packet.header.grant();
+        if !self.seen.is_new(number.0.into()) || number < self.void_below {
+            return Err(Dropped::Replayed);
+        }
+        let grant = Grant::open(packet, &self.identity.grants, self.identity.layout)?;
+        self.seen.record(number.0.into());
+        self.granted_at = Some(now);
+        self.void_below = self.void_below.max(grant.void_below);
+        while self.grants.front().is_some_and(|held| held.grant.number < self.void_below) {
+            self.grants.pop_front();
+        }
+        if self.grants.len() < MAX_GRANTS { Ok(Held { grant, since: now }) } else { Err(Dropped::NoRoom) }
+    }
+
+    /// The highest grant seen.
+    pub fn latest_grant(&self) -> GrantNumber {
+        GrantNumber(self.seen.end().saturating_sub(1) as u32)
+    }
+
+    /// Writes the next chunks of a grant, at least one and about `limit_bytes` at most, and takes them out of it.
+    pub fn write(
+        &mut self,
+        now: Time,
+        held: &mut Held,
+        busy: bool,
+        limit_bytes: usize,
+        buffer: &mut [u8],
+    ) -> Transmit {
+        let Identity { tag, layout, peer, data: cipher, .. } = &self.identity;
+        let segment_bytes = layout.chunk_bytes + BARE_BYTES;
+        // What is left goes in equal sends, rather than in full ones and a scrap.
+        let most = (limit_bytes.min(MAX_BATCH_BYTES) / segment_bytes).max(1);
+        let count = held.grant.chunks.len().div_ceil(held.grant.chunks.len().div_ceil(most));
+        let mut bytes = 0;
+        for _ in 0..count {
+            let Some(chunk) = held.grant.chunks.pop_first() else { break };
+            let header = Header::data(*tag, &held.grant, chunk, now - held.since, busy);
+            bytes += header.seal(cipher, &self.data[layout.bytes(chunk)], &mut buffer[bytes..]);
+            self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
+        }
+        let (to, priority) = (bulk_address(*peer), held.grant.priority);
+        Transmit { to, priority, bytes, segment_bytes: segment_bytes.min(bytes), ecn_capable: true }
+    }
+}

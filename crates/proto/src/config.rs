@@ -1,0 +1,130 @@
+//! What an endpoint is told about its host, and the few settings that experiments vary.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::units::Rate;
+use crate::wire;
+
+/// The smallest MTU that leaves useful room behind the headers.
+pub(crate) const MIN_MTU: usize = 576;
+/// The largest jumbo frame in common use.
+pub(crate) const MAX_MTU: usize = 9_216;
+/// The most of a message that may ever be sent without a grant.
+const MAX_HEAD_BYTES: usize = 40_000;
+
+/// Facts about the host. Both lanes of an endpoint get the same.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The largest IP packet. A session uses the smaller of its two ends'.
+    pub mtu: usize,
+    /// The link's rate, if known. Senders pace to it, and receivers start from it.
+    pub link: Option<Rate>,
+    /// What the bulk socket can hold. No more is granted at once.
+    pub socket_bytes: usize,
+    /// The memory for long messages that are arriving. One peer may use half.
+    pub memory_bytes: usize,
+    /// How the protocol behaves.
+    pub tuning: Tuning,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            mtu: 1_500,
+            link: None,
+            socket_bytes: 1 << 30,
+            memory_bytes: 2 << 30,
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// The protocol's policies. The defaults are the measured best; `journal/` has the others' numbers.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Peers may send us a message of this length whole, without a grant.
+    pub short_bytes: usize,
+    /// Of a longer message they may send this many packets.
+    pub prefix_packets: usize,
+    /// Unscheduled data rides priority 7, one lower for each of these that its message is longer than.
+    pub cutoffs: [u16; 3],
+    /// Grant this many bytes at once instead of learning how many.
+    pub fixed_budget_bytes: Option<usize>,
+    /// Wait this long before asking again instead of a few round trips.
+    pub fixed_resend: Option<Duration>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            short_bytes: 8_192,
+            prefix_packets: 1,
+            cutoffs: [2_048, 8_192, u16::MAX],
+            fixed_budget_bytes: None,
+            fixed_resend: None,
+        }
+    }
+}
+
+impl Tuning {
+    /// The default settings of Homa/Linux on this engine: an imitation, as a control for experiments.
+    pub fn classic() -> Self {
+        Self {
+            short_bytes: 40_000,
+            prefix_packets: 29,
+            cutoffs: [200, 2_800, 15_000],
+            fixed_budget_bytes: Some(400_000),
+            fixed_resend: Some(Duration::from_millis(5)),
+        }
+    }
+}
+
+/// A setting that cannot work.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigError {
+    /// The MTU is out of range.
+    #[error("an MTU of {0} is not supported: use {MIN_MTU} to {MAX_MTU}")]
+    Mtu(usize),
+    /// Too much would be sent without a grant.
+    #[error("at most {MAX_HEAD_BYTES} bytes of a message may be unscheduled, not {0}: lower `short_bytes`")]
+    ShortBytes(usize),
+    /// No long message could be received.
+    #[error("{0} bytes of memory cannot hold a long message: allow at least 1 MB")]
+    Memory(usize),
+}
+
+impl Config {
+    /// Whether the lanes can run with this.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if !(MIN_MTU..=MAX_MTU).contains(&self.mtu) {
+            return Err(ConfigError::Mtu(self.mtu));
+        }
+        if self.tuning.short_bytes > MAX_HEAD_BYTES {
+            return Err(ConfigError::ShortBytes(self.tuning.short_bytes));
+        }
+        if self.memory_bytes < 1_000_000 {
+            return Err(ConfigError::Memory(self.memory_bytes));
+        }
+        Ok(())
+    }
+
+    /// What we allow `peer` to send us.
+    pub(crate) fn terms_for(&self, peer: SocketAddr) -> wire::Terms {
+        let packet_bytes = self.mtu - wire::ip_and_udp_bytes(peer);
+        let prefix_bytes =
+            self.tuning.prefix_packets.saturating_mul(wire::frame::head_bytes_in(packet_bytes));
+        wire::Terms {
+            packet_bytes: (packet_bytes as u16).into(),
+            short_bytes: (self.tuning.short_bytes as u16).into(),
+            prefix_bytes: (prefix_bytes.min(MAX_HEAD_BYTES) as u16).into(),
+            cutoffs: self.tuning.cutoffs.map(Into::into),
+        }
+    }
+
+    /// The most payload that the link can carry, if its rate is known.
+    pub(crate) fn goodput(&self) -> Option<Rate> {
+        let payload = wire::bulk::chunk_bytes_in(self.mtu - wire::IPV4_AND_UDP_BYTES);
+        Some(self.link?.times(payload as f64 / (self.mtu + wire::ETHERNET_BYTES) as f64))
+    }
+}

@@ -1,0 +1,89 @@
+//! What a lane counts. Metrics export these, and the simulator uses them to prove that rare paths ran.
+
+macro_rules! counters {
+    ($(#[doc = $help:literal] $name:ident,)*) => {
+        /// Totals since a lane started.
+        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        pub struct Counters {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        impl Counters {
+            /// Each counter's name, meaning and value.
+            pub fn iter(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> + use<> {
+                [$((stringify!($name), $help.trim_start(), self.$name),)*].into_iter()
+            }
+        }
+
+        impl std::ops::AddAssign<&Counters> for Counters {
+            fn add_assign(&mut self, other: &Counters) {
+                $(self.$name += other.$name;)*
+            }
+        }
+    };
+}
+
+counters! {
+    /// Packets sent.
+    packets_sent,
+    /// Packets received, good or bad.
+    packets_received,
+    /// Packets dropped because they could not be parsed or broke the session's terms.
+    dropped_malformed,
+    /// Packets dropped because their authentication tag or checksum was wrong.
+    dropped_unauthentic,
+    /// Packets dropped because they had been seen before, or were too old to tell.
+    dropped_replayed,
+    /// Packets dropped because their session or message is not known here.
+    dropped_stray,
+    /// Requests and hellos dropped because a table was full. Their senders try again.
+    dropped_for_room,
+    /// Hellos sent.
+    hellos_sent,
+    /// Sessions opened, as caller or as server.
+    sessions_opened,
+    /// Sessions that were in doubt and turned out to be live.
+    sessions_confirmed,
+    /// Sessions that their server turned out not to know any more.
+    sessions_lost,
+    /// Sessions forgotten after long silence.
+    sessions_forgotten,
+    /// Calls that ended with a response.
+    calls_ok,
+    /// Calls that ended "not executed".
+    calls_not_executed,
+    /// Calls that ended "executed", with an error.
+    calls_executed,
+    /// Calls that ended "outcome unknown".
+    calls_unknown,
+    /// Requests handed to the application.
+    requests_dispatched,
+    /// Requests that arrived again and were not run again.
+    requests_repeated,
+    /// Cancellations that overtook their request.
+    cancels_early,
+    /// Times that a caller asked after a call.
+    probes_sent,
+    /// Unscheduled parts of requests and responses sent again.
+    heads_resent,
+    /// Grants sent.
+    grants_sent,
+    /// Single packets granted to keep a waiting message moving or to try a silent sender.
+    nudges_sent,
+    /// Times that credit was taken back from a silent sender.
+    credit_reclaimed,
+    /// Times that a busy sender gave credit back.
+    credit_returned,
+    /// Granted packets taken for lost because later ones arrived.
+    chunks_lost,
+    /// Granted packets that arrived after they had been given up.
+    chunks_late,
+    /// Granted packets that arrived with a congestion mark.
+    chunks_marked,
+    /// Payload bytes received in the bulk lane.
+    bulk_bytes_received,
+    /// Long messages refused because they could not meet their deadline.
+    messages_shed,
+    /// Times that a long message had to wait for memory.
+    memory_waits,
+}

@@ -1,0 +1,354 @@
+//! A call that has left: what its server has said so far, and what to ask next (rules R1 to R5).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::patience::Lesson;
+use super::session::{CALL_OVERHEAD_BYTES, Session};
+use super::{CallHandle, Caller, Stage, Timer};
+use crate::bulk::Buffer;
+use crate::express::head::{Incoming, Outgoing};
+use crate::express::{NewCall, Shared};
+use crate::failure::{Failure, Fault, Refusal, Verdict};
+use crate::handoff::{Leg, MessageId, Order, Report};
+use crate::units::{Method, Seq, SessionId, Time};
+use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::wire::{Dropped, Sealed, SessionHeader};
+
+/// Sending a head this small again costs no more than asking whether it arrived, and saves a round trip.
+const RESEND_UNASKED_BYTES: usize = 512;
+
+type Ending = Result<Bytes, Failure>;
+
+pub(super) struct Flight {
+    pub session: SessionId,
+    seq: Seq,
+    method: Method,
+    one_way: bool,
+    deadline: Time,
+    sent_at: Time,
+    request: Outgoing,
+    /// The bulk lane has the rest of the request.
+    sending: bool,
+    reply: Reply,
+    into: Option<Box<dyn Buffer>>,
+    /// Since the server last showed progress.
+    probes: u32,
+    /// A probe is out, so one `Missing` may be answered.
+    asked: bool,
+    /// Set once we want the call stopped: what to report if it did not run.
+    cancelled: Option<Refusal>,
+}
+
+enum Reply {
+    /// Nothing shows that the server has the request's head.
+    Silence,
+    /// It has, and has not answered yet.
+    Working,
+    /// It has answered, but none of that has arrived.
+    Overdue,
+    Arriving(Incoming),
+    /// The bulk lane is fetching the rest.
+    InBulk {
+        failed: bool,
+    },
+}
+
+impl Flight {
+    pub fn launch<T>(
+        now: Time,
+        handle: CallHandle,
+        call: NewCall,
+        deadline: Time,
+        session: &mut Session,
+        shared: &mut Shared<T>,
+    ) -> Self {
+        let seq = session.number(handle);
+        let request =
+            Outgoing::new(call.body, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
+        session.unread_bytes += request.bytes() + CALL_OVERHEAD_BYTES;
+        let flight = Self {
+            session: session.channel.id,
+            seq,
+            method: call.method,
+            one_way: call.one_way,
+            deadline,
+            sent_at: now,
+            sending: request.is_long(),
+            request,
+            reply: Reply::Silence,
+            into: call.into,
+            probes: 0,
+            asked: false,
+            cancelled: None,
+        };
+        flight.send_request(now, None, session, shared);
+        flight
+    }
+
+    /// Cleans up after a call that has ended.
+    pub fn land<T>(mut self, session: &mut Session, ok: bool, shared: &mut Shared<T>) {
+        let receiving = matches!(self.reply, Reply::InBulk { .. });
+        if self.sending {
+            shared.order(Order::StopSending(session.channel.message_id(self.seq, Leg::Request)));
+        }
+        if receiving && !ok {
+            shared.order(Order::StopReceiving(session.channel.message_id(self.seq, Leg::Response)));
+        }
+        if receiving || !ok {
+            // The server may be holding something large, or still running the handler.
+            shared.outbox.say(&session.channel, self.seq, Says::Ack { end: self.seq.next() });
+        }
+        self.advance(Reply::Working, session);
+        session.close(self.seq, &mut shared.outbox);
+    }
+
+    fn send_request<T>(&self, now: Time, lacking: Option<Gap>, session: &Session, shared: &mut Shared<T>) {
+        let (floor, method, one_way, time_left) =
+            (session.floor(), self.method, self.one_way, self.deadline - now);
+        let frame = |piece| Says::Request { floor, method, time_left, one_way, piece };
+        self.request.send(now, (self.seq, lacking), frame, &session.channel, shared);
+    }
+
+    fn probe<T>(&mut self, now: Time, session: &Session, shared: &mut Shared<T>) {
+        self.probes += 1;
+        self.asked = true;
+        shared.counters.probes_sent += 1;
+        let says = match &self.reply {
+            _ if self.cancelled.is_some() => Says::Cancel,
+            Reply::Silence if self.request.bytes() <= RESEND_UNASKED_BYTES => {
+                return self.send_request(now, Some(Gap::ALL), session, shared);
+            }
+            Reply::Silence | Reply::Working | Reply::Overdue => Says::Probe(Gap::ALL),
+            Reply::Arriving(head) => Says::Probe(head.gap()),
+            Reply::InBulk { .. } => Says::Probe(Gap::NONE),
+        };
+        shared.outbox.say(&session.channel, self.seq, says);
+    }
+
+    /// Moves on from what the server had said before.
+    fn advance(&mut self, reply: Reply, session: &mut Session) {
+        if let Reply::Silence = std::mem::replace(&mut self.reply, reply) {
+            session.unread_bytes -= self.request.bytes() + CALL_OVERHEAD_BYTES;
+        }
+    }
+
+    /// Takes anything that a server says but a response.
+    fn hear<T>(
+        &mut self,
+        now: Time,
+        says: Says,
+        session: &mut Session,
+        shared: &mut Shared<T>,
+    ) -> Option<Ending> {
+        match (says, &self.reply) {
+            (Says::Missing(gap), Reply::Silence) if self.asked && self.cancelled.is_none() => {
+                self.asked = false;
+                self.send_request(now, Some(gap), session, shared);
+            }
+            (Says::Working, Reply::Silence) => self.advance(Reply::Working, session),
+            (Says::Answered, Reply::Silence | Reply::Working) => {
+                self.advance(Reply::Overdue, session);
+                self.probes = 0;
+                self.probe(now, session, shared);
+            }
+            (Says::Verdict(Verdict::Cancelled), _) => {
+                return Some(Err(Failure::NotExecuted(self.cancelled.take().unwrap_or(Refusal::Cancelled))));
+            }
+            (Says::Verdict(verdict), _) => return Some(Err(verdict.into())),
+            _ => {}
+        }
+        None
+    }
+
+    /// What the first piece of a response shows about the path and our probing of it.
+    fn time_round_trip(
+        &self,
+        now: Time,
+        held: Duration,
+        piece: Piece,
+        session: &mut Session,
+    ) -> Option<Lesson> {
+        if !matches!(self.reply, Reply::Silence | Reply::Working | Reply::Overdue) {
+            return piece.again.then_some(Lesson::Loss);
+        }
+        if piece.again {
+            return Some(Lesson::Loss);
+        }
+        let round_trip = (now - self.sent_at).saturating_sub(held);
+        session.rtt.sample(round_trip);
+        match self.probes {
+            0 => Some(Lesson::NoProbe),
+            // Waiting longer would not have spared a slow handler its probe.
+            _ => (held < round_trip).then_some(Lesson::NeedlessProbe),
+        }
+    }
+
+    fn add_response<T>(
+        &mut self,
+        now: Time,
+        (piece, data, failed): (Piece, &[u8], bool),
+        session: &mut Session,
+        shared: &mut Shared<T>,
+    ) -> Result<Option<Ending>, Dropped> {
+        if matches!(self.reply, Reply::Silence | Reply::Working | Reply::Overdue) {
+            self.advance(Reply::Arriving(Incoming::new(now, piece, &session.channel.ours)), session);
+        }
+        let Reply::Arriving(incoming) = &mut self.reply else { return Ok(None) };
+        let progress = incoming.add(now, piece, data, &mut shared.pool)?;
+        shared.stalled(session.channel.peer, progress.waited);
+        let Some(head) = progress.whole_head else { return Ok(None) };
+
+        let into = self.into.take().filter(|_| !failed);
+        if into.as_ref().is_some_and(|buffer| buffer.capacity() < piece.length) {
+            return Ok(Some(Err(Failure::Executed(Fault::ResponseTooLarge))));
+        }
+        if head.len() == piece.length {
+            return Ok(Some(conclude(into.map_or(head.clone(), |buffer| fill(buffer, &head)), failed)));
+        }
+        if self.cancelled.is_some() {
+            return Ok(Some(Err(Failure::Executed(Fault::Interrupted))));
+        }
+        let message = session.channel.long_message(self.seq, Leg::Response, piece.length, self.deadline);
+        shared.order(Order::Receive { message, head, into });
+        self.reply = Reply::InBulk { failed };
+        Ok(None)
+    }
+
+    /// Whether nothing is expected for a while, so that silence does not suggest loss.
+    fn is_patient(&self) -> bool {
+        matches!(self.reply, Reply::Working | Reply::InBulk { .. })
+            && (self.cancelled.is_none() || !self.asked)
+    }
+}
+
+fn fill(mut buffer: Box<dyn Buffer>, message: &[u8]) -> Bytes {
+    buffer.window(0..message.len()).copy_from_slice(message);
+    buffer.finish(message.len())
+}
+
+fn conclude(response: Bytes, failed: bool) -> Ending {
+    if failed { Err(Failure::Executed(Fault::handler(&response))) } else { Ok(response) }
+}
+
+impl<T> Caller<T> {
+    pub fn handle_frames(
+        &mut self,
+        now: Time,
+        packet: &[u8],
+        scratch: &mut [u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let packet = Sealed::<SessionHeader>::parse(packet)?;
+        let id = SessionId(packet.header.session.get());
+        let mut body = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel.open(&packet, scratch)?;
+        while let Some((frame, data)) = Frame::read(&mut body)? {
+            self.handle_frame(now, id, frame, data, shared)?;
+        }
+        Ok(())
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        Frame { seq, says }: Frame,
+        data: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        let Some(handle) = session.find(seq) else { return Ok(()) };
+        let call = &mut self.calls[handle];
+        let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
+        session.prove(flight.sent_at);
+        let ending = if let Says::Response { held, failed, piece } = says {
+            if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
+                self.patience.learn(lesson);
+            }
+            flight.probes = 0;
+            flight.add_response(now, (piece, data, failed), session, shared)?
+        } else {
+            flight.asked &= says != Says::Working;
+            flight.hear(now, says, session, shared)
+        };
+        match ending {
+            Some(result) => self.end(now, handle, result, shared),
+            None => {
+                let peer = call.peer;
+                self.await_news(now, handle);
+                self.launch_waiting(now, peer, shared);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_report(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
+        let handle = self.sessions.get(&id.session).and_then(|session| session.find(id.seq));
+        let Some((handle, Stage::Sent(flight))) =
+            handle.map(|handle| (handle, &mut self.calls[handle].stage))
+        else {
+            if let Report::Received(response) = report {
+                shared.discard(response);
+            }
+            return;
+        };
+        let ending = match report {
+            Report::Sent => return flight.sending = false,
+            Report::Withdrawn { retry_after } => {
+                // The server may have had all of it. Only the server can say "not executed" (rule O4).
+                flight.sending = false;
+                return self.cancel_flight(now, handle, Refusal::Overloaded { retry_after }, shared);
+            }
+            Report::Received(response) => {
+                conclude(response, matches!(flight.reply, Reply::InBulk { failed: true }))
+            }
+            Report::Refused { .. } => Err(Failure::Executed(Fault::ResponseRefused)),
+            Report::TooLarge => Err(Failure::Executed(Fault::ResponseTooLarge)),
+        };
+        self.end(now, handle, ending, shared);
+    }
+
+    pub(super) fn cancel_flight(
+        &mut self,
+        now: Time,
+        handle: CallHandle,
+        why: Refusal,
+        shared: &mut Shared<T>,
+    ) {
+        let Stage::Sent(flight) = &mut self.calls[handle].stage else { return };
+        if matches!(flight.reply, Reply::InBulk { .. }) {
+            return self.end(now, handle, Err(Failure::Executed(Fault::Interrupted)), shared);
+        }
+        if flight.cancelled.is_none() {
+            flight.cancelled = Some(why);
+            flight.probes = 0;
+            self.probe(now, handle, shared);
+        }
+    }
+
+    pub(super) fn probe(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+        if let Stage::Sent(flight) = &mut self.calls[handle].stage
+            && let Some(session) = self.sessions.get(&flight.session)
+        {
+            flight.probe(now, session, shared);
+        }
+        self.await_news(now, handle);
+    }
+
+    /// Sets a call's timer for its next probe, or its deadline.
+    fn await_news(&mut self, now: Time, handle: CallHandle) {
+        let call = &mut self.calls[handle];
+        let mut at = call.deadline;
+        if let Stage::Sent(flight) = &call.stage
+            && let Some(session) = self.sessions.get(&flight.session)
+        {
+            let wait = match flight.is_patient() {
+                true => self.patience.while_working(session.rtt, now - flight.sent_at),
+                false => self.patience.before_probe(session.rtt, flight.probes),
+            };
+            at = at.min(now + wait);
+        }
+        self.timers.set(Timer::Call(handle), &mut call.due, at);
+    }
+}

@@ -1,0 +1,69 @@
+//! Policy: how long a caller waits before it asks after a call.
+//!
+//! A round trip's estimate is not enough. On a busy host the tail of the delay is far from its mean, and a
+//! needless probe adds work just where the step is slowest. So there is a floor, which follows the evidence: it
+//! rises with each probe that proves needless, and falls fast with each that finds a real loss.
+
+use std::time::Duration;
+
+use super::MAX_BACKOFF;
+use crate::rtt::Rtt;
+
+const MIN_FLOOR_NS: u64 = 100_000;
+const MAX_FLOOR_NS: u64 = 2_000_000;
+const FIRST_FLOOR_NS: u64 = 500_000;
+
+/// What a call that has been answered shows about the probing of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lesson {
+    NoProbe,
+    NeedlessProbe,
+    Loss,
+}
+
+pub(super) struct Patience {
+    fixed: Option<Duration>,
+    floor_ns: u64,
+    jitter: u64,
+}
+
+impl Patience {
+    pub fn new(fixed: Option<Duration>, seed: u64) -> Self {
+        Self { fixed, floor_ns: FIRST_FLOOR_NS, jitter: seed | 1 }
+    }
+
+    /// The wait before the next probe, after `probes` that have not brought the answer.
+    pub fn before_probe(&mut self, rtt: Rtt, probes: u32) -> Duration {
+        let first = rtt.upper().max(rtt.smoothed() * 2).max(Duration::from_nanos(self.floor_ns));
+        self.fixed.unwrap_or_else(|| self.back_off(first, probes))
+    }
+
+    /// The wait before the next probe of a call that the server has, and has had for `waited`.
+    /// The server tells us when its answer leaves, so this only guards against a second loss or a crash.
+    pub fn while_working(&self, rtt: Rtt, waited: Duration) -> Duration {
+        (waited * 2).max(rtt.upper() * 2).clamp(MAX_BACKOFF / 8, MAX_BACKOFF * 2)
+    }
+
+    /// `first` twice, then doubling. Later waits are spread, so that callers that lost together do not retry together.
+    pub fn back_off(&mut self, first: Duration, tries: u32) -> Duration {
+        if tries == 0 {
+            return first.min(MAX_BACKOFF);
+        }
+        self.jitter ^= self.jitter << 13;
+        self.jitter ^= self.jitter >> 7;
+        self.jitter ^= self.jitter << 17;
+        let wait = (first * (1 << (tries - 1).min(10))).min(MAX_BACKOFF);
+        wait + wait * (self.jitter % 64) as u32 / 256
+    }
+
+    /// Settles where about one call in 500 is probed needlessly, or lower if as many are really lost.
+    pub fn learn(&mut self, lesson: Lesson) {
+        let floor = self.floor_ns;
+        self.floor_ns = match lesson {
+            Lesson::NoProbe => floor - floor / 16_384,
+            Lesson::NeedlessProbe => floor + floor / 32,
+            Lesson::Loss => floor - floor / 4,
+        }
+        .clamp(MIN_FLOOR_NS, MAX_FLOOR_NS);
+    }
+}

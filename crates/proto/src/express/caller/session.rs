@@ -1,0 +1,138 @@
+//! A session as its caller sees it: which calls are open, and whether the server is likely to know it still.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{CallHandle, Timer};
+use crate::crypto::Keys;
+use crate::express::channel::Channel;
+use crate::express::outbox::Outbox;
+use crate::rtt::Rtt;
+use crate::timers::Timers;
+use crate::units::{Seq, Time};
+use crate::wire::frame::Says;
+
+/// After this much silence a session is checked before a call is trusted to it (rule S5).
+const TRUSTED_FOR: Duration = Duration::from_millis(750);
+/// An unused session gives up its spare memory after this long.
+const REST_AFTER: Duration = Duration::from_secs(2);
+/// And is forgotten after this long, well before its server forgets it.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// The most of our heads that the server may have yet to read, so that a burst cannot overrun its socket.
+const WINDOW_BYTES: usize = 256 << 10;
+/// What a call costs that window beyond its head.
+pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
+/// When this many calls have ended above an open one, the server is told, so that it can free them.
+const ACK_AFTER_CALLS: u64 = 256;
+/// The most ranges in one such telling.
+const ACK_RANGES: usize = 64;
+
+pub(super) struct Session {
+    pub channel: Channel,
+    pub rtt: Rtt,
+    pub due: Time,
+    /// Of heads sent that the server has not shown it has.
+    pub unread_bytes: usize,
+    /// The server knew the session at this time or later. `None` after a hint that it does not.
+    pub proven_at: Option<Time>,
+    used_at: Time,
+    next: Seq,
+    /// In order.
+    open: VecDeque<(Seq, CallHandle)>,
+    /// Ended calls below this have been acknowledged one way or another.
+    acked_to: Seq,
+    ended_since_ack: u64,
+}
+
+impl Session {
+    pub fn new(now: Time, channel: Channel, hello_sent_at: Time) -> Self {
+        Self {
+            channel,
+            rtt: Rtt::new(now - hello_sent_at),
+            due: Time::NEVER,
+            unread_bytes: 0,
+            proven_at: Some(hello_sent_at),
+            used_at: now,
+            next: Seq(0),
+            open: VecDeque::new(),
+            acked_to: Seq(0),
+            ended_since_ack: 0,
+        }
+    }
+
+    pub fn is_trusted(&self, now: Time, keys: &Keys) -> bool {
+        self.proven_at.is_some_and(|at| now < at + TRUSTED_FOR) && self.channel.key == keys.first().id
+    }
+
+    /// The server has answered something that we sent at `sent_at`.
+    pub fn prove(&mut self, sent_at: Time) {
+        self.proven_at = self.proven_at.max(Some(sent_at));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unread_bytes < WINDOW_BYTES
+    }
+
+    pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {
+        self.used_at = now;
+        timers.advance(Timer::Session(self.channel.id), &mut self.due, now + REST_AFTER);
+    }
+
+    /// When to look at the session again, or `None` to forget it.
+    pub fn review(&mut self, now: Time) -> Option<Time> {
+        if !self.open.is_empty() || now < self.used_at + REST_AFTER {
+            return Some(now + REST_AFTER);
+        }
+        self.channel.rest();
+        self.open.shrink_to_fit();
+        Some(self.used_at + FORGET_AFTER).filter(|&at| at > now)
+    }
+
+    /// Gives a call the next number.
+    pub fn number(&mut self, call: CallHandle) -> Seq {
+        let seq = self.next;
+        self.next = seq.next();
+        self.open.push_back((seq, call));
+        seq
+    }
+
+    /// The lowest number that we still care about.
+    pub fn floor(&self) -> Seq {
+        self.open.front().map_or(self.next, |&(seq, _)| seq)
+    }
+
+    pub fn find(&self, seq: Seq) -> Option<CallHandle> {
+        Some(self.open[self.position(seq)?].1)
+    }
+
+    pub fn calls(&self) -> impl ExactSizeIterator<Item = CallHandle> {
+        self.open.iter().map(|&(_, call)| call)
+    }
+
+    /// The next request's floor tells the server of this, unless one slow call holds the floor down (rule O6).
+    pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
+        self.position(seq).and_then(|position| self.open.remove(position));
+        self.ended_since_ack += 1;
+        let ended_above_floor = self.next.0 - self.floor().0 - self.open.len() as u64;
+        if self.ended_since_ack.min(ended_above_floor) >= ACK_AFTER_CALLS {
+            self.acknowledge_gaps(outbox);
+        }
+    }
+
+    fn acknowledge_gaps(&mut self, outbox: &mut Outbox) {
+        self.ended_since_ack = 0;
+        let mut from = self.acked_to.max(self.floor());
+        let later = self.open.range(self.open.partition_point(|&(seq, _)| seq < from)..).map(|&(seq, _)| seq);
+        for end in later.chain([self.next]).take(ACK_RANGES) {
+            if from < end {
+                outbox.say(&self.channel, from, Says::Ack { end });
+            }
+            self.acked_to = end;
+            from = end.next();
+        }
+    }
+
+    fn position(&self, seq: Seq) -> Option<usize> {
+        self.open.binary_search_by_key(&seq, |&(seq, _)| seq).ok()
+    }
+}

@@ -1,0 +1,124 @@
+//! One end of a session as a secure path for packets: keys, packet numbers and the replay window.
+
+use std::net::SocketAddr;
+
+use zerocopy::IntoBytes;
+
+use crate::crypto::{Cipher, KeyId, Purpose, ReplayWindow, Secret};
+use crate::handoff::{Leg, LongMessage, MessageId};
+use crate::units::{Seq, SessionId, Time};
+use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
+
+/// A key protects 2^24 packets, well within what AES-GCM allows.
+const EPOCH_BITS: u32 = 24;
+
+/// Which end of a session this endpoint is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Caller,
+    Server,
+}
+
+pub(super) struct Channel {
+    pub side: Side,
+    pub id: SessionId,
+    pub peer: SocketAddr,
+    pub key: KeyId,
+    /// What we allow the peer to send.
+    pub ours: Terms,
+    /// What the peer allows us to send.
+    pub theirs: Terms,
+    secret: Secret,
+    /// Each with its epoch. Made when needed: an expanded key is most of a session's memory.
+    sealer: Option<(u64, Cipher)>,
+    opener: Option<(u64, Cipher)>,
+    next_number: u64,
+    seen: ReplayWindow,
+}
+
+impl Channel {
+    pub fn new(
+        side: Side,
+        id: SessionId,
+        peer: SocketAddr,
+        keyed: (KeyId, Secret),
+        ours: Terms,
+        theirs: Terms,
+    ) -> Self {
+        let (key, secret) = keyed;
+        let seen = ReplayWindow::default();
+        Self { side, id, peer, key, ours, theirs, secret, sealer: None, opener: None, next_number: 0, seen }
+    }
+
+    pub fn packet_bytes(&self) -> usize {
+        self.ours.packet_bytes.get().min(self.theirs.packet_bytes.get()).into()
+    }
+
+    /// Fills in the header and trailer of `packet`, and seals what lies between.
+    pub fn seal(&mut self, packet: &mut [u8]) {
+        let (number, epoch) = (self.next_number, self.next_number >> EPOCH_BITS);
+        self.next_number += 1;
+        let (kind, purpose) = match self.side {
+            Side::Caller => (kind::FROM_CALLER, Purpose::FromCaller(epoch)),
+            Side::Server => (kind::FROM_SERVER, Purpose::FromServer(epoch)),
+        };
+        let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
+        let header_bytes = wire::put(packet, &header);
+        cipher(&mut self.sealer, epoch, || self.secret.cipher(purpose)).seal(number, packet, header_bytes);
+    }
+
+    /// The frames of a packet that is new and authentic.
+    pub fn open<'a>(
+        &mut self,
+        packet: &Sealed<'_, SessionHeader>,
+        scratch: &'a mut [u8],
+    ) -> Result<&'a [u8], Dropped> {
+        let number = packet.header.number.get();
+        let epoch = number >> EPOCH_BITS;
+        let body = scratch.get_mut(..packet.body.len()).ok_or(Dropped::Malformed)?;
+        if epoch > (self.seen.end() >> EPOCH_BITS) + 1 {
+            return Err(Dropped::Unauthentic);
+        }
+        if !self.seen.is_new(number) {
+            return Err(Dropped::Replayed);
+        }
+        let purpose = match self.side {
+            Side::Caller => Purpose::FromServer(epoch),
+            Side::Server => Purpose::FromCaller(epoch),
+        };
+        let opener = cipher(&mut self.opener, epoch, || self.secret.cipher(purpose));
+        if !opener.open(number, packet.header.as_bytes(), packet.body, packet.trailer, body) {
+            return Err(Dropped::Unauthentic);
+        }
+        self.seen.record(number);
+        Ok(body)
+    }
+
+    /// Frees what an idle session can do without.
+    pub fn rest(&mut self) {
+        (self.sealer, self.opener) = (None, None);
+    }
+
+    pub fn message_id(&self, seq: Seq, leg: Leg) -> MessageId {
+        MessageId { session: self.id, seq, leg }
+    }
+
+    /// Describes a message of this session to the bulk lane.
+    pub fn long_message(&self, seq: Seq, leg: Leg, length: usize, deadline: Time) -> Box<LongMessage> {
+        let we_send_it = (self.side == Side::Caller) == (leg == Leg::Request);
+        Box::new(LongMessage {
+            id: self.message_id(seq, leg),
+            peer: self.peer,
+            secret: self.secret.clone(),
+            packet_bytes: self.packet_bytes(),
+            length,
+            head_bytes: if we_send_it { self.theirs } else { self.ours }.head_bytes(length),
+            deadline,
+        })
+    }
+}
+
+fn cipher(kept: &mut Option<(u64, Cipher)>, epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
+    kept.take_if(|(kept_epoch, _)| *kept_epoch != epoch);
+    &kept.get_or_insert_with(|| (epoch, derive())).1
+}

@@ -1,0 +1,159 @@
+//! The head of a message: the part that travels in the express lane, without a grant.
+//!
+//! A short message is all head. A long one's head announces it.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+
+use super::Shared;
+use super::channel::Channel;
+use super::pool::Pool;
+use crate::handoff::{Leg, Order};
+use crate::ranges::Ranges;
+use crate::units::{Priority, Seq, Time};
+use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::wire::{Dropped, Terms};
+
+/// No honest sender cuts a head so fine.
+const MAX_PIECES: usize = 64;
+
+/// A head that is kept until the other end is known to have it.
+#[derive(Debug)]
+pub(super) struct Outgoing {
+    data: Bytes,
+    /// Of the whole message.
+    length: usize,
+    ready_at: Time,
+}
+
+impl Outgoing {
+    /// Keeps the head of `message`. If there is more, the bulk lane is told to send it.
+    pub fn new<T>(
+        message: Bytes,
+        (seq, leg): (Seq, Leg),
+        (ready_at, deadline): (Time, Time),
+        channel: &Channel,
+        shared: &mut Shared<T>,
+    ) -> Self {
+        let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
+        if head_bytes == length {
+            return Self { data: message, length, ready_at };
+        }
+        // A copy, so that this lane never holds the last reference to something large.
+        let data = shared.pool.copy(&message[..head_bytes]);
+        shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
+        Self { data, length, ready_at }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.data.len()
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.data.len() < self.length
+    }
+
+    pub fn ready_at(&self) -> Time {
+        self.ready_at
+    }
+
+    /// Queues the head for the first time, or again what a peer lacks of it.
+    /// `frame` makes the frame that says where the data belongs.
+    pub fn send<T>(
+        &self,
+        now: Time,
+        (seq, lacking): (Seq, Option<Gap>),
+        frame: impl FnOnce(Piece) -> Says,
+        channel: &Channel,
+        shared: &mut Shared<T>,
+    ) {
+        let part = lacking.unwrap_or(Gap::ALL).within(self.data.len());
+        let piece = Piece {
+            length: self.length,
+            offset: part.start,
+            age: now - self.ready_at,
+            again: lacking.is_some(),
+        };
+        // The first try may have been starved by higher levels rather than lost.
+        let priority = if piece.again { Priority::TOP } else { channel.theirs.priority(self.length) };
+        shared.counters.heads_resent += u64::from(piece.again);
+        shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority);
+    }
+}
+
+/// A head that is being put together.
+#[derive(Debug)]
+pub(super) struct Incoming {
+    /// Of the whole message.
+    pub length: usize,
+    head_bytes: usize,
+    /// Stays empty if the head comes in one piece.
+    buffer: BytesMut,
+    have: Ranges,
+    progress_at: Time,
+}
+
+/// What one more piece did.
+pub(super) struct Progress {
+    /// How long the message had gone without a new byte, if the piece brought one.
+    pub waited: Duration,
+    pub whole_head: Option<Bytes>,
+}
+
+impl Incoming {
+    /// Expects the head that `piece` is part of.
+    pub fn new(now: Time, piece: Piece, terms: &Terms) -> Self {
+        Self {
+            length: piece.length,
+            head_bytes: terms.head_bytes(piece.length),
+            buffer: BytesMut::new(),
+            have: Ranges::default(),
+            progress_at: now - piece.age,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.head_bytes
+    }
+
+    pub fn gap(&self) -> Gap {
+        let from = self.have.first().filter(|range| range.start == 0).map_or(0, |range| range.end as usize);
+        let tail = self.have.last().filter(|range| range.end == self.head_bytes as u64);
+        Gap::new(from..tail.map_or(self.head_bytes, |range| range.start as usize))
+    }
+
+    /// Adds a piece. Once it has given the whole head, it must be dropped.
+    pub fn add(
+        &mut self,
+        now: Time,
+        piece: Piece,
+        data: &[u8],
+        pool: &mut Pool,
+    ) -> Result<Progress, Dropped> {
+        let end = piece.offset + data.len();
+        if piece.length != self.length || end > self.head_bytes || self.have.pieces() >= MAX_PIECES {
+            return Err(Dropped::Malformed);
+        }
+        let waited = now - self.progress_at;
+        if data.len() == self.head_bytes {
+            return Ok(Progress { waited, whole_head: Some(pool.copy(data)) });
+        }
+        let range = piece.offset as u64..end as u64;
+        if self.have.covers(&range) {
+            return Ok(Progress { waited: Duration::ZERO, whole_head: None });
+        }
+        if self.buffer.is_empty() {
+            self.buffer = pool.take(self.head_bytes);
+            self.buffer.resize(self.head_bytes, 0);
+        }
+        self.buffer[piece.offset..end].copy_from_slice(data);
+        self.have.insert(range);
+        self.progress_at = now;
+        let whole_head = self
+            .have
+            .covers(&(0..self.head_bytes as u64))
+            .then(|| pool.lend(std::mem::take(&mut self.buffer)));
+        Ok(Progress { waited, whole_head })
+    }
+}

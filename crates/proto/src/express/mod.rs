@@ -1,0 +1,298 @@
+//! The express lane: sessions, calls and short messages.
+//!
+//! It is a [`Caller`] and a [`Server`] that know nothing of each other, behind one socket. Nothing here copies,
+//! allocates or frees more than a short message's worth, and no step grows with the number of peers.
+
+mod caller;
+mod channel;
+mod head;
+mod outbox;
+mod pool;
+mod server;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::caller::Caller;
+use self::channel::Side;
+use self::outbox::Outbox;
+use self::pool::Pool;
+use self::server::Server;
+use crate::bulk::Buffer;
+use crate::config::{Config, MAX_MTU};
+use crate::counters::Counters;
+use crate::crypto::{self, Keys};
+use crate::failure::{Failure, Verdict};
+use crate::handoff::{Leg, Order, Report, ToBulk, ToExpress};
+use crate::units::{Method, Seq, SessionId, Time};
+use crate::wire::{Dropped, Transmit, kind};
+use crate::{MAX_BATCH_BYTES, Stall};
+
+pub use self::caller::CallHandle;
+
+/// A call to start.
+#[derive(Debug)]
+pub struct NewCall {
+    /// The server's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The request.
+    pub body: Bytes,
+    /// When the application made the call.
+    pub issued: Time,
+    /// Counted from `issued`, and cut to [`MAX_TIMEOUT`](crate::MAX_TIMEOUT).
+    pub timeout: Duration,
+    /// Tells the server that the caller waits only for the handler to start.
+    pub one_way: bool,
+    /// Where to put the response, instead of memory of the endpoint's own.
+    pub into: Option<Box<dyn Buffer>>,
+}
+
+/// Names a call at its server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId {
+    session: SessionId,
+    seq: Seq,
+}
+
+/// A whole request, handed over once. The application owes it one [`Express::answer`].
+#[derive(Debug)]
+pub struct Request {
+    /// What to answer it by.
+    pub id: RequestId,
+    /// The caller's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The request.
+    pub body: Bytes,
+    /// After this the caller has given up, and the handler must not start.
+    pub deadline: Time,
+    /// The caller wants an empty response as soon as the handler starts.
+    pub one_way: bool,
+}
+
+/// What became of a request.
+#[derive(Debug)]
+pub enum Answer {
+    /// The handler's response.
+    Response(Bytes),
+    /// The handler's own error.
+    Error(String),
+    /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.
+    Verdict(Verdict),
+}
+
+/// What the express lane has to tell the application. `T` is whatever it ties to its calls.
+#[derive(Debug)]
+pub enum Event<T> {
+    /// A call has ended. Every call does, once.
+    Ended(T, Result<Bytes, Failure>),
+    /// A long request has begun to arrive. Answering now with a verdict saves moving it.
+    Announced {
+        /// What to answer it by.
+        id: RequestId,
+        /// The handler that it is for.
+        method: Method,
+        /// Its length.
+        bytes: usize,
+    },
+    /// Run this.
+    Request(Request),
+    /// The caller no longer wants this request, which has not been answered yet.
+    Cancelled(RequestId),
+    /// A message was held up.
+    Stall(Stall),
+}
+
+/// What the caller and the server both use: settings, and the way out.
+struct Shared<T> {
+    config: Config,
+    keys: Keys,
+    pool: Pool,
+    outbox: Outbox,
+    events: VecDeque<Event<T>>,
+    handoffs: VecDeque<ToBulk>,
+    counters: Counters,
+}
+
+impl<T> Shared<T> {
+    fn order(&mut self, order: Order) {
+        self.handoffs.push_back(ToBulk(order));
+    }
+
+    /// Lets go of a message, elsewhere if it may be large.
+    fn discard(&mut self, message: Bytes) {
+        if message.len() > MAX_BATCH_BYTES {
+            self.order(Order::Discard(message));
+        }
+    }
+
+    fn stalled(&mut self, peer: SocketAddr, length: Duration) {
+        self.events.extend(Stall::worth_telling(peer, length).map(Event::Stall));
+    }
+}
+
+/// The express lane of one endpoint.
+pub struct Express<T> {
+    caller: Caller<T>,
+    server: Server,
+    shared: Shared<T>,
+    /// Where a packet's body is opened.
+    scratch: Box<[u8]>,
+}
+
+impl<T> Express<T> {
+    /// A new incarnation. `seed` must be random, and never used again: all of at-most-once rests on that.
+    /// `config` must be [valid](Config::validate).
+    pub fn new(config: Config, keys: Keys, seed: [u8; 32]) -> Self {
+        Self {
+            caller: Caller::new(crypto::expand(&seed, &[b"caller"]), &config),
+            server: Server::new(crypto::expand(&seed, &[b"server"])),
+            scratch: vec![0; config.mtu.min(MAX_MTU)].into(),
+            shared: Shared {
+                config,
+                keys,
+                pool: Pool::default(),
+                outbox: Outbox::default(),
+                events: VecDeque::new(),
+                handoffs: VecDeque::new(),
+                counters: Counters::default(),
+            },
+        }
+    }
+
+    /// Starts a call. `token` comes back in [`Event::Ended`].
+    pub fn call(&mut self, now: Time, call: NewCall, token: T) -> CallHandle {
+        self.caller.call(now, call, token, &mut self.shared)
+    }
+
+    /// Opens or checks the session with `peer` ahead of need. It ends like a call with an empty response.
+    pub fn connect(&mut self, now: Time, peer: SocketAddr, token: T) -> CallHandle {
+        self.caller.connect(now, peer, token, &mut self.shared)
+    }
+
+    /// Asks that a call stop. It still ends, with whatever turns out to be true.
+    pub fn cancel(&mut self, now: Time, call: CallHandle) {
+        self.caller.cancel(now, call, &mut self.shared);
+    }
+
+    /// Answers a request. Ignored if the request has been answered or given up.
+    pub fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
+        self.server.answer(now, id, answer, &mut self.shared);
+    }
+
+    /// Replaces the keys. Calls under way finish on their old sessions, if their servers still accept that key.
+    pub fn set_keys(&mut self, keys: Keys) {
+        self.shared.keys = keys;
+    }
+
+    /// From now on, new requests are refused. Those that have begun go on.
+    pub fn drain(&mut self) {
+        self.server.drain();
+    }
+
+    /// Ends every call of our own at once.
+    pub fn close(&mut self, now: Time) {
+        self.caller.close(now, &mut self.shared);
+    }
+
+    /// Takes one UDP payload.
+    pub fn handle_packet(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        let shared = &mut self.shared;
+        shared.counters.packets_received += 1;
+        let handled = match packet.first().copied() {
+            Some(kind::FROM_CALLER) => {
+                self.server.handle_frames(now, from, packet, &mut self.scratch, shared)
+            }
+            Some(kind::FROM_SERVER) => self.caller.handle_frames(now, packet, &mut self.scratch, shared),
+            Some(kind::HELLO) => self.server.handle_hello(now, from, packet, shared),
+            Some(kind::WELCOME) => self.caller.handle_welcome(now, packet, shared),
+            Some(kind::REJECT) => self.caller.handle_reject(packet),
+            Some(kind::RESET) => self.caller.handle_reset(now, packet, shared),
+            _ => Err(Dropped::Malformed),
+        };
+        if let Err(dropped) = handled {
+            dropped.count(&mut shared.counters);
+        }
+    }
+
+    /// Takes news from the bulk lane.
+    pub fn handle_handoff(&mut self, now: Time, ToExpress(id, report): ToExpress) {
+        let we_sent_it = matches!(report, Report::Sent | Report::Withdrawn { .. });
+        if we_sent_it == (id.leg == Leg::Request) {
+            self.caller.handle_report(now, id, report, &mut self.shared);
+        } else {
+            self.server.handle_report(now, id, report, &mut self.shared);
+        }
+    }
+
+    /// Does a bounded amount of what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.caller.handle_timeout(now, &mut self.shared);
+        self.server.handle_timeout(now, &mut self.shared);
+    }
+
+    /// When something will next be due.
+    pub fn poll_timeout(&mut self) -> Option<Time> {
+        Some(self.caller.next_timeout().min(self.server.next_timeout())).filter(|&at| at != Time::NEVER)
+    }
+
+    /// The next thing for the application.
+    pub fn poll_event(&mut self) -> Option<Event<T>> {
+        self.shared.events.pop_front()
+    }
+
+    /// The next thing for the bulk lane. Pass these on before sending, or a grant may get there first.
+    pub fn poll_handoff(&mut self) -> Option<ToBulk> {
+        self.shared.handoffs.pop_front()
+    }
+
+    /// Writes the next thing to send, most urgent first.
+    pub fn poll_transmit(&mut self, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+        let transmit = loop {
+            let Some((side, session)) = self.shared.outbox.next_session() else {
+                break self.shared.outbox.write_handshake(buffer)?;
+            };
+            let channel = match side {
+                Side::Caller => self.caller.channel(session),
+                Side::Server => self.server.channel(session),
+            };
+            match channel {
+                Some(channel) => break self.shared.outbox.write_frames(channel, buffer),
+                None => self.shared.outbox.skip_frame(),
+            }
+        };
+        self.shared.counters.packets_sent += transmit.packets() as u64;
+        Some(transmit)
+    }
+
+    /// Totals so far.
+    pub fn counters(&self) -> &Counters {
+        &self.shared.counters
+    }
+
+    /// How many sessions are open, as caller and as server.
+    pub fn sessions(&self) -> usize {
+        self.caller.sessions() + self.server.sessions()
+    }
+
+    /// How many calls have begun and not ended, as caller and as server.
+    pub fn unfinished_calls(&self) -> usize {
+        self.caller.calls() + self.server.tally().unfinished
+    }
+
+    /// The memory that the server holds for requests and saved answers.
+    pub fn held_bytes(&self) -> usize {
+        self.server.tally().bytes
+    }
+
+    /// Whether nothing at all is remembered, as after a minute of silence.
+    pub fn is_empty(&self) -> bool {
+        self.caller.is_empty() && self.server.is_empty()
+    }
+}

@@ -1,0 +1,159 @@
+//! What waits to be sent, and its packing into as few packets and sends as can be.
+//!
+//! Higher priorities leave first, which makes a sender serve its shorter messages first. Frames for one session
+//! that are waiting together share packets; nothing is ever held back to wait for company.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
+
+use super::channel::{Channel, Side};
+use crate::crypto::TRAILER_BYTES;
+use crate::units::{Priority, Seq, SessionId};
+use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
+use crate::wire::{self, Dropped, SessionHeader, Transmit};
+
+/// How far to look past other sessions' frames for the next of the same session.
+const LOOKAHEAD: usize = 64;
+/// A send ends with the packet that passes this, so that it does not hold up the next for long.
+const BATCH_BYTES: usize = 16_000;
+/// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
+const MAX_HANDSHAKES: usize = 16_384;
+
+struct Waiting {
+    owner: (Side, SessionId),
+    frame: Frame,
+    data: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// A queue for each priority. `None` is a frame that left early; it is never at the front.
+    frames: [VecDeque<Option<Waiting>>; Priority::COUNT],
+    handshakes: VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>,
+}
+
+impl Outbox {
+    /// Queues a frame that has no data.
+    pub fn say(&mut self, channel: &Channel, seq: Seq, says: Says) {
+        self.push(channel, Frame { seq, says }, Bytes::new(), Priority::TOP);
+    }
+
+    /// Queues a frame, which is cut into several if its data needs more than one packet.
+    pub fn push(&mut self, channel: &Channel, frame: Frame, data: Bytes, priority: Priority) {
+        self.frames[priority.level()].push_back(Some(Waiting {
+            owner: (channel.side, channel.id),
+            frame,
+            data,
+        }));
+    }
+
+    /// Queues a packet that belongs to no session.
+    pub fn push_handshake(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Result<(), Dropped> {
+        if self.handshakes.len() >= MAX_HANDSHAKES {
+            return Err(Dropped::NoRoom);
+        }
+        self.handshakes.push_back((to, parts.iter().copied().flatten().copied().collect()));
+        Ok(())
+    }
+
+    pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let (to, packet) = self.handshakes.pop_front()?;
+        Some(Transmit::control(to, wire::put(buffer, &packet[..])))
+    }
+
+    /// Whose frame is next.
+    pub fn next_session(&self) -> Option<(Side, SessionId)> {
+        Some(self.frames[self.top()?.level()].front()?.as_ref()?.owner)
+    }
+
+    /// Drops the next frame, whose session is gone.
+    pub fn skip_frame(&mut self) {
+        if let Some(priority) = self.top() {
+            let queue = &mut self.frames[priority.level()];
+            queue[0] = None;
+            trim(queue);
+        }
+    }
+
+    /// Writes the next frame, which is `channel`'s, and those of `channel` that can go with it.
+    pub fn write_frames(&mut self, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
+        let priority = self.top().expect("`next_session` found a frame");
+        let queue = &mut self.frames[priority.level()];
+        let owner = (channel.side, channel.id);
+        let mut batch = Batch { channel, buffer, start: 0, end: size_of::<SessionHeader>() };
+        let mut others = 0;
+        for slot in queue.iter_mut() {
+            match slot.take_if(|waiting| waiting.owner == owner) {
+                Some(waiting) => batch.add(waiting),
+                None => others += 1,
+            }
+            if others == LOOKAHEAD || batch.end > BATCH_BYTES {
+                break;
+            }
+        }
+        trim(queue);
+        batch.finish(priority)
+    }
+
+    fn top(&self) -> Option<Priority> {
+        let level = self.frames.iter().rposition(|queue| !queue.is_empty())?;
+        Some(Priority::from_low_bits(level as u8))
+    }
+}
+
+fn trim(queue: &mut VecDeque<Option<Waiting>>) {
+    while let Some(None) = queue.front() {
+        queue.pop_front();
+    }
+}
+
+/// Packets being written back to back. All but the last are full, as segmentation offload needs.
+struct Batch<'a> {
+    channel: &'a mut Channel,
+    buffer: &'a mut [u8],
+    /// Of the open packet.
+    start: usize,
+    /// Of the open packet's frames so far.
+    end: usize,
+}
+
+impl Batch<'_> {
+    fn add(&mut self, Waiting { mut frame, mut data, .. }: Waiting) {
+        loop {
+            if self.limit() - self.end <= MAX_FRAME_BYTES {
+                self.next_packet();
+            }
+            let room = self.end..self.limit();
+            let (written, taken) = frame.write(&data, &mut self.buffer[room]);
+            self.end += written;
+            if taken == data.len() {
+                return;
+            }
+            frame.skip(taken);
+            data.advance(taken);
+        }
+    }
+
+    /// Where the open packet's frames must end.
+    fn limit(&self) -> usize {
+        self.start + self.channel.packet_bytes() - TRAILER_BYTES
+    }
+
+    fn next_packet(&mut self) {
+        let limit = self.limit();
+        self.buffer[self.end..limit].fill(0);
+        self.channel.seal(&mut self.buffer[self.start..limit + TRAILER_BYTES]);
+        self.start = limit + TRAILER_BYTES;
+        self.end = self.start + size_of::<SessionHeader>();
+    }
+
+    fn finish(self, priority: Priority) -> Transmit {
+        let bytes = self.end + TRAILER_BYTES;
+        self.channel.seal(&mut self.buffer[self.start..bytes]);
+        let segment_bytes = bytes.min(self.channel.packet_bytes());
+        Transmit { to: self.channel.peer, priority, bytes, segment_bytes, ecn_capable: false }
+    }
+}

@@ -1,0 +1,63 @@
+//! Memory for short messages, used again once the application has dropped them.
+//!
+//! The pool keeps an empty handle to each buffer that it lends. When that is the only handle left, the buffer is
+//! free. So a message that the application keeps pins nothing but itself, and steady traffic allocates nothing.
+
+use std::collections::VecDeque;
+
+use bytes::{Bytes, BytesMut};
+
+const SMALLEST_BYTES: usize = 256;
+/// Sizes double from the smallest up to 64 KiB.
+const CLASSES: usize = 9;
+/// The most that each size keeps track of.
+const CLASS_BYTES: usize = 4 << 20;
+/// How many of the oldest loans to try before allocating.
+const TRIES: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Pool {
+    /// For each size, oldest first.
+    lent: [VecDeque<BytesMut>; CLASSES],
+}
+
+impl Pool {
+    /// An empty buffer with room for `bytes`.
+    pub fn take(&mut self, bytes: usize) -> BytesMut {
+        let (lent, capacity) = self.class(bytes);
+        for _ in 0..lent.len().min(TRIES) {
+            let Some(mut buffer) = lent.pop_front() else { break };
+            if buffer.try_reclaim(capacity) {
+                return buffer;
+            }
+            if (lent.len() + 1) * capacity < CLASS_BYTES {
+                lent.push_back(buffer);
+            }
+        }
+        BytesMut::with_capacity(capacity)
+    }
+
+    /// Turns a buffer from [`Self::take`], filled with the bytes that were asked for, into a message.
+    pub fn lend(&mut self, mut buffer: BytesMut) -> Bytes {
+        let message = buffer.split().freeze();
+        let (lent, capacity) = self.class(message.len());
+        if lent.len() * capacity < CLASS_BYTES {
+            lent.push_back(buffer);
+        }
+        message
+    }
+
+    pub fn copy(&mut self, data: &[u8]) -> Bytes {
+        if data.is_empty() {
+            return Bytes::new();
+        }
+        let mut buffer = self.take(data.len());
+        buffer.extend_from_slice(data);
+        self.lend(buffer)
+    }
+
+    fn class(&mut self, bytes: usize) -> (&mut VecDeque<BytesMut>, usize) {
+        let capacity = bytes.max(SMALLEST_BYTES).next_power_of_two();
+        (&mut self.lent[(capacity / SMALLEST_BYTES).ilog2() as usize], capacity)
+    }
+}

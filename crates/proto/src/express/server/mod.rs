@@ -1,0 +1,289 @@
+//! The serving half of the express lane: the one owner of the marks, and so of every verdict.
+//!
+//! This file keeps the table of sessions. `session` serves the calls of one.
+
+mod marks;
+mod served;
+mod session;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zerocopy::{FromBytes, IntoBytes};
+
+use self::served::Tally;
+use self::session::{Session, Turn};
+use super::channel::{Channel, Side};
+use super::{Answer, RequestId, Shared};
+use crate::handoff::{MessageId, Report};
+use crate::timers::{TIMERS_PER_TURN, Timers};
+use crate::units::{SessionId, Time};
+use crate::wire::frame::Frame;
+use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
+use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, kind};
+
+/// How often a session in use is cleared of calls past their deadline.
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// A silent session gives up its spare memory after this long.
+const REST_AFTER: Duration = Duration::from_secs(2);
+/// It is no longer vouched for after this long, so that no call is sent to it just as it is forgotten.
+const VOUCH_FOR: Duration = Duration::from_secs(50);
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// Sessions whose hello may have been a replay. The oldest makes way for a new one (rule S4).
+const MAX_UNCONFIRMED: usize = 16_384;
+const MAX_SESSIONS: usize = 1 << 18;
+
+/// Tells the copies of a hello from other hellos.
+type HelloId = ([u8; 16], SocketAddr);
+
+/// What all the sessions of a server share.
+#[derive(Default)]
+struct Common {
+    tally: Tally,
+    draining: bool,
+    /// Slow calls just answered, and when to tell their callers so.
+    notices: VecDeque<(Time, RequestId)>,
+}
+
+pub(super) struct Server {
+    incarnation: [u8; 16],
+    last_id: SessionId,
+    sessions: FxHashMap<SessionId, Session>,
+    /// Sessions on which no frame has arrived yet. `unconfirmed_order` may name some on which one has.
+    unconfirmed: FxHashMap<HelloId, SessionId>,
+    unconfirmed_order: VecDeque<HelloId>,
+    timers: Timers<SessionId>,
+    common: Common,
+}
+
+impl Server {
+    pub fn new(random: [u8; 24]) -> Self {
+        let (first_id, incarnation) = (random.first_chunk().copied(), random.last_chunk().copied());
+        Self {
+            incarnation: incarnation.unwrap_or_default(),
+            // With the top bit clear, counting up never comes round to zero.
+            last_id: SessionId(first_id.map_or(0, u64::from_be_bytes) >> 1),
+            sessions: FxHashMap::default(),
+            unconfirmed: FxHashMap::default(),
+            unconfirmed_order: VecDeque::new(),
+            timers: Timers::default(),
+            common: Common::default(),
+        }
+    }
+
+    pub fn handle_hello<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let hello = authentic_hello(from, packet, shared)?;
+        let vouched = |id: &SessionId| {
+            self.sessions.get(id).is_some_and(|session| {
+                let channel = &session.channel;
+                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VOUCH_FOR
+            })
+        };
+        let previous = Some(SessionId(hello.previous.get())).filter(vouched);
+        let id =
+            match previous.or(self.unconfirmed.get(&(hello.preamble.nonce, from)).copied().filter(vouched)) {
+                Some(id) => id,
+                None => self.open_session(now, from, hello, shared)?,
+            };
+        let channel = &self.sessions[&id].channel;
+        let welcome = Welcome {
+            preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
+            sent_at: hello.sent_at,
+            session: id.0.into(),
+            incarnation: self.incarnation,
+            terms: channel.ours,
+        };
+        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
+        shared.outbox.push_handshake(from, &[welcome.as_bytes(), &trailer])
+    }
+
+    /// The only place where a session is made, and always under a new name (rule S2).
+    fn open_session<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        hello: &Hello,
+        shared: &mut Shared<T>,
+    ) -> Result<SessionId, Dropped> {
+        let hello_id = (hello.preamble.nonce, from);
+        if self.unconfirmed_order.len() >= MAX_UNCONFIRMED
+            && let Some(oldest) =
+                self.unconfirmed_order.pop_front().and_then(|id| self.unconfirmed.remove(&id))
+        {
+            self.forget(now, oldest, shared);
+        }
+        if self.sessions.len() >= MAX_SESSIONS {
+            return Err(Dropped::NoRoom);
+        }
+        let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
+        self.last_id.0 += 1;
+        let id = self.last_id;
+        let keyed = (credential.id, credential.secret(&hello_id.0, &self.incarnation, id.0));
+        let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
+        let session = self.sessions.entry(id).or_insert(Session::new(now, channel, hello_id.0));
+        self.timers.set(id, &mut session.due, now + REST_AFTER);
+        self.unconfirmed.insert(hello_id, id);
+        self.unconfirmed_order.push_back(hello_id);
+        shared.counters.sessions_opened += 1;
+        Ok(id)
+    }
+
+    pub fn handle_frames<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &[u8],
+        scratch: &mut [u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let packet = Sealed::<SessionHeader>::parse(packet)?;
+        let id = SessionId(packet.header.session.get());
+        let session =
+            self.sessions.get_mut(&id).filter(|session| shared.keys.find(session.channel.key).is_some());
+        let Some(session) = session else {
+            let reset = Reset { kind: kind::RESET, session: packet.header.session };
+            shared.outbox.push_handshake(from, &[reset.as_bytes()])?;
+            return Err(Dropped::Stray);
+        };
+        let mut body = session.channel.open(&packet, scratch)?;
+        session.heard_at = now;
+        self.timers.advance(id, &mut session.due, now + SWEEP_EVERY);
+        confirm(&mut self.unconfirmed, session);
+        let mut turn = Turn { now, shared, common: &mut self.common };
+        while let Some((frame, data)) = Frame::read(&mut body)? {
+            if let Err(dropped) = session.handle_frame(frame, data, &mut turn) {
+                dropped.count(&mut turn.shared.counters);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
+        let unused = match self.sessions.get_mut(&id.session) {
+            Some(session) => {
+                session.answer(id.seq, answer, &mut Turn { now, shared, common: &mut self.common })
+            }
+            None => Some(answer),
+        };
+        if let Some(Answer::Response(response)) = unused {
+            shared.discard(response);
+        }
+    }
+
+    pub fn handle_report<T>(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
+        let unused = match self.sessions.get_mut(&id.session) {
+            Some(session) => {
+                session.handle_report(id.seq, report, &mut Turn { now, shared, common: &mut self.common })
+            }
+            None => Some(report),
+        };
+        if let Some(Report::Received(request)) = unused {
+            shared.discard(request);
+        }
+    }
+
+    pub fn handle_timeout<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        for _ in 0..TIMERS_PER_TURN {
+            if let Some(&(_, id)) = self.common.notices.front().filter(|&&(at, _)| at <= now) {
+                self.common.notices.pop_front();
+                if let Some(session) = self.sessions.get(&id.session) {
+                    session.give_notice(id.seq, &mut shared.outbox);
+                }
+            } else if let Some(id) = self.timers.pop(now, |id| Some(self.sessions.get(&id)?.due)) {
+                self.review_session(now, id, shared);
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn next_timeout(&mut self) -> Time {
+        let notice = self.common.notices.front().map_or(Time::NEVER, |&(at, _)| at);
+        notice.min(self.timers.next(|id| Some(self.sessions.get(&id)?.due)))
+    }
+
+    fn review_session<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        if now >= session.heard_at + FORGET_AFTER {
+            return self.forget(now, id, shared);
+        }
+        session.sweep(now, &mut Turn { now, shared, common: &mut self.common });
+        let at = if now < session.heard_at + REST_AFTER {
+            now + SWEEP_EVERY
+        } else {
+            // Every deadline has passed, so the sweep has left nothing.
+            session.rest();
+            session.heard_at + FORGET_AFTER
+        };
+        self.timers.set(id, &mut session.due, at);
+    }
+
+    /// The marks go with the session. That is safe because its name never comes back (rule S2).
+    fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
+        let Some(mut session) = self.sessions.remove(&id) else { return };
+        session.sweep(Time::NEVER, &mut Turn { now, shared, common: &mut self.common });
+        confirm(&mut self.unconfirmed, &mut session);
+        shared.counters.sessions_forgotten += 1;
+    }
+
+    pub fn drain(&mut self) {
+        self.common.draining = true;
+    }
+
+    pub fn channel(&mut self, id: SessionId) -> Option<&mut Channel> {
+        Some(&mut self.sessions.get_mut(&id)?.channel)
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.common.tally
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty() && self.unconfirmed.is_empty() && self.common.tally == Tally::default()
+    }
+}
+
+/// Takes a session out of the table of those that may be evicted.
+fn confirm(unconfirmed: &mut FxHashMap<HelloId, SessionId>, session: &mut Session) {
+    if let Some(hello_id) = session.hello_nonce.take().map(|nonce| (nonce, session.channel.peer))
+        && unconfirmed.get(&hello_id) == Some(&session.channel.id)
+    {
+        unconfirmed.remove(&hello_id);
+    }
+}
+
+/// Checks a hello. One with another version or an unknown key gets a hint of that.
+fn authentic_hello<'a, T>(
+    from: SocketAddr,
+    packet: &'a [u8],
+    shared: &mut Shared<T>,
+) -> Result<&'a Hello, Dropped> {
+    let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
+    if preamble.version == VERSION {
+        let Sealed { header: hello, body: [], trailer } = Sealed::<Hello>::parse(packet)? else {
+            return Err(Dropped::Malformed);
+        };
+        match shared.keys.find(hello.key.into()) {
+            Some(credential) if credential.verify(hello.as_bytes(), trailer) => {
+                return hello.terms.validate().map(|()| hello);
+            }
+            Some(_) => return Err(Dropped::Unauthentic),
+            None => {}
+        }
+    }
+    let reject = Reject { kind: kind::REJECT, version: VERSION, nonce: preamble.nonce };
+    shared.outbox.push_handshake(from, &[reject.as_bytes()])?;
+    Err(Dropped::Unauthentic)
+}

@@ -1,0 +1,81 @@
+//! What a server keeps of one call, from its mark until the caller no longer cares.
+
+use std::ops::{AddAssign, SubAssign};
+
+use crate::express::head::{Incoming, Outgoing};
+use crate::failure::Verdict;
+use crate::units::{Method, Seq, Time};
+
+pub(super) struct Served {
+    pub seq: Seq,
+    /// When the latest piece of the request's head came.
+    pub arrived: Time,
+    pub deadline: Time,
+    /// That piece had been sent before.
+    pub again: bool,
+    /// The caller has been told to be patient, so it will not notice soon if the answer is lost.
+    pub told_working: bool,
+    pub stage: Stage,
+}
+
+/// A call only ever moves down this list, so it enters `Running` at most once.
+pub(super) enum Stage {
+    Arriving(Target, Incoming),
+    /// The bulk lane is fetching the rest of the request.
+    InBulk(Target),
+    /// With the application.
+    Running {
+        cancelled: bool,
+    },
+    Responded {
+        response: Outgoing,
+        failed: bool,
+        sending: bool,
+        sent_at: Time,
+    },
+    Judged(Verdict),
+}
+
+/// What to run once the request is whole.
+#[derive(Clone, Copy)]
+pub(super) struct Target {
+    pub method: Method,
+    pub one_way: bool,
+}
+
+/// What some calls hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::express) struct Tally {
+    pub bytes: usize,
+    /// Calls that a draining server must wait for.
+    pub unfinished: usize,
+}
+
+impl Stage {
+    pub fn tally(&self) -> Tally {
+        /// Roughly what the bulk lane keeps for a message that is waiting its turn.
+        const IN_BULK_BYTES: usize = 4_096;
+        let (bytes, unfinished) = match self {
+            Self::Arriving(_, head) => (head.bytes(), true),
+            Self::InBulk(_) => (IN_BULK_BYTES, true),
+            Self::Running { .. } => (0, true),
+            Self::Responded { response, sending, .. } => (response.bytes(), *sending),
+            Self::Judged(_) => (0, false),
+        };
+        Tally { bytes: bytes + size_of::<Served>(), unfinished: unfinished.into() }
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.unfinished += other.unfinished;
+    }
+}
+
+impl SubAssign for Tally {
+    fn sub_assign(&mut self, other: Self) {
+        self.bytes -= other.bytes;
+        self.unfinished -= other.unfinished;
+    }
+}

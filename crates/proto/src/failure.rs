@@ -1,0 +1,157 @@
+//! How a call can fail. Every failure says what is known about whether the handler ran.
+
+use std::time::Duration;
+
+use crate::MAX_MESSAGE_BYTES;
+
+/// What is known about a call that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The handler did not run and never will. It is safe to send the call again.
+    NotExecuted,
+    /// The handler ran, once.
+    Executed,
+    /// The handler may have run, or may still run, once.
+    Unknown,
+}
+
+/// Why a call has no response.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The handler did not run and never will.
+    #[error("not executed: {0}")]
+    NotExecuted(Refusal),
+    /// The handler ran, once.
+    #[error("executed, but {0}")]
+    Executed(Fault),
+    /// The handler may have run, or may still run, once.
+    #[error("outcome unknown: {0}; send it again only if running twice does no harm")]
+    Unknown(Doubt),
+}
+
+impl Failure {
+    /// What is known, without the reason.
+    pub fn outcome(&self) -> Outcome {
+        match self {
+            Self::NotExecuted(_) => Outcome::NotExecuted,
+            Self::Executed(_) => Outcome::Executed,
+            Self::Unknown(_) => Outcome::Unknown,
+        }
+    }
+}
+
+/// Why a handler did not run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Refusal {
+    #[error("the peer's address is unusable ({0}); give HOST:PORT")]
+    Unresolved(String),
+    #[error("the peer does not answer; check that it runs, and that UDP reaches its port and the next")]
+    Unreachable,
+    #[error("the peer does not hold our key; give both ends the same LANEBREAK_KEY_FILE")]
+    KeyMismatch,
+    #[error("the peer speaks wire version {theirs} and we speak {}; upgrade the older end", crate::VERSION)]
+    VersionMismatch { theirs: u8 },
+    #[error("the request is larger than {MAX_MESSAGE_BYTES} bytes or the peer's memory; use a transfer")]
+    TooLarge,
+    #[error("the peer has no handler for this method")]
+    UnknownMethod,
+    #[error("it could not have finished in time under the present load; retry in {retry_after:?}")]
+    Overloaded { retry_after: Duration },
+    #[error("the peer is shutting down; try another")]
+    Draining,
+    #[error("its time ran out before it could start")]
+    Expired,
+    #[error("it was cancelled before it started")]
+    Cancelled,
+    #[error("this endpoint is closed")]
+    Closed,
+}
+
+/// What went wrong after a handler had started.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Fault {
+    #[error("the handler failed: {0}")]
+    Handler(String),
+    #[error("the handler panicked or gave no answer")]
+    Panicked,
+    #[error("it was stopped by cancellation or its deadline")]
+    Interrupted,
+    #[error("the response could not have arrived in time under the present load")]
+    ResponseRefused,
+    #[error("the response is larger than the limit or the buffer given for it")]
+    ResponseTooLarge,
+}
+
+/// Why nobody knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Doubt {
+    #[error("no answer came in time")]
+    TimedOut,
+    #[error("the peer restarted or forgot the session")]
+    SessionLost,
+    #[error("this endpoint was closed")]
+    Closed,
+}
+
+/// A server's last word on a call that gets no response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Not executed: there is no such handler.
+    UnknownMethod,
+    /// Not executed: there is no time or room for it now.
+    Overloaded {
+        /// When there may be.
+        retry_after: Duration,
+    },
+    /// Not executed: the server is shutting down.
+    Draining,
+    /// Not executed: its time ran out first.
+    Expired,
+    /// Not executed: it was cancelled first.
+    Cancelled,
+    /// Not executed: the server could never hold the request.
+    TooLarge,
+    /// Executed: the handler ended without an answer.
+    Panicked,
+    /// Executed: the handler was stopped.
+    Interrupted,
+    /// Executed: the response could not leave in time.
+    ResponseRefused,
+    /// Executed: the response is over the limit.
+    ResponseTooLarge,
+    /// Unknown: the number is marked, but what became of it is no longer kept.
+    Forgotten,
+}
+
+impl From<Verdict> for Failure {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::UnknownMethod => Self::NotExecuted(Refusal::UnknownMethod),
+            Verdict::Overloaded { retry_after } => Self::NotExecuted(Refusal::Overloaded { retry_after }),
+            Verdict::Draining => Self::NotExecuted(Refusal::Draining),
+            Verdict::Expired => Self::NotExecuted(Refusal::Expired),
+            Verdict::Cancelled => Self::NotExecuted(Refusal::Cancelled),
+            Verdict::TooLarge => Self::NotExecuted(Refusal::TooLarge),
+            Verdict::Panicked => Self::Executed(Fault::Panicked),
+            Verdict::Interrupted => Self::Executed(Fault::Interrupted),
+            Verdict::ResponseRefused => Self::Executed(Fault::ResponseRefused),
+            Verdict::ResponseTooLarge => Self::Executed(Fault::ResponseTooLarge),
+            Verdict::Forgotten => Self::Unknown(Doubt::TimedOut),
+        }
+    }
+}
+
+/// The most of a handler's error that travels.
+pub(crate) const MAX_ERROR_BYTES: usize = 1_024;
+
+impl Fault {
+    pub(crate) fn handler(text: &[u8]) -> Self {
+        Self::Handler(String::from_utf8_lossy(&text[..text.len().min(MAX_ERROR_BYTES)]).into_owned())
+    }
+}

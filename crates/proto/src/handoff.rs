@@ -1,0 +1,79 @@
+//! All that passes between the two lanes.
+//!
+//! The express lane decides that a long message exists and when it no longer matters. The bulk lane reports
+//! what became of it, and never decides a call's outcome.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::bulk::Buffer;
+use crate::crypto::Secret;
+use crate::units::{Seq, SessionId, Time};
+
+/// From the express lane to the bulk lane. Opaque to whoever carries it.
+#[derive(Debug)]
+pub struct ToBulk(pub(crate) Order);
+
+/// From the bulk lane to the express lane. Opaque to whoever carries it.
+#[derive(Debug)]
+pub struct ToExpress(pub(crate) MessageId, pub(crate) Report);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Leg {
+    Request,
+    Response,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct MessageId {
+    pub session: SessionId,
+    pub seq: Seq,
+    pub leg: Leg,
+}
+
+/// What both ends know of a long message once it has been announced.
+#[derive(Debug)]
+pub(crate) struct LongMessage {
+    pub id: MessageId,
+    /// The other end's express address.
+    pub peer: SocketAddr,
+    pub secret: Secret,
+    pub packet_bytes: usize,
+    pub length: usize,
+    /// What the express lane carries itself.
+    pub head_bytes: usize,
+    pub deadline: Time,
+}
+
+#[derive(Debug)]
+pub(crate) enum Order {
+    Send(Box<LongMessage>, Bytes),
+    Receive {
+        message: Box<LongMessage>,
+        head: Bytes,
+        into: Option<Box<dyn Buffer>>,
+    },
+    StopSending(MessageId),
+    StopReceiving(MessageId),
+    /// Freeing a large buffer takes milliseconds, which the express lane does not have.
+    Discard(Bytes),
+}
+
+#[derive(Debug)]
+pub(crate) enum Report {
+    Received(Bytes),
+    /// Nothing more will be sent: the receiver has it all, or its time is up.
+    Sent,
+    /// This receiver could not finish it in time.
+    Refused {
+        retry_after: Duration,
+    },
+    /// This sender could not finish it in time.
+    Withdrawn {
+        retry_after: Duration,
+    },
+    /// This receiver could never hold it.
+    TooLarge,
+}

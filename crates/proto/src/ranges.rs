@@ -1,0 +1,56 @@
+//! A set of integers kept as sorted, disjoint ranges. Nearly always there is one, held inline.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Ranges(SmallVec<[Range<u64>; 1]>);
+
+impl Ranges {
+    /// How many separate ranges there are.
+    pub fn pieces(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn first(&self) -> Option<Range<u64>> {
+        self.0.first().cloned()
+    }
+
+    pub fn last(&self) -> Option<Range<u64>> {
+        self.0.last().cloned()
+    }
+
+    pub fn contains(&self, value: u64) -> bool {
+        self.covers(&(value..value + 1))
+    }
+
+    pub fn covers(&self, wanted: &Range<u64>) -> bool {
+        let candidate = self.0.get(self.0.partition_point(|range| range.end < wanted.end));
+        wanted.is_empty() || candidate.is_some_and(|range| range.start <= wanted.start)
+    }
+
+    pub fn insert(&mut self, new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
+        let from = self.0.partition_point(|range| range.end < new.start);
+        let to = self.0.partition_point(|range| range.start <= new.end);
+        if from == to {
+            return self.0.insert(from, new);
+        }
+        self.0[from] = self.0[from].start.min(new.start)..self.0[to - 1].end.max(new.end);
+        self.0.drain(from + 1..to);
+    }
+
+    pub fn remove(&mut self, old: Range<u64>) {
+        let from = self.0.partition_point(|range| range.end <= old.start);
+        let to = self.0.partition_point(|range| range.start < old.end);
+        if from >= to || old.is_empty() {
+            return;
+        }
+        let ends = [self.0[from].start..old.start, old.end..self.0[to - 1].end];
+        self.0.drain(from..to);
+        self.0.insert_many(from, ends.into_iter().filter(|range| !range.is_empty()));
+    }
+}

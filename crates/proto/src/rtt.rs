@@ -1,0 +1,35 @@
+//! A smoothed delay and its variation, in the manner of RFC 6298.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rtt {
+    smoothed_ns: u32,
+    variation_ns: u32,
+}
+
+impl Rtt {
+    pub fn new(first: Duration) -> Self {
+        Self { smoothed_ns: nanos(first), variation_ns: nanos(first) / 2 }
+    }
+
+    pub fn sample(&mut self, sample: Duration) {
+        let sample = nanos(sample);
+        self.variation_ns = self.variation_ns - self.variation_ns / 4 + self.smoothed_ns.abs_diff(sample) / 4;
+        self.smoothed_ns = self.smoothed_ns - self.smoothed_ns / 8 + sample / 8;
+    }
+
+    pub fn smoothed(self) -> Duration {
+        Duration::from_nanos(self.smoothed_ns.into())
+    }
+
+    /// A delay that few samples exceed.
+    pub fn upper(self) -> Duration {
+        Duration::from_nanos(u64::from(self.smoothed_ns) + 4 * u64::from(self.variation_ns))
+    }
+}
+
+/// A longer sample tells of a pause, not of the path.
+fn nanos(sample: Duration) -> u32 {
+    sample.as_nanos().min(50_000_000) as u32
+}

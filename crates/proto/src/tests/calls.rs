@@ -1,0 +1,157 @@
+//! Short calls: their ends, their verdicts and their packets.
+
+use bytes::Bytes;
+
+use super::network::*;
+use crate::*;
+
+fn warm(hosts: usize) -> Network {
+    let mut network = Network::new(hosts);
+    network.echo(0, 1, 1);
+    network.executed.clear();
+    network.sent.clear();
+    network
+}
+
+#[test]
+fn messages_of_every_length_around_the_limits_come_back_whole() {
+    let mut network = Network::new(2);
+    for length in (0..3).chain(1_380..1_450).chain(2_790..2_870).chain(8_185..8_200).chain([1_000_000]) {
+        network.echo(0, 1, length);
+    }
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_short_call_costs_one_packet_each_way_at_the_top_priority() {
+    let mut network = warm(2);
+    network.echo(0, 1, 100);
+    network.run(5_000 * MS);
+    assert_eq!(network.sent.iter().map(|packet| packet.priority.level()).collect::<Vec<_>>(), [7, 7]);
+}
+
+#[test]
+fn calls_made_together_to_one_peer_share_packets() {
+    let mut network = warm(2);
+    let calls: Vec<_> =
+        (100..110).map(|length| (length, network.call(0, 1, ECHO, payload(length)))).collect();
+    for (length, call) in calls {
+        assert_eq!(network.finish(call), Ok(payload(length)));
+    }
+    assert!(network.sent.len() <= 4, "{}", network.sent.len());
+}
+
+#[test]
+fn a_call_to_nobody_ends_not_executed() {
+    let mut network = Network::new(1);
+    let call = network.call(0, 9, ECHO, payload(100_000));
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_handler_that_never_answers_is_cancelled_and_its_call_ends_unknown() {
+    let mut network = warm(2);
+    let call = network.call(0, 1, HOLD, payload(10));
+    assert_eq!(network.finish(call), Err(Failure::Unknown(Doubt::TimedOut)));
+    network.run(MS);
+    assert_eq!(network.cancelled, [network.executed[0].1.id]);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_slow_answer_that_is_lost_is_fetched_within_round_trips() {
+    let mut network = warm(2);
+    let call = network.call(0, 1, HOLD, payload(10));
+    network.run(300 * MS);
+    let mut first = true;
+    network.script = Box::new(move |_| if std::mem::take(&mut first) { Vec::new() } else { on_time() });
+    let (answered, id) = (network.now, network.executed[0].1.id);
+    network.hosts[1].express.answer(answered, id, Answer::Response(payload(7)));
+    assert_eq!(network.finish(call), Ok(payload(7)));
+    assert!(network.now - answered < 300 * US);
+}
+
+#[test]
+fn a_handlers_error_reaches_the_caller_as_executed() {
+    let mut network = warm(2);
+    let call = network.call(0, 1, HOLD, Bytes::new());
+    network.run(MS);
+    network.hosts[1].express.answer(
+        network.now,
+        network.executed[0].1.id,
+        Answer::Error("no such shard".into()),
+    );
+    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no such shard".into()))));
+}
+
+#[test]
+fn a_request_that_its_cancellation_overtook_never_runs() {
+    let mut network = warm(2);
+    let mut first = true;
+    network.script = Box::new(move |_| if std::mem::take(&mut first) { vec![5 * MS] } else { on_time() });
+    let (call, handle) = network.start(0, network.new_call(1, ECHO, payload(10)));
+    network.run(US);
+    network.hosts[0].express.cancel(network.now, handle);
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Cancelled)));
+    network.run(20 * MS);
+    assert!(network.executed.is_empty());
+    assert_eq!(network.hosts[1].express.counters().cancels_early, 1);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_cancelled_call_that_has_started_waits_for_the_handlers_verdict() {
+    let mut network = warm(2);
+    let (call, handle) = network.start(0, network.new_call(1, HOLD, payload(10)));
+    network.run(MS);
+    network.hosts[0].express.cancel(network.now, handle);
+    network.run(MS);
+    assert!(!network.has_ended(call));
+    network.hosts[1].express.answer(network.now, network.cancelled[0], Answer::Verdict(Verdict::Interrupted));
+    assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Interrupted)));
+}
+
+#[test]
+fn one_slow_handler_neither_blocks_later_calls_nor_keeps_their_responses() {
+    let mut network = warm(2);
+    network.call(0, 1, HOLD, payload(10));
+    for _ in 0..3_000 {
+        network.echo(0, 1, 1_000);
+    }
+    assert!(network.hosts[1].express.held_bytes() < 400_000);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_draining_server_finishes_what_it_began_and_refuses_the_rest() {
+    let mut network = warm(2);
+    let begun = network.call(0, 1, ECHO, payload(3_000_000));
+    network.run(MS);
+    network.hosts[1].express.drain();
+    let late = network.call(0, 1, ECHO, payload(10));
+    assert_eq!(network.finish(late), Err(Failure::NotExecuted(Refusal::Draining)));
+    assert!(network.finish(begun).is_ok());
+    network.run(MS);
+    assert_eq!(network.hosts[1].express.unfinished_calls(), 0);
+}
+
+#[test]
+fn an_oversized_request_is_refused_before_it_leaves() {
+    let mut network = warm(2);
+    let call = network.call(0, 1, ECHO, vec![0; MAX_MESSAGE_BYTES + 1].into());
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::TooLarge)));
+    assert!(network.sent.is_empty());
+}
+
+#[test]
+fn a_cut_shorter_than_the_deadline_is_ridden_out() {
+    let mut network = warm(2);
+    let calls = [100, 4_000_000].map(|length| network.call(0, 1, ECHO, payload(length)));
+    network.run(15 * US);
+    network.script = Box::new(|_| Vec::new());
+    network.run(1_500 * MS);
+    network.script = Box::new(|_| on_time());
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    network.assert_nothing_is_left();
+}

@@ -1,0 +1,121 @@
+//! Grants: their order, their budget, and deadlines.
+
+use bytes::Bytes;
+
+use super::network::*;
+use crate::*;
+
+const SINK: Method = Method(3);
+
+#[test]
+fn the_shortest_message_finishes_first_and_the_link_stays_full() {
+    let mut network = Network::new(5);
+    let began = network.now;
+    let calls = [1, 2, 3, 4].map(|host| network.call(host, 0, SINK, payload((5 - host) * 3_000_000)));
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    assert!(calls.is_sorted_by(|&longer, &shorter| network.ended_at(shorter) < network.ended_at(longer)));
+    assert!(Rate::of(30_000_000, network.now - began) > Rate::from_gbps(9.1));
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_sender_serves_its_shortest_message_first_and_gives_other_credit_back() {
+    let mut network = Network::new(4);
+    let began = network.now;
+    let calls = [1, 2, 3].map(|host| network.call(0, host, SINK, payload((4 - host) * 4_000_000)));
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    assert!(network.ended_at(calls[2]) - began < 4_500 * US);
+    assert!(Rate::of(24_000_000, network.now - began) > Rate::from_gbps(9.0));
+    assert!(network.hosts[1].bulk.counters().credit_returned > 0);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn waiting_messages_keep_moving_in_little_memory() {
+    let mut network = Network::new(21);
+    let shard = payload(8_000_000);
+    let calls: Vec<_> = (1..=20).map(|host| network.call(host, 0, SINK, shard.clone())).collect();
+    network.run(70 * MS);
+    assert!(network.hosts[0].bulk.held_bytes() < 4 * shard.len());
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    assert!(
+        network.longest_stall > 20 * MS && network.longest_stall < 40 * MS,
+        "{:?}",
+        network.longest_stall
+    );
+}
+
+#[test]
+fn credit_held_by_silent_senders_goes_to_the_others() {
+    let mut network = Network::new(12);
+    (1..=10).for_each(|host| _ = network.call(host, 0, SINK, payload(5_000_000)));
+    let healthy = network.call(11, 0, SINK, payload(6_000_000));
+    network.run(MS);
+    (1..=10).for_each(|host| network.hosts[host].frozen = true);
+    let frozen_at = network.now;
+    assert!(network.finish(healthy).is_ok());
+    assert!(network.now - frozen_at < 9 * MS, "{:?}", network.now - frozen_at);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn what_cannot_fit_is_refused_early_and_the_rest_finishes() {
+    let mut network = Network::new(21);
+    let (began, shard) = (network.now, payload(32_000_000));
+    let calls: Vec<_> = (1..=20)
+        .map(|host| {
+            network.start(host, NewCall { timeout: 400 * MS, ..network.new_call(0, SINK, shard.clone()) }).0
+        })
+        .collect();
+    let mut finished = 0;
+    for call in calls {
+        match network.finish(call) {
+            Ok(_) => finished += 1,
+            Err(Failure::NotExecuted(Refusal::Overloaded { .. })) => {
+                assert!(network.ended_at(call) - began < 150 * MS)
+            }
+            Err(failure) => panic!("{failure}"),
+        }
+    }
+    assert!((12..=14).contains(&finished), "{finished}");
+    assert_eq!(network.executed.len(), finished);
+}
+
+#[test]
+fn messages_wait_for_memory_rather_than_fail() {
+    let mut network = Network::with(5, Config { memory_bytes: 3_000_000, ..Config::default() });
+    let calls = [1, 2, 3, 4].map(|host| network.call(host, 0, SINK, payload(2_000_000)));
+    let too_large = network.call(1, 0, SINK, payload(3_000_001));
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    assert_eq!(network.finish(too_large), Err(Failure::NotExecuted(Refusal::TooLarge)));
+    assert!(network.hosts[0].bulk.counters().memory_waits > 0);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_response_goes_into_the_callers_buffer_if_it_fits() {
+    let mut network = Network::new(2);
+    for (length, room) in [(0, 0), (100, 100), (100, 99), (90_000, 100_000), (90_000, 89_999)] {
+        let buffer = vec![0; room];
+        let place = buffer.as_ptr();
+        let call = NewCall { into: Some(Box::new(buffer)), ..network.new_call(1, ECHO, payload(length)) };
+        let (call, _) = network.start(0, call);
+        let result = network.finish(call);
+        if length <= room {
+            assert_eq!(result, Ok(payload(length)));
+            assert!(length == 0 || result.as_ref().map(|response: &Bytes| response.as_ptr()) == Ok(place));
+        } else {
+            assert_eq!(result, Err(Failure::Executed(Fault::ResponseTooLarge)));
+        }
+    }
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_long_message_moves_even_when_only_the_top_priority_gets_through() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|packet| if packet.priority.level() == 7 { on_time() } else { Vec::new() });
+    network.echo(0, 1, 20_000);
+    assert!(network.longest_stall < 100 * MS, "{:?}", network.longest_stall);
+    network.assert_nothing_is_left();
+}

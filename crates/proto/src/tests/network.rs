@@ -1,0 +1,254 @@
+//! A few endpoints, each behind a 10 Gbit/s FIFO, with a script that decides each packet's fate.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::*;
+
+pub const US: Duration = Duration::from_micros(1);
+pub const MS: Duration = Duration::from_millis(1);
+pub const ECHO: Method = Method(1);
+/// Answered only when a test does it.
+pub const HOLD: Method = Method(2);
+const ONE_WAY_DELAY: Duration = Duration::from_micros(10);
+
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub priority: Priority,
+    pub bytes: Vec<u8>,
+}
+
+/// How late each copy of a packet arrives. None is a loss.
+pub type Fate = Vec<Duration>;
+
+pub fn on_time() -> Fate {
+    vec![Duration::ZERO]
+}
+
+pub struct Host {
+    pub express: Express<usize>,
+    pub bulk: Bulk,
+    pub frozen: bool,
+    port_idle_at: Time,
+}
+
+pub struct Network {
+    pub now: Time,
+    pub hosts: Vec<Host>,
+    pub script: Box<dyn FnMut(&mut Packet) -> Fate>,
+    /// Every packet that has been sent.
+    pub sent: Vec<Packet>,
+    /// Every request that has been dispatched, with its host.
+    pub executed: Vec<(usize, Request)>,
+    pub cancelled: Vec<RequestId>,
+    pub longest_stall: Duration,
+    config: Config,
+    results: Vec<Option<(Time, Result<Bytes, Failure>)>>,
+    in_flight: BTreeMap<(Time, usize), Packet>,
+    serial: usize,
+}
+
+pub fn address(host: usize) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, host as u8], 7400))
+}
+
+pub fn host_at(address: SocketAddr) -> usize {
+    let SocketAddr::V4(address) = address else { unreachable!() };
+    address.ip().octets()[3].into()
+}
+
+pub fn key(byte: u8) -> Key {
+    Key::from([byte; 32])
+}
+
+pub fn payload(length: usize) -> Bytes {
+    (0..length).map(|i| (i.wrapping_mul(0x9e37_79b9) >> 13) as u8 ^ length as u8).collect()
+}
+
+impl Network {
+    pub fn new(hosts: usize) -> Self {
+        Self::with(hosts, Config { link: Some(Rate::from_gbps(10.0)), ..Config::default() })
+    }
+
+    pub fn with(hosts: usize, config: Config) -> Self {
+        let mut network = Self {
+            now: Time(1_000_000_000),
+            hosts: Vec::new(),
+            script: Box::new(|_| on_time()),
+            sent: Vec::new(),
+            executed: Vec::new(),
+            cancelled: Vec::new(),
+            longest_stall: Duration::ZERO,
+            config,
+            results: Vec::new(),
+            in_flight: BTreeMap::new(),
+            serial: 0,
+        };
+        network.hosts = (0..hosts).map(|_| network.incarnate(key(1).into())).collect();
+        network
+    }
+
+    pub fn incarnate(&mut self, keys: Keys) -> Host {
+        self.serial += 1;
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&(self.serial as u64).to_be_bytes());
+        let express = Express::new(self.config.clone(), keys, seed);
+        Host {
+            express,
+            bulk: Bulk::new(self.config.clone(), Box::new(Heap)),
+            frozen: false,
+            port_idle_at: Time(0),
+        }
+    }
+
+    pub fn restart(&mut self, host: usize) {
+        self.hosts[host] = self.incarnate(key(1).into());
+    }
+
+    pub fn new_call(&self, to: usize, method: Method, body: Bytes) -> NewCall {
+        NewCall {
+            peer: address(to),
+            method,
+            body,
+            issued: self.now,
+            timeout: MAX_TIMEOUT,
+            one_way: false,
+            into: None,
+        }
+    }
+
+    pub fn start(&mut self, from: usize, call: NewCall) -> (usize, CallHandle) {
+        self.results.push(None);
+        let token = self.results.len() - 1;
+        (token, self.hosts[from].express.call(self.now, call, token))
+    }
+
+    pub fn call(&mut self, from: usize, to: usize, method: Method, body: Bytes) -> usize {
+        self.start(from, self.new_call(to, method, body)).0
+    }
+
+    /// Makes one call that must succeed.
+    pub fn echo(&mut self, from: usize, to: usize, length: usize) {
+        let call = self.call(from, to, ECHO, payload(length));
+        assert!(self.finish(call) == Ok(payload(length)), "{length} bytes did not come back");
+    }
+
+    pub fn has_ended(&self, call: usize) -> bool {
+        self.results[call].is_some()
+    }
+
+    pub fn ended_at(&self, call: usize) -> Time {
+        self.results[call].as_ref().expect("the call has ended").0
+    }
+
+    pub fn finish(&mut self, call: usize) -> Result<Bytes, Failure> {
+        self.run_until(self.now + 2_000 * MS, |network| network.has_ended(call));
+        self.results[call].clone().expect("every call ends within two seconds").1
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        self.run_until(self.now + span, |_| false);
+    }
+
+    pub fn inject(&mut self, packet: Packet, at: Time) {
+        self.serial += 1;
+        self.in_flight.insert((at, self.serial), packet);
+    }
+
+    /// Lets everything expire, and checks that it has.
+    pub fn assert_nothing_is_left(mut self) {
+        self.script = Box::new(|_| on_time());
+        self.hosts.iter_mut().for_each(|host| host.frozen = false);
+        self.run(Duration::from_secs(130));
+        assert!(self.results.iter().all(Option::is_some));
+        for host in &mut self.hosts {
+            assert!(host.express.is_empty() && host.bulk.is_empty());
+            assert_eq!((host.express.poll_timeout(), host.bulk.poll_timeout()), (None, None));
+        }
+    }
+
+    pub fn run_until(&mut self, end: Time, done: impl Fn(&Self) -> bool) {
+        let mut buffer = Box::new([0; MAX_BATCH_BYTES]);
+        loop {
+            (0..self.hosts.len()).for_each(|host| self.turn(host, &mut buffer));
+            if done(self) || self.now >= end {
+                return;
+            }
+            let running = self.hosts.iter_mut().filter(|host| !host.frozen);
+            let timers =
+                running.flat_map(|host| [host.express.poll_timeout(), host.bulk.poll_timeout()]).flatten();
+            let next = timers.chain(self.in_flight.keys().next().map(|&(at, _)| at)).min();
+            self.now = next.unwrap_or(end).clamp(self.now, end);
+            while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let Packet { from, to, bytes, .. } = entry.remove();
+                match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
+                    Some(host) if to.port() == 7400 => host.express.handle_packet(self.now, from, &bytes),
+                    Some(host) => host.bulk.handle_packet(self.now, &bytes, false),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, index: usize, buffer: &mut [u8; MAX_BATCH_BYTES]) {
+        let (now, host) = (self.now, &mut self.hosts[index]);
+        if host.frozen {
+            return;
+        }
+        host.bulk.handle_timeout(now);
+        while let Some(handoff) = host.bulk.poll_handoff() {
+            host.express.handle_handoff(now, handoff);
+        }
+        host.express.handle_timeout(now);
+        while let Some(event) = host.express.poll_event() {
+            match event {
+                Event::Ended(call, result) => assert!(self.results[call].replace((now, result)).is_none()),
+                Event::Request(request) => {
+                    match request.method {
+                        ECHO => host.express.answer(now, request.id, Answer::Response(request.body.clone())),
+                        HOLD => {}
+                        _ => host.express.answer(now, request.id, Answer::Response(Bytes::new())),
+                    }
+                    assert!(self.executed.iter().all(|(_, earlier)| earlier.id != request.id), "ran twice");
+                    self.executed.push((index, request));
+                }
+                Event::Cancelled(id) => self.cancelled.push(id),
+                Event::Stall(stall) => self.longest_stall = self.longest_stall.max(stall.length),
+                Event::Announced { .. } => {}
+            }
+        }
+        while let Some(handoff) = host.express.poll_handoff() {
+            host.bulk.handle_handoff(now, handoff);
+        }
+        while let Some(stall) = host.bulk.poll_stall() {
+            self.longest_stall = self.longest_stall.max(stall.length);
+        }
+        while let Some(transmit) = self.hosts[index].express.poll_transmit(buffer) {
+            self.send(address(index), transmit, buffer);
+        }
+        while let Some(transmit) = self.hosts[index].bulk.poll_transmit(now, buffer) {
+            self.send(bulk_address(address(index)), transmit, buffer);
+        }
+    }
+
+    fn send(&mut self, from: SocketAddr, transmit: Transmit, buffer: &[u8]) {
+        for bytes in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
+            assert!(bytes.len() + 28 <= self.config.mtu);
+            let mut packet =
+                Packet { from, to: transmit.to, priority: transmit.priority, bytes: bytes.to_vec() };
+            self.sent.push(packet.clone());
+            let Some(host) = self.hosts.get_mut(host_at(packet.to)) else { continue };
+            host.port_idle_at =
+                host.port_idle_at.max(self.now) + Rate::from_gbps(10.0).time_for(bytes.len() + 66);
+            let at = host.port_idle_at + ONE_WAY_DELAY;
+            for lateness in (self.script)(&mut packet) {
+                self.inject(packet.clone(), at + lateness);
+            }
+        }
+    }
+}

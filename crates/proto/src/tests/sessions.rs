@@ -1,0 +1,143 @@
+//! Restarts, replays, keys and strangers.
+
+use std::time::Duration;
+
+use super::network::*;
+use crate::wire::kind;
+use crate::*;
+
+#[test]
+fn a_call_cut_off_by_a_restart_ends_unknown_at_once_and_is_not_run_again() {
+    let mut network = Network::new(2);
+    let call = network.call(0, 1, HOLD, payload(10));
+    network.run(MS);
+    network.restart(1);
+    let restarted = network.now;
+    assert_eq!(network.finish(call), Err(Failure::Unknown(Doubt::SessionLost)));
+    assert!(network.now - restarted < 100 * MS);
+    network.echo(0, 1, 10);
+    assert_eq!(network.executed.len(), 2);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn a_long_silent_session_is_checked_so_that_a_restart_costs_no_call() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.restart(1);
+    network.run(1_000 * MS);
+    network.echo(0, 1, 10);
+    network.run(1_000 * MS);
+    network.echo(0, 1, 10);
+    let counters = network.hosts[0].express.counters();
+    assert_eq!((counters.sessions_lost, counters.sessions_confirmed), (1, 1));
+}
+
+#[test]
+fn a_whole_conversation_replayed_at_any_time_runs_nothing_and_harms_nothing() {
+    for (wait, restart) in [(MS, false), (MS, true), (Duration::from_secs(300), false)] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.echo(0, 1, 50_000);
+        network.run(wait);
+        if restart {
+            network.restart(1);
+        }
+        for packet in network.sent.clone() {
+            network.inject(packet, network.now);
+        }
+        network.run(1_000 * MS);
+        assert_eq!(network.executed.len(), 2);
+        network.echo(0, 1, 10);
+        network.assert_nothing_is_left();
+    }
+}
+
+#[test]
+fn a_forged_reset_ends_no_call() {
+    let mut network = Network::new(2);
+    let call = network.call(0, 1, HOLD, payload(10));
+    network.run(MS);
+    let mut forged = network.sent.iter().find(|packet| packet.bytes[0] == kind::FROM_SERVER).unwrap().clone();
+    forged.bytes.truncate(9);
+    forged.bytes[0] = kind::RESET;
+    network.inject(forged, network.now);
+    network.run(MS);
+    assert_eq!(network.hosts[0].express.counters().sessions_confirmed, 1);
+    network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+}
+
+#[test]
+fn a_stranger_runs_nothing_holds_nothing_and_gets_back_less_than_it_sent() {
+    for strangers_keys in [key(2).into(), Keys::none()] {
+        let mut network = Network::new(2);
+        network.hosts[0] = network.incarnate(strangers_keys);
+        let call = network.call(0, 1, ECHO, payload(10));
+        assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::KeyMismatch)));
+        assert!(network.executed.is_empty() && network.hosts[1].express.is_empty());
+        let bytes_from = |host| -> usize {
+            network
+                .sent
+                .iter()
+                .filter(|packet| packet.from == address(host))
+                .map(|packet| packet.bytes.len())
+                .sum()
+        };
+        assert!(bytes_from(1) < bytes_from(0));
+    }
+}
+
+#[test]
+fn a_peer_with_another_wire_version_is_named_as_such() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|packet| {
+        packet.bytes[1] += 1;
+        on_time()
+    });
+    let call = network.call(0, 1, ECHO, payload(10));
+    assert_eq!(
+        network.finish(call),
+        Err(Failure::NotExecuted(Refusal::VersionMismatch { theirs: VERSION + 1 }))
+    );
+}
+
+#[test]
+fn payloads_cannot_be_read_on_the_wire() {
+    let mut network = Network::new(2);
+    let call = network.call(0, 1, ECHO, vec![b'x'; 50_000].into());
+    assert!(network.finish(call).is_ok());
+    assert!(!network.sent.iter().any(|packet| packet.bytes.windows(8).any(|bytes| bytes == b"xxxxxxxx")));
+}
+
+#[test]
+fn without_keys_a_checksum_catches_corruption_anywhere() {
+    let mut network = Network::new(2);
+    network.hosts = (0..2).map(|_| network.incarnate(Keys::none())).collect();
+    let mut count = 0_usize;
+    network.script = Box::new(move |packet| {
+        count += 1;
+        let at = count * 7 % packet.bytes.len();
+        packet.bytes[at] ^= u8::from(count.is_multiple_of(5)) << (count % 8);
+        on_time()
+    });
+    (0..200).for_each(|i| network.echo(0, 1, i * 150));
+    assert!(network.hosts[1].bulk.counters().dropped_unauthentic > 0);
+    assert!(network.hosts[1].express.counters().dropped_unauthentic > 0);
+    network.assert_nothing_is_left();
+}
+
+#[test]
+fn keys_rotate_without_a_failed_call() {
+    let mut network = Network::new(2);
+    let stages = [Keys::from(key(1)).also(key(2)), Keys::from(key(2)).also(key(1)), Keys::from(key(2))];
+    for (keys, host) in stages.iter().flat_map(|keys| [(keys, 0), (keys, 1)]) {
+        let calls = [(0, 1), (1, 0)].map(|(from, to)| network.call(from, to, ECHO, payload(1_000_000)));
+        network.run(300 * US);
+        network.hosts[host].express.set_keys(keys.clone());
+        network.echo(0, 1, 10);
+        network.echo(1, 0, 10);
+        assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    }
+    network.assert_nothing_is_left();
+}

@@ -1,0 +1,190 @@
+//! Times, rates and identifiers, each a type of its own.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// A moment on the driver's monotonic clock, in nanoseconds from any zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub(crate) const NEVER: Self = Self(u64::MAX);
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Bytes a second. Never zero, so that everything takes a finite time.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct Rate(f64);
+
+impl Rate {
+    /// A rate in Gbit/s.
+    pub fn from_gbps(gbps: f64) -> Self {
+        Self::new(gbps * 1e9 / 8.0)
+    }
+
+    fn new(bytes_per_second: f64) -> Self {
+        Self(bytes_per_second.clamp(1.0, 1e15).max(1.0))
+    }
+
+    pub(crate) fn of(bytes: usize, span: Duration) -> Self {
+        Self::new(bytes as f64 / span.as_secs_f64())
+    }
+
+    pub(crate) fn times(self, factor: f64) -> Self {
+        Self::new(self.0 * factor)
+    }
+
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
+    }
+
+    pub(crate) fn bytes_in(self, span: Duration) -> usize {
+        (self.0 * span.as_secs_f64()) as usize
+    }
+
+    pub(crate) fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_nanos((bytes as f64 / self.0 * 1e9) as u64)
+    }
+}
+
+/// Names the handler that a call is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Method(pub u64);
+
+impl Method {
+    /// The method with this name: its 64-bit FNV-1a hash.
+    pub const fn named(name: &str) -> Self {
+        let (name, mut hash, mut i) = (name.as_bytes(), 0xcbf2_9ce4_8422_2325_u64, 0);
+        while i < name.len() {
+            hash = (hash ^ name[i] as u64).wrapping_mul(0x0100_0000_01b3);
+            i += 1;
+        }
+        Self(hash)
+    }
+}
+
+impl From<&str> for Method {
+    fn from(name: &str) -> Self {
+        Self::named(name)
+    }
+}
+
+/// One of a switch port's eight queues. 7 goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Priority(u8);
+
+impl Priority {
+    /// How many there are.
+    pub const COUNT: usize = 8;
+    /// Short calls, and every packet that only controls.
+    pub(crate) const TOP: Self = Self(7);
+    /// The best level that granted data normally rides.
+    pub(crate) const TOP_SCHEDULED: Self = Self(3);
+
+    pub(crate) const fn from_low_bits(bits: u8) -> Self {
+        Self(bits & 7)
+    }
+
+    pub(crate) const fn lowered(self, levels: usize) -> Self {
+        Self(self.0.saturating_sub(levels as u8))
+    }
+
+    /// From 0 to 7.
+    pub const fn level(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A session, named by its server and never named again (rule S2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SessionId(pub u64);
+
+/// A call's number within its session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Seq(pub u64);
+
+impl Seq {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// Names a long message in the bulk lane. Both ends derive it from the session's secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Tag(pub u64);
+
+/// A grant's number within its message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct GrantNumber(pub u32);
+
+/// The index of one packet's worth of a long message, counted from the end of its head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Chunk(pub u32);
+
+/// Up to 64 chunks that lie close together: what one grant asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Chunks {
+    pub first: Chunk,
+    /// Bit `i` stands for chunk `first + i`.
+    pub bits: u64,
+}
+
+impl Chunks {
+    pub const SPAN: u32 = u64::BITS;
+
+    /// `count` chunks in a row, from 1 to [`Self::SPAN`].
+    pub fn run(first: Chunk, count: u32) -> Self {
+        Self { first, bits: u64::MAX >> (Self::SPAN - count) }
+    }
+
+    pub fn len(self) -> usize {
+        self.bits.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.bits == 0
+    }
+
+    pub fn contains(self, chunk: Chunk) -> bool {
+        self.bits.checked_shr(chunk.0.wrapping_sub(self.first.0)).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    pub fn remove(&mut self, chunk: Chunk) {
+        self.bits &= !1_u64.checked_shl(chunk.0.wrapping_sub(self.first.0)).unwrap_or(0);
+    }
+
+    /// One past the highest chunk.
+    pub fn end(self) -> Chunk {
+        Chunk(self.first.0.saturating_add(Self::SPAN - self.bits.leading_zeros()))
+    }
+
+    pub fn pop_first(&mut self) -> Option<Chunk> {
+        let chunk = (!self.is_empty()).then(|| Chunk(self.first.0 + self.bits.trailing_zeros()))?;
+        self.bits &= self.bits - 1;
+        Some(chunk)
+    }
+}

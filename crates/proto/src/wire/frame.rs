@@ -1,0 +1,274 @@
+//! Frames: what the express packets of a session carry, as many to a packet as fit.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use zerocopy::network_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::{Dropped, SessionHeader, from_micros, put, to_micros};
+use crate::crypto::TRAILER_BYTES;
+use crate::failure::Verdict;
+use crate::units::{Method, Seq};
+use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
+
+const PADDING: u8 = 0;
+const REQUEST: u8 = 1;
+const PROBE: u8 = 2;
+const CANCEL: u8 = 3;
+const ACK: u8 = 4;
+const RESPONSE: u8 = 5;
+const MISSING: u8 = 6;
+const WORKING: u8 = 7;
+const ANSWERED: u8 = 8;
+const VERDICT: u8 = 9;
+
+const AGAIN: u8 = 1;
+const ONE_WAY: u8 = 2;
+const FAILED: u8 = 2;
+
+/// Far beyond any real session's life, and far enough below `u64::MAX` that no sum overflows.
+const MAX_SEQ: u64 = 1 << 62;
+
+/// The longest frame, not counting its data.
+pub(crate) const MAX_FRAME_BYTES: usize =
+    size_of::<RawStart>() + size_of::<RawRequest>() + size_of::<RawPiece>();
+
+/// How much of a message fits in one packet.
+pub(crate) fn head_bytes_in(packet_bytes: usize) -> usize {
+    packet_bytes - size_of::<SessionHeader>() - MAX_FRAME_BYTES - TRAILER_BYTES
+}
+
+/// One statement about the call numbered `seq`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame {
+    pub seq: Seq,
+    pub says: Says,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Says {
+    /// Caller: here is some of the request. Every call below `floor` has ended.
+    Request { floor: Seq, method: Method, time_left: Duration, one_way: bool, piece: Piece },
+    /// Caller: what became of it? I lack this of the response's head.
+    Probe(Gap),
+    /// Caller: stop it if you can, and tell me what happened.
+    Cancel,
+    /// Caller: the calls from this one up to `end` have ended.
+    Ack { end: Seq },
+    /// Server: here is some of the response, or of the handler's error. The request was here for `held`.
+    Response { held: Duration, failed: bool, piece: Piece },
+    /// Server: I lack this of the request's head.
+    Missing(Gap),
+    /// Server: I have the head, and the answer will take a while.
+    Working,
+    /// Server: I have sent the answer that took a while.
+    Answered,
+    /// Server: there will be no response.
+    Verdict(Verdict),
+}
+
+/// The part of a head from its first missing byte to its last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Gap {
+    from: U16,
+    to: U16,
+}
+
+impl Gap {
+    pub const NONE: Self = Self { from: U16::ZERO, to: U16::ZERO };
+    pub const ALL: Self = Self { from: U16::ZERO, to: U16::MAX_VALUE };
+
+    pub fn new(bytes: Range<usize>) -> Self {
+        Self { from: (bytes.start as u16).into(), to: (bytes.end as u16).into() }
+    }
+
+    /// The bytes that it covers of a head so long.
+    pub fn within(self, head_bytes: usize) -> Range<usize> {
+        let to = head_bytes.min(self.to.get().into());
+        to.min(self.from.get().into())..to
+    }
+}
+
+/// Places a frame's data within its message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Piece {
+    /// Of the whole message.
+    pub length: usize,
+    pub offset: usize,
+    /// How long the message had been ready when this left.
+    pub age: Duration,
+    /// Something was sent twice on the way here, so this does not time a round trip.
+    pub again: bool,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+struct RawStart {
+    kind: u8,
+    seq: U64,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+struct RawRequest {
+    above_floor: U32,
+    method: U64,
+    time_left_us: U32,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+struct RawPiece {
+    flags: u8,
+    length: U32,
+    age_us: U32,
+    offset: U16,
+    data_bytes: U16,
+}
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+struct RawVerdict {
+    code: u8,
+    retry_after_us: U32,
+}
+
+/// The verdicts in the order of their codes, which start at 1.
+fn verdicts(retry_after: Duration) -> [Verdict; 11] {
+    [
+        Verdict::UnknownMethod,
+        Verdict::Overloaded { retry_after },
+        Verdict::Draining,
+        Verdict::Expired,
+        Verdict::Cancelled,
+        Verdict::TooLarge,
+        Verdict::Panicked,
+        Verdict::Interrupted,
+        Verdict::ResponseRefused,
+        Verdict::ResponseTooLarge,
+        Verdict::Forgotten,
+    ]
+}
+
+impl Frame {
+    /// Writes the frame with as much of `data` as fits. `out` has at least [`MAX_FRAME_BYTES`].
+    /// Returns the bytes written, and how many of them were data.
+    pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
+        let fields = &mut out[size_of::<RawStart>()..];
+        let (kind, field_bytes, piece) = match self.says {
+            Says::Request { floor, method, time_left, one_way, piece } => {
+                let above_floor = u32::try_from(self.seq.0 - floor.0).unwrap_or(u32::MAX).into();
+                let raw =
+                    RawRequest { above_floor, method: method.0.into(), time_left_us: to_micros(time_left) };
+                (REQUEST, put(fields, &raw), Some((piece, if one_way { ONE_WAY } else { 0 })))
+            }
+            Says::Response { held, failed, piece } => {
+                (RESPONSE, put(fields, &to_micros(held)), Some((piece, if failed { FAILED } else { 0 })))
+            }
+            Says::Probe(gap) => (PROBE, put(fields, &gap), None),
+            Says::Cancel => (CANCEL, 0, None),
+            Says::Ack { end } => (ACK, put(fields, &U64::new(end.0)), None),
+            Says::Missing(gap) => (MISSING, put(fields, &gap), None),
+            Says::Working => (WORKING, 0, None),
+            Says::Answered => (ANSWERED, 0, None),
+            Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
+        };
+        let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
+        let Some((piece, flag)) = piece else { return (at, 0) };
+
+        let data = &data[..data.len().min(out.len() - at - size_of::<RawPiece>())];
+        let raw = RawPiece {
+            flags: flag | if piece.again { AGAIN } else { 0 },
+            length: (piece.length as u32).into(),
+            age_us: to_micros(piece.age),
+            offset: (piece.offset as u16).into(),
+            data_bytes: (data.len() as u16).into(),
+        };
+        at += put(&mut out[at..], &raw);
+        (at + put(&mut out[at..], data), data.len())
+    }
+
+    /// Makes this the frame for what follows the first `bytes` of its data.
+    pub fn skip(&mut self, bytes: usize) {
+        if let Says::Request { piece, .. } | Says::Response { piece, .. } = &mut self.says {
+            piece.offset += bytes;
+        }
+    }
+
+    /// Takes the next frame and its data off the front of `body`. `None` at its end or at padding.
+    pub fn read<'a>(body: &mut &'a [u8]) -> Result<Option<(Self, &'a [u8])>, Dropped> {
+        if body.first().is_none_or(|&kind| kind == PADDING) {
+            return Ok(None);
+        }
+        let start: RawStart = take(body)?;
+        let seq = checked_seq(start.seq)?;
+        let mut data: &[u8] = &[];
+        let says = match start.kind {
+            REQUEST => {
+                let raw: RawRequest = take(body)?;
+                let (piece, flags) = read_piece(body, &mut data)?;
+                Says::Request {
+                    floor: Seq(seq.0.checked_sub(raw.above_floor.get().into()).ok_or(Dropped::Malformed)?),
+                    method: Method(raw.method.get()),
+                    time_left: from_micros(raw.time_left_us).min(MAX_TIMEOUT),
+                    one_way: flags & ONE_WAY != 0,
+                    piece,
+                }
+            }
+            RESPONSE => {
+                let held = from_micros(take(body)?);
+                let (piece, flags) = read_piece(body, &mut data)?;
+                Says::Response { held, failed: flags & FAILED != 0, piece }
+            }
+            PROBE => Says::Probe(take(body)?),
+            CANCEL => Says::Cancel,
+            ACK => Says::Ack { end: checked_seq(take(body)?)?.max(seq) },
+            MISSING => Says::Missing(take(body)?),
+            WORKING => Says::Working,
+            ANSWERED => Says::Answered,
+            VERDICT => {
+                let raw: RawVerdict = take(body)?;
+                let known = verdicts(from_micros(raw.retry_after_us));
+                Says::Verdict(*known.get(usize::from(raw.code).wrapping_sub(1)).ok_or(Dropped::Malformed)?)
+            }
+            _ => return Err(Dropped::Malformed),
+        };
+        Ok(Some((Self { seq, says }, data)))
+    }
+}
+
+impl From<Verdict> for RawVerdict {
+    fn from(verdict: Verdict) -> Self {
+        let retry_after = match verdict {
+            Verdict::Overloaded { retry_after } => retry_after,
+            _ => Duration::ZERO,
+        };
+        let index = verdicts(retry_after).iter().position(|&known| known == verdict);
+        Self {
+            code: index.expect("every verdict has a code") as u8 + 1,
+            retry_after_us: to_micros(retry_after),
+        }
+    }
+}
+
+fn take<T: FromBytes>(body: &mut &[u8]) -> Result<T, Dropped> {
+    let (value, rest) = T::read_from_prefix(body).map_err(|_| Dropped::Malformed)?;
+    *body = rest;
+    Ok(value)
+}
+
+fn checked_seq(raw: U64) -> Result<Seq, Dropped> {
+    if raw.get() < MAX_SEQ { Ok(Seq(raw.get())) } else { Err(Dropped::Malformed) }
+}
+
+fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8), Dropped> {
+    let raw: RawPiece = take(body)?;
+    *data = body.split_off(..raw.data_bytes.get().into()).ok_or(Dropped::Malformed)?;
+    let (length, offset) = (raw.length.get() as usize, usize::from(raw.offset.get()));
+    if length > MAX_MESSAGE_BYTES || offset + data.len() > length {
+        return Err(Dropped::Malformed);
+    }
+    Ok((Piece { length, offset, age: from_micros(raw.age_us), again: raw.flags & AGAIN != 0 }, raw.flags))
+}

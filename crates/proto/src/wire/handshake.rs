@@ -1,0 +1,58 @@
+//! The packets that open a session, and the two hints that something is wrong with one.
+//!
+//! No answer is longer than the packet that provokes it (rule K7).
+
+use zerocopy::network_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::{SessionHeader, Terms};
+use crate::crypto::TRAILER_BYTES;
+
+/// How a hello starts in every wire version, so that any two versions can tell that they differ.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Preamble {
+    pub kind: u8,
+    pub version: u8,
+    /// Chosen by the caller, and never again.
+    pub nonce: [u8; 16],
+}
+
+/// Asks for a session, or whether `previous` still is one. Signed.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Hello {
+    pub preamble: Preamble,
+    pub key: U32,
+    /// The caller's clock. It comes back unread.
+    pub sent_at: U64,
+    /// Zero for none.
+    pub previous: U64,
+    pub terms: Terms,
+    pub padding: [u8; 12],
+}
+
+/// Names the session to use: the previous one if it is live, else a new one. Signed.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Welcome {
+    pub preamble: Preamble,
+    pub sent_at: U64,
+    pub session: U64,
+    pub incarnation: [u8; 16],
+    pub terms: Terms,
+}
+
+/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Reset {
+    pub kind: u8,
+    pub session: U64,
+}
+
+/// Hints that a hello had the wrong key or version. It only words the error that a deadline gives.
+pub(crate) type Reject = Preamble;
+
+const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
+const _: () = assert!(size_of::<Reset>() <= size_of::<SessionHeader>() + TRAILER_BYTES);

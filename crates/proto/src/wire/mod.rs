@@ -1,0 +1,167 @@
+//! The bytes on the wire. Numbers are big-endian, and a packet's first byte says what it is.
+//!
+//! Everything is parsed once, here, into types that the rest of the crate can trust.
+
+pub(crate) mod bulk;
+pub(crate) mod frame;
+pub(crate) mod handshake;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use zerocopy::network_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::config::MIN_MTU;
+use crate::counters::Counters;
+use crate::crypto::Trailer;
+use crate::units::Priority;
+
+/// The wire version. Both ends of a session have the same.
+pub const VERSION: u8 = 1;
+
+pub(crate) const IPV4_AND_UDP_BYTES: usize = 28;
+const IPV6_AND_UDP_BYTES: usize = 48;
+/// Preamble, header, checksum and the gap between frames.
+pub(crate) const ETHERNET_BYTES: usize = 38;
+/// The most packets that the kernel takes in one batch.
+pub(crate) const MAX_BATCH_PACKETS: usize = 64;
+
+/// A packet's first byte.
+pub(crate) mod kind {
+    pub const HELLO: u8 = 0x01;
+    pub const WELCOME: u8 = 0x02;
+    pub const REJECT: u8 = 0x03;
+    pub const RESET: u8 = 0x04;
+    pub const FROM_CALLER: u8 = 0x05;
+    pub const FROM_SERVER: u8 = 0x06;
+    pub const GRANT: u8 = 0x10;
+    pub const DONE: u8 = 0x11;
+    pub const DATA: u8 = 0x12;
+    pub const BUSY: u8 = 0x13;
+    pub const READY: u8 = 0x14;
+}
+
+pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {
+    if peer.is_ipv4() { IPV4_AND_UDP_BYTES } else { IPV6_AND_UDP_BYTES }
+}
+
+/// One packet, or a batch of them for one send, at the start of the buffer given to `poll_transmit`.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit {
+    /// Where to send it, from the lane's own socket.
+    pub to: SocketAddr,
+    /// The switch queue that it should ride.
+    pub priority: Priority,
+    /// Its length in all.
+    pub bytes: usize,
+    /// The length of every packet but the last, which may be shorter.
+    pub segment_bytes: usize,
+    /// Whether the receiver heeds congestion marks on it.
+    pub ecn_capable: bool,
+}
+
+impl Transmit {
+    /// A single packet that carries no message.
+    pub(crate) fn control(to: SocketAddr, bytes: usize) -> Self {
+        Self { to, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
+    }
+
+    /// How many packets it holds.
+    pub fn packets(&self) -> usize {
+        self.bytes.div_ceil(self.segment_bytes)
+    }
+
+    /// What it takes of an Ethernet link.
+    pub fn wire_bytes(&self) -> usize {
+        self.bytes + self.packets() * (ip_and_udp_bytes(self.to) + ETHERNET_BYTES)
+    }
+}
+
+/// Why a packet was ignored. Bad input is counted, and harms nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dropped {
+    Malformed,
+    Unauthentic,
+    Replayed,
+    Stray,
+    NoRoom,
+}
+
+impl Dropped {
+    pub fn count(self, counters: &mut Counters) {
+        *match self {
+            Self::Malformed => &mut counters.dropped_malformed,
+            Self::Unauthentic => &mut counters.dropped_unauthentic,
+            Self::Replayed => &mut counters.dropped_replayed,
+            Self::Stray => &mut counters.dropped_stray,
+            Self::NoRoom => &mut counters.dropped_for_room,
+        } += 1;
+    }
+}
+
+/// A packet cut into its readable header, its sealed body and its trailer.
+pub(crate) struct Sealed<'a, H> {
+    pub header: &'a H,
+    pub body: &'a [u8],
+    pub trailer: &'a Trailer,
+}
+
+impl<'a, H: FromBytes + KnownLayout + Immutable> Sealed<'a, H> {
+    pub fn parse(packet: &'a [u8]) -> Result<Self, Dropped> {
+        let (header, rest) = H::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
+        let (body, trailer) = rest.split_last_chunk().ok_or(Dropped::Malformed)?;
+        Ok(Self { header, body, trailer })
+    }
+}
+
+/// Starts every express packet of a session. Frames follow, sealed.
+#[derive(Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct SessionHeader {
+    pub kind: u8,
+    pub session: U64,
+    pub number: U64,
+}
+
+/// What one end of a session allows the other to send it (rule M1).
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Terms {
+    pub packet_bytes: U16,
+    pub short_bytes: U16,
+    pub prefix_bytes: U16,
+    pub cutoffs: [U16; 3],
+}
+
+impl Terms {
+    pub fn validate(&self) -> Result<(), Dropped> {
+        let usable = usize::from(self.packet_bytes.get()) >= MIN_MTU - IPV6_AND_UDP_BYTES;
+        if usable { Ok(()) } else { Err(Dropped::Malformed) }
+    }
+
+    /// How much of a message travels without a grant: all of a short one, the prefix of a long one.
+    pub fn head_bytes(&self, length: usize) -> usize {
+        let whole = length <= self.short_bytes.get().max(self.prefix_bytes.get()).into();
+        if whole { length } else { self.prefix_bytes.get().into() }
+    }
+
+    pub fn priority(&self, length: usize) -> Priority {
+        Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| length > cutoff.get().into()).count())
+    }
+}
+
+/// Writes `value` at the start of `buffer`, which has room, and returns its length.
+pub(crate) fn put(buffer: &mut [u8], value: &(impl IntoBytes + Immutable + ?Sized)) -> usize {
+    let bytes = value.as_bytes();
+    buffer[..bytes.len()].copy_from_slice(bytes);
+    bytes.len()
+}
+
+fn to_micros(span: Duration) -> U32 {
+    u32::try_from(span.as_micros()).unwrap_or(u32::MAX).into()
+}
+
+fn from_micros(micros: U32) -> Duration {
+    Duration::from_micros(micros.get().into())
+}
