@@ -1,15 +1,21 @@
 //! Where hosts and switches listen, so that ordinary sockets on one machine talk only through the switches.
 //!
-//! Every host has an IP address of its own in 127/8, and all use the same two ports. Each switch has two
-//! ports of its own, on every address. A host reaches a peer at *the peer's IP address and its own switch's
-//! port*, and the switch passes the packet on *from the sender's IP address*. So a packet always shows its
-//! true source and destination, and replies to the address that it came from just work.
+//! *On loopback*, every host has an IP address of its own in 127/8, and all use the same two ports. Each switch
+//! has two ports of its own, on every address. A host reaches a peer at the peer's IP address and its own
+//! switch's port, and the switch passes the packet on from the sender's IP address. So a packet always shows its
+//! true source and destination, and a reply to the address that it came from just works.
+//!
+//! *On TUN ports*, every host has a network namespace and an address in 10/8, and reaches a peer at the address
+//! that the peer binds.
 
+use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::medium::namespaces;
 use crate::model::Fabric;
 
 /// The ports that plans are cut from. Linux hands out those above to sockets that ask for any.
@@ -21,7 +27,8 @@ const HOSTS_OFFSET: u16 = 2;
 const SWITCHES_OFFSET: u16 = 4;
 const MAX_RACKS: usize = (PORTS_PER_PLAN - SWITCHES_OFFSET) as usize / 2;
 
-const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+pub(crate) const FIRST_LOOPBACK_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+const FIRST_TUN_HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);
 
 /// A network, and the address of every host and switch in it. Each address is the express lane's; the bulk
 /// lane's port is the next.
@@ -29,16 +36,19 @@ const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 pub struct AddressPlan {
     fabric: Fabric,
     first_port: u16,
+    /// Each host's network namespace, on TUN ports.
+    namespaces: Option<Vec<PathBuf>>,
 }
 
-/// Keeps other plans, in any process, off a plan's ports until it is dropped.
+/// Keeps other plans, in any process, off a plan's ports, and keeps its namespaces, until it is dropped.
 #[derive(Debug)]
 pub struct Reservation {
     _first_port: UdpSocket,
+    _namespaces: Vec<File>,
 }
 
 impl AddressPlan {
-    /// Finds ports that nothing else on this machine uses.
+    /// A plan for UDP on loopback, which needs no root. Finds ports that nothing else on this machine uses.
     pub fn reserve(fabric: Fabric) -> io::Result<(Self, Reservation)> {
         if fabric.racks > MAX_RACKS {
             let message =
@@ -48,12 +58,29 @@ impl AddressPlan {
         let claim = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port));
         for first_port in PORTS.step_by(PORTS_PER_PLAN.into()) {
             let Ok(guard) = claim(first_port) else { continue };
-            let plan = Self { fabric, first_port };
+            let plan = Self { fabric, first_port, namespaces: None };
             if (plan.host_port()..plan.switch_port(fabric.racks)).all(|port| claim(port).is_ok()) {
-                return Ok((plan, Reservation { _first_port: guard }));
+                return Ok((plan, Reservation { _first_port: guard, _namespaces: vec![] }));
             }
         }
         Err(io::Error::new(io::ErrorKind::AddrInUse, format!("no block of UDP ports in {PORTS:?} is free")))
+    }
+
+    /// A plan for any IPv4 traffic on TUN ports. Needs root (or a user namespace) and the `ip` command.
+    ///
+    /// Traffic with the bulk port at either end is relayed by the bulk threads, and all else by the express.
+    pub fn reserve_tun(fabric: Fabric) -> io::Result<(Self, Reservation)> {
+        let (plan, reservation) = Self::reserve(fabric)?;
+        let mut plan = Self { namespaces: Some(vec![]), ..plan };
+        let files = namespaces::create(&plan)?;
+        plan.namespaces = Some(files.iter().map(namespaces::path_of).collect());
+        Ok((plan, Reservation { _namespaces: files, ..reservation }))
+    }
+
+    /// Puts the calling thread, and any that it starts later, on the port of `host`. A host does this before
+    /// it opens a socket. On loopback there is nothing to do.
+    pub fn enter(&self, host: usize) -> io::Result<()> {
+        self.namespaces.as_ref().map_or(Ok(()), |paths| namespaces::enter(&paths[host]))
     }
 
     /// The network.
@@ -63,23 +90,31 @@ impl AddressPlan {
 
     /// The address that `host` binds.
     pub fn bind_address(&self, host: usize) -> SocketAddr {
-        (self.host_ip(host), self.host_port()).into()
+        (nth_ip(self.first_host(), host), self.host_port()).into()
     }
 
     /// The address at which `host` reaches `peer`, and from which it hears `peer`.
     pub fn peer_address(&self, host: usize, peer: usize) -> SocketAddr {
-        (self.host_ip(peer), self.switch_port(self.fabric.rack_of(host))).into()
+        let port = if self.is_tun() { self.host_port() } else { self.switch_port(self.fabric.rack_of(host)) };
+        (nth_ip(self.first_host(), peer), port).into()
     }
 
     /// The host that an address of either kind names.
     pub fn host_at(&self, address: SocketAddr) -> Option<usize> {
-        let SocketAddr::V4(address) = address else { return None };
-        let host = address.ip().to_bits().wrapping_sub(FIRST_HOST.to_bits()) as usize;
-        (host < self.fabric.hosts()).then_some(host)
+        self.host_counting_from(self.first_host(), address.ip())
     }
 
-    pub(crate) fn host_ip(&self, host: usize) -> Ipv4Addr {
-        Ipv4Addr::from_bits(FIRST_HOST.to_bits() + host as u32)
+    pub(crate) fn is_tun(&self) -> bool {
+        self.namespaces.is_some()
+    }
+
+    pub(crate) fn host_counting_from(&self, first: Ipv4Addr, ip: IpAddr) -> Option<usize> {
+        let IpAddr::V4(ip) = ip else { return None };
+        Some(ip.to_bits().wrapping_sub(first.to_bits()) as usize).filter(|&host| host < self.fabric.hosts())
+    }
+
+    fn first_host(&self) -> Ipv4Addr {
+        if self.is_tun() { FIRST_TUN_HOST } else { FIRST_LOOPBACK_HOST }
     }
 
     pub(crate) fn host_port(&self) -> u16 {
@@ -89,4 +124,8 @@ impl AddressPlan {
     pub(crate) fn switch_port(&self, rack: usize) -> u16 {
         self.first_port + SWITCHES_OFFSET + 2 * rack as u16
     }
+}
+
+pub(crate) fn nth_ip(first: Ipv4Addr, n: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(first.to_bits() + n as u32)
 }

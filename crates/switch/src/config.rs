@@ -22,13 +22,16 @@ pub struct Config {
     pub express: Threads,
     /// The threads that relay the hosts' second port.
     pub bulk: Threads,
+    /// A folder in which to write `rack-R-start-N.pcap`: the first 256 bytes of each packet that this switch
+    /// delivers to a host, as it was before any corruption.
+    pub pcap_folder: Option<PathBuf>,
 }
 
 impl Config {
     /// A switch with one sleeping thread for each lane.
     pub fn new(plan: AddressPlan, rack: usize, panel: PathBuf) -> Self {
         let threads = Threads { count: 1, waiting: Waiting::Sleep };
-        Self { plan, rack, panel, seed: 0, express: threads, bulk: threads }
+        Self { plan, rack, panel, seed: 0, express: threads, bulk: threads, pcap_folder: None }
     }
 
     pub(crate) fn threads(&self, lane: Lane) -> Threads {

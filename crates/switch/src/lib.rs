@@ -8,6 +8,7 @@
 //! The switch reads addresses, length, DSCP and ECN, and nothing of the protocol that it carries.
 
 mod addresses;
+mod capture;
 mod clock;
 mod config;
 mod medium;

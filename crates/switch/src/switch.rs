@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use lanebreak_udp::Doorbell;
 
+use crate::capture::Capture;
 use crate::clock::now_ns;
-use crate::medium::{Loopback, Medium};
+use crate::medium::{DropCount, Loopback, Medium, Tun};
 use crate::model::Fabric;
 use crate::relay::{Relay, SharedPort};
 use crate::{Config, Counter, Lane, Panel, PortId, QueueSample, Role};
@@ -32,7 +33,11 @@ pub fn run_until(
 ) -> io::Result<()> {
     config.validate()?;
     let rack = Rack::new(config)?;
-    serve(&rack, config, Loopback::open, &on_thread_start, stop)
+    if config.plan.is_tun() {
+        serve(&rack, config, Tun::open, &on_thread_start, stop)
+    } else {
+        serve(&rack, config, Loopback::open, &on_thread_start, stop)
+    }
 }
 
 /// What the threads of a switch share.
@@ -40,6 +45,7 @@ pub(crate) struct Rack {
     pub(crate) number: usize,
     pub(crate) fabric: Fabric,
     pub(crate) panel: Panel,
+    pub(crate) capture: Option<Capture>,
     ports: Vec<SharedPort>,
 }
 
@@ -48,7 +54,10 @@ impl Rack {
         let fabric = *config.plan.fabric();
         let ports = PortId::all(&fabric, config.rack).into_iter().map(|id| SharedPort::new(id, &fabric));
         let panel = Panel::open(&config.panel, &fabric, config.rack)?;
-        Ok(Self { number: config.rack, fabric, panel, ports: ports.collect() })
+        let pcap_name = format!("rack-{}-start-{}.pcap", config.rack, panel.starts());
+        let capture =
+            config.pcap_folder.as_ref().map(|folder| Capture::create(&folder.join(pcap_name))).transpose()?;
+        Ok(Self { number: config.rack, fabric, panel, capture, ports: ports.collect() })
     }
 
     pub(crate) fn port(&self, id: PortId) -> &SharedPort {
@@ -69,7 +78,7 @@ impl Rack {
         if self.holds(destination) { PortId::Downlink(destination) } else { PortId::UplinkOut(self.number) }
     }
 
-    fn holds(&self, host: usize) -> bool {
+    pub(crate) fn holds(&self, host: usize) -> bool {
         self.fabric.hosts_in(self.number).contains(&host)
     }
 
@@ -92,7 +101,7 @@ fn serve<M: Medium>(
 ) -> io::Result<()> {
     let (mut relays, mut drop_counts) = (Vec::new(), Vec::new());
     for lane in Lane::ALL {
-        for (thread, medium) in open(config, lane)?.into_iter().enumerate() {
+        for (thread, mut medium) in open(config, lane)?.into_iter().enumerate() {
             drop_counts.push(medium.kernel_drops());
             let role = lane.role(thread);
             relays.push((role, Relay::new(rack, role, config.threads(lane).waiting, medium, config.seed)?));
@@ -112,23 +121,30 @@ fn serve<M: Medium>(
         let spawn = |((role, state), doorbell)| scope.spawn(move || relay(role, state, doorbell));
         let threads: Vec<_> = relays.into_iter().zip(&doorbells).map(spawn).collect();
         on_thread_start(Role::Monitor);
-        monitor(rack, &drop_counts, || {
-            stop.load(Relaxed) || threads.iter().any(|thread| thread.is_finished())
-        });
+        let should_stop = || stop.load(Relaxed) || threads.iter().any(|thread| thread.is_finished());
+        let monitored = monitor(rack, drop_counts, should_stop);
         halt.store(true, Relaxed);
         doorbells.iter().for_each(Doorbell::ring);
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a thread of the switch panicked"))
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("a thread of the switch panicked"))
+            .and(monitored)
     })
 }
 
-/// Does the statistics that would cost a relaying thread a system call or a page fault.
-fn monitor(rack: &Rack, drop_counts: &[Box<dyn Fn() -> u64>], should_stop: impl Fn() -> bool) {
+/// Does the bookkeeping that would cost a relaying thread a system call or a page fault.
+fn monitor(rack: &Rack, mut drop_counts: Vec<DropCount>, should_stop: impl Fn() -> bool) -> io::Result<()> {
     let mut reported_drops = 0;
-    while !should_stop() {
+    loop {
         thread::sleep(Duration::from_nanos(QueueSample::INTERVAL_NS));
+        let is_last = should_stop();
         rack.sample_queues();
-        let drops = drop_counts.iter().map(|count| count()).sum::<u64>().max(reported_drops);
+        let drops = drop_counts.iter_mut().map(|count| count()).sum::<u64>().max(reported_drops);
         rack.panel.tally(Role::Monitor).add(Counter::KernelDrops, drops - reported_drops);
         reported_drops = drops;
+        rack.capture.as_ref().map_or(Ok(()), Capture::flush)?;
+        if is_last {
+            return Ok(());
+        }
     }
 }

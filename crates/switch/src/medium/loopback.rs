@@ -3,14 +3,15 @@
 //! See [`AddressPlan`] for who listens where. A batch comes in by GRO and goes out by GSO from the same memory.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use lanebreak_udp::{Batch, Envelope, Options, Socket};
 
-use super::{Arrival, Medium, Received, Run};
-use crate::model::IPV4_UDP_HEADER_BYTES;
+use super::{Arrival, DropCount, Headers, Medium, Received, Run, ipv4};
+use crate::addresses::{FIRST_LOOPBACK_HOST, nth_ip};
+use crate::model::{Ecn, IPV4_UDP_HEADER_BYTES};
 use crate::{AddressPlan, Config, Lane};
 
 /// As much as the kernel will give. What overflows it is lost outside the model.
@@ -51,6 +52,25 @@ impl Loopback {
         (0..config.threads(lane).count).map(open_one).collect()
     }
 
+    /// Sends `bytes` as one datagram, whatever their length, the way that `arrival` is going.
+    pub(super) fn send_datagram(&self, arrival: &Arrival, bytes: &[u8]) -> io::Result<()> {
+        self.socket
+            .send(&Envelope { segment_bytes: bytes.len(), ..self.envelope(arrival, Ecn::NotEct) }, bytes)
+    }
+
+    fn envelope(&self, arrival: &Arrival, ecn: Ecn) -> Envelope {
+        let (from, to) = self.ends(arrival);
+        let (segment_bytes, dscp) = (arrival.segment_bytes, arrival.dscp);
+        Envelope { to: SocketAddr::V4(to), from: Some((*from.ip()).into()), segment_bytes, dscp, ecn }
+    }
+
+    /// The addresses that a batch leaves this switch with.
+    fn ends(&self, arrival: &Arrival) -> (SocketAddrV4, SocketAddrV4) {
+        let address = |host, port| SocketAddrV4::new(nth_ip(FIRST_LOOPBACK_HOST, host), port);
+        let from = address(arrival.source, self.socket.local_addr().port());
+        (from, address(arrival.destination, self.port_toward(arrival.destination)))
+    }
+
     /// The port at which this switch meets `host`: the host's own, or that of the host's switch.
     fn port_toward(&self, host: usize) -> u16 {
         let rack = self.plan.fabric().rack_of(host);
@@ -58,8 +78,8 @@ impl Loopback {
     }
 
     fn describe(&self, batch: &Batch) -> Option<Arrival> {
-        let source = self.plan.host_at(batch.from)?;
-        let destination = self.plan.host_at((batch.to?, 0).into())?;
+        let host_at = |ip| self.plan.host_counting_from(FIRST_LOOPBACK_HOST, ip);
+        let (source, destination) = (host_at(batch.from.ip())?, host_at(batch.to?)?);
         (batch.from.port() == self.port_toward(source)).then_some(Arrival {
             source,
             destination,
@@ -76,28 +96,23 @@ impl Loopback {
 impl Medium for Loopback {
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
         let Some(batch) = self.socket.receive_into(frame)? else { return Ok(Received::Nothing) };
-        Ok(self.describe(&batch).map_or(Received::Stray, Received::Batch))
+        Ok(self.describe(&batch).into())
     }
 
     fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {
-        let envelope = Envelope {
-            to: SocketAddr::from((
-                self.plan.host_ip(arrival.destination),
-                self.port_toward(arrival.destination),
-            )),
-            from: Some(self.plan.host_ip(arrival.source).into()),
-            segment_bytes: arrival.segment_bytes,
-            dscp: arrival.dscp,
-            ecn: run.ecn,
-        };
         let payload = &mut frame[arrival.payload_of(run.packets.clone())];
         run.flip.inspect(|flip| flip.apply(payload));
-        let result = self.socket.send(&envelope, payload);
+        let result = self.socket.send(&self.envelope(arrival, run.ecn), payload);
         run.flip.inspect(|flip| flip.apply(payload));
         result
     }
 
-    fn kernel_drops(&self) -> Box<dyn Fn() -> u64> {
+    fn headers(&self, arrival: &Arrival, _frame: &[u8], run: &Run) -> Headers {
+        let ((from, to), payload) = (self.ends(arrival), arrival.payload_of(run.packets.clone()));
+        ipv4::udp_headers(from, to, run.ecn.traffic_class(arrival.dscp), payload.len())
+    }
+
+    fn kernel_drops(&mut self) -> DropCount {
         let socket = self.socket.clone();
         Box::new(move || socket.kernel_drops())
     }

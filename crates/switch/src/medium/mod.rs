@@ -1,18 +1,25 @@
 //! How real packets get into and out of a switch. A medium moves bytes, and decides nothing about them.
 
+mod ipv4;
 mod loopback;
+mod tun;
 
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::time::SystemTime;
 
+pub(crate) use ipv4::Headers;
 pub(crate) use loopback::Loopback;
+pub(crate) use tun::{Tun, namespaces};
 
 use crate::model::{BitFlip, Ecn};
 
-/// The room that [`Medium::receive`] needs for any batch.
-pub(crate) const MAX_FRAME_BYTES: usize = 1 << 16;
+/// The room that [`Medium::receive`] needs: the longest IP packet, and a medium's own header.
+pub(crate) const MAX_FRAME_BYTES: usize = (1 << 16) + 64;
+
+/// Says how many batches the kernel has dropped so far on their way to a medium.
+pub(crate) type DropCount = Box<dyn FnMut() -> u64>;
 
 /// One thread's share of one lane. Its descriptor is readable when a batch waits.
 pub(crate) trait Medium: AsFd + Send + Sized {
@@ -23,9 +30,11 @@ pub(crate) trait Medium: AsFd + Send + Sized {
     /// Leaves `frame` as it was.
     fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()>;
 
-    /// A function for another thread to call, which says how many batches the kernel has dropped so far
-    /// on their way to this medium.
-    fn kernel_drops(&self) -> Box<dyn Fn() -> u64>;
+    /// The IP and transport headers that `run` has on a wire.
+    fn headers(&self, arrival: &Arrival, frame: &[u8], run: &Run) -> Headers;
+
+    /// Called once, for the monitor.
+    fn kernel_drops(&mut self) -> DropCount;
 }
 
 pub(crate) enum Received {
@@ -33,6 +42,12 @@ pub(crate) enum Received {
     /// Something that is not from one host to another through this switch.
     Stray,
     Batch(Arrival),
+}
+
+impl From<Option<Arrival>> for Received {
+    fn from(arrival: Option<Arrival>) -> Self {
+        arrival.map_or(Self::Stray, Self::Batch)
+    }
 }
 
 /// All that the switch reads of a batch.

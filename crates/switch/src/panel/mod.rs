@@ -100,7 +100,7 @@ impl Panel {
         self.fault_words(host)[fault as usize].store(percent.to_bits(), Release);
     }
 
-    /// What the switch has seen so far. Kernel drops and queue samples lag by up to one interval.
+    /// What the switch has seen so far. Kernel drops and queue samples lag by up to 50 ms.
     pub fn statistics(&self) -> Statistics {
         let tallies: Vec<_> = self.tallies().collect();
         let lag = |lane: Lane| {

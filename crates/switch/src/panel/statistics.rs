@@ -26,6 +26,8 @@ pub enum Counter {
     KernelDrops,
     /// Batches that were not from one host to another, and were ignored.
     Strays,
+    /// Delivered, but missing from the pcap file because it could not be written fast enough.
+    Uncaptured,
     /// Dropped by an `isolate` fault.
     Isolated,
     /// Dropped by a `loss` fault.
@@ -116,7 +118,7 @@ pub struct Lag {
 /// How far one lane's threads ran behind the model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LaneLag {
-    /// From a batch's arrival in the kernel until the switch had read it.
+    /// From a batch's arrival in the kernel until the switch had read it. A TUN device does not tell.
     pub reading: Lag,
     /// From when a batch was due to leave until the switch sent it.
     pub sending: Lag,

@@ -16,7 +16,7 @@ use crate::model::{BitFlip, Departure};
 const MAX_FLIGHTS: usize = 1 << 15;
 
 /// Not a power of two, or the start of every frame would compete for the same few cache lines.
-const FRAME_STRIDE: usize = MAX_FRAME_BYTES + 320;
+const FRAME_STRIDE: usize = MAX_FRAME_BYTES + 256;
 
 /// The longest that a packet which has left its last port waits for the rest of its batch.
 const HOLD_NS: u64 = 25_000;

@@ -17,8 +17,9 @@ use lanebreak_udp::Doorbell;
 pub(crate) use shared_port::SharedPort;
 use stage::Stage;
 
+use crate::capture::Capture;
 use crate::clock::now_ns;
-use crate::medium::{Arrival, Medium, Received};
+use crate::medium::{Arrival, Medium, Received, Run};
 use crate::model::{Departure, Dice, Packet, Priority};
 use crate::panel::{Delay, Tally};
 use crate::switch::Rack;
@@ -146,6 +147,10 @@ impl<'a, M: Medium> Relay<'a, M> {
             self.tally.add(Counter::Forwarded, packets);
             self.tally.add(Counter::ForwardedBatches, 1);
             self.tally.add(Counter::Marked, if run.ecn == arrival.ecn { 0 } else { packets });
+            if let Some(capture) = self.rack.capture.as_ref().filter(|_| self.rack.holds(arrival.destination))
+            {
+                self.tally.add(Counter::Uncaptured, record(capture, &self.medium, arrival, frame, run));
+            }
             if self.medium.send(arrival, frame, run).is_err() {
                 self.tally.add(Counter::KernelDrops, 1);
             }
@@ -166,4 +171,13 @@ impl<'a, M: Medium> Relay<'a, M> {
             _ => std::thread::yield_now(),
         }
     }
+}
+
+/// Captures each packet of `run`, and returns how many there was no room for.
+fn record(capture: &Capture, medium: &impl Medium, arrival: &Arrival, frame: &[u8], run: &Run) -> u64 {
+    let missed = |&packet: &usize| {
+        let single = Run { packets: packet..packet + 1, ..*run };
+        !capture.record(&medium.headers(arrival, frame, &single), &frame[arrival.payload_of(single.packets)])
+    };
+    run.packets.clone().filter(missed).count() as u64
 }

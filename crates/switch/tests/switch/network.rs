@@ -84,9 +84,15 @@ impl Network {
         self.panels[rack].statistics()
     }
 
+    /// Runs `open` on the port of `host`, where the sockets that it opens will stay.
+    pub fn on_host<T: Send>(&self, host: usize, open: impl FnOnce() -> T + Send) -> T {
+        let entered = || self.plan.enter(host).map(|()| open()).unwrap();
+        thread::scope(|scope| scope.spawn(entered).join().unwrap())
+    }
+
     pub fn host(&self, number: usize, lane: Lane) -> Host {
-        let socket =
-            Socket::bind(on_lane(self.plan.bind_address(number), lane), &Options::default()).unwrap();
+        let address = on_lane(self.plan.bind_address(number), lane);
+        let socket = self.on_host(number, || Socket::bind(address, &Options::default()).unwrap());
         Host { socket, plan: self.plan.clone(), number, lane }
     }
 }

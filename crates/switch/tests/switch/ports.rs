@@ -1,19 +1,15 @@
-//! The switch by itself, with plain UDP.
-//!
-//! A busy machine can only make packets later. So these tests check that nothing is early, and read order,
-//! loss and depth from slow links, whose queues last for hundreds of milliseconds.
-
-mod common;
+//! Rates, priorities, buffers, uplinks and restarts, on loopback.
 
 use std::io::ErrorKind;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use common::{Network, PAYLOAD_BYTES, eventually, fast_fabric, on_lane, payload, slow_fabric};
 use lanebreak_switch::Lane::{Bulk, Express};
 use lanebreak_switch::model::{Ecn, Fabric, Fault};
 use lanebreak_switch::{AddressPlan, Counter, Lane, PortId, Threads, Waiting, run_until};
 use lanebreak_udp::Envelope;
+
+use crate::network::{Network, eventually, fast_fabric, on_lane, payload, slow_fabric};
 
 fn deepest(network: &Network, rack: usize, port: PortId) -> u64 {
     network.statistics(rack).peak_bytes.iter().find(|(id, _)| *id == port).unwrap().1
@@ -149,80 +145,6 @@ fn oversized_packets_and_strangers_are_dropped_and_counted() {
     assert_eq!(receiver.receive(1)[0].bytes.len(), 1472);
     let statistics = network.statistics(0);
     assert_eq!((statistics[Counter::OversizeDrops], statistics[Counter::Strays]), (1, 1));
-}
-
-/// Sends 500 packets out of host 0, then 500 into it, while `fault` is in force at its port. Gives `check` the
-/// packets that came and the number that the switch says were hit. Then ends the fault and checks that it has.
-fn under(fault: Fault, percent: f64, counter: Counter, check: impl Fn(Vec<common::Packet>, usize)) {
-    for (from, to) in [(0, 1), (1, 0)] {
-        let network = Network::start(fast_fabric());
-        let (sender, receiver) = (network.host(from, Bulk), network.host(to, Bulk));
-        let count = |counter| network.statistics(0)[counter];
-        network.panels[0].set_fault(0, fault, percent);
-        sender.send(to, 1, 0..500);
-        let gone = || count(Counter::Forwarded) + count(Counter::Lost) + count(Counter::Isolated);
-        eventually("every packet is sent or dropped", || gone() == 500 + count(Counter::Duplicated));
-        let hit = count(counter) as usize;
-        assert!((hit as f64 / 5.0 - percent).abs() < 7.0, "{hit} of 500 were hit");
-        check(receiver.receive(count(Counter::Forwarded) as usize), hit);
-        assert_eq!(network.statistics(0).switch_drops(), 0);
-
-        network.panels[0].set_fault(0, fault, 0.0);
-        sender.send(to, 1, 500..600);
-        assert!(receiver.receive(100).into_iter().map(|packet| packet.bytes).eq((500..600).map(payload)));
-    }
-}
-
-fn numbers(packets: &[common::Packet]) -> Vec<u16> {
-    assert!(packets.iter().all(|packet| packet.bytes == payload(packet.number())));
-    packets.iter().map(common::Packet::number).collect()
-}
-
-#[test]
-fn an_isolated_port_passes_nothing_either_way() {
-    under(Fault::Isolate, 100.0, Counter::Isolated, |packets, hit| {
-        assert_eq!((packets.len(), hit), (0, 500))
-    });
-}
-
-#[test]
-fn loss_takes_single_packets_out_of_batches() {
-    under(Fault::Loss, 20.0, Counter::Lost, |packets, hit| {
-        assert_eq!(packets.len(), 500 - hit);
-        assert!(numbers(&packets).is_sorted_by(|a, b| a < b));
-    });
-}
-
-#[test]
-fn duplication_delivers_some_packets_twice() {
-    under(Fault::Duplicate, 20.0, Counter::Duplicated, |packets, hit| {
-        let mut numbers = numbers(&packets);
-        assert_eq!(numbers.len(), 500 + hit);
-        numbers.dedup();
-        assert_eq!(numbers, Vec::from_iter(0..500));
-    });
-}
-
-#[test]
-fn reordering_delivers_every_packet_once_out_of_order() {
-    under(Fault::Reorder, 20.0, Counter::Reordered, |packets, _| {
-        let mut numbers = numbers(&packets);
-        assert!(!numbers.is_sorted());
-        numbers.sort_unstable();
-        assert_eq!(numbers, Vec::from_iter(0..500));
-    });
-}
-
-#[test]
-fn corruption_flips_one_bit_of_some_packets() {
-    under(Fault::Corrupt, 20.0, Counter::Corrupted, |packets, hit| {
-        let wrong_bits = |(packet, number): (&common::Packet, u16)| {
-            assert_eq!(packet.bytes.len(), PAYLOAD_BYTES);
-            packet.bytes.iter().zip(payload(number)).map(|(got, sent)| (got ^ sent).count_ones()).sum::<u32>()
-        };
-        let wrong: Vec<_> = packets.iter().zip(0..).map(wrong_bits).filter(|&bits| bits > 0).collect();
-        assert_eq!(wrong, vec![1; hit]);
-    });
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! What the switch itself costs, measured with plain UDP on 28 cores or more.
 //!
-//! Host 0 calls echo servers in two racks: directly, through idle switches, and while four other hosts keep its
+//! Host 0 calls echo servers in two racks: directly, through idle switches, and while other hosts keep its
 //! port full of bulk. Run `cargo run --release -p lanebreak-switch --example relay_bench`.
+
+mod flood;
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +19,10 @@ use nix::sched::{CpuSet, sched_setaffinity};
 
 const SEGMENT_BYTES: usize = 1472;
 const SERVERS: [usize; 22] = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 51];
-const BULK_SENDERS: [[usize; 2]; 2] = [[20, 21], [60, 61]];
+const FIRST_BULK_SENDERS: [usize; 2] = [15, 55];
+
+/// A step that has lost a packet counts as this long.
+const GIVE_UP: Duration = Duration::from_millis(20);
 
 #[derive(Parser)]
 struct Arguments {
@@ -30,6 +35,15 @@ struct Arguments {
     /// Bulk threads in each switch.
     #[arg(long, default_value_t = 1)]
     bulk: usize,
+    /// Puts the hosts on TUN ports, which needs root.
+    #[arg(long)]
+    tun: bool,
+    /// Floods with the kernel's TCP.
+    #[arg(long, requires = "tun")]
+    tcp: bool,
+    /// Bulk senders in each rack, up to 25.
+    #[arg(long, default_value_t = 2)]
+    senders: usize,
     /// Packets in each bulk batch.
     #[arg(long, default_value_t = 44)]
     batch: usize,
@@ -54,7 +68,8 @@ struct Bench {
 fn main() -> std::io::Result<()> {
     let arguments = Arguments::parse();
     let fabric = Fabric { link_bits_per_second: arguments.gbps * 1_000_000_000, ..Fabric::default() };
-    let (plan, _reservation) = AddressPlan::reserve(fabric)?;
+    let (plan, _reservation) =
+        if arguments.tun { AddressPlan::reserve_tun(fabric)? } else { AddressPlan::reserve(fabric)? };
     let (next_core, stop, credit, delivered) = (1.into(), false.into(), 0.into(), 0.into());
     let bench = &Bench { arguments, plan, next_core, stop, credit, delivered };
     let folder = tempfile::tempdir_in("/dev/shm")?;
@@ -68,11 +83,14 @@ fn main() -> std::io::Result<()> {
         for hosts in SERVERS.chunks(2) {
             scope.spawn(move || bench.echo(hosts));
         }
-        for hosts in BULK_SENDERS {
-            scope.spawn(move || bench.flood(hosts));
+        thread::sleep(Duration::from_millis(500));
+        let hosts = FIRST_BULK_SENDERS.map(|first| first..first + bench.arguments.senders);
+        if bench.arguments.tcp {
+            bench.flood_with_tcp(scope, hosts)
+        } else {
+            bench.flood_with_udp(scope, hosts)
         }
-        scope.spawn(|| bench.sink());
-        thread::sleep(Duration::from_millis(200));
+        thread::sleep(Duration::from_millis(50));
         bench.measure();
         bench.stop.store(true, Relaxed);
     });
@@ -100,14 +118,6 @@ fn pin(core: usize) {
         .expect("too few cores");
 }
 
-fn bulk_lane(address: SocketAddr) -> SocketAddr {
-    (address.ip(), address.port() + 1).into()
-}
-
-fn bind(address: SocketAddr) -> Socket {
-    Socket::bind(address, &Options::default()).expect("the plan's ports are free")
-}
-
 fn send(socket: &Socket, to: SocketAddr, priority: u8, bytes: &[u8]) {
     let envelope =
         Envelope { to, from: None, segment_bytes: SEGMENT_BYTES, dscp: priority << 3, ecn: Ecn::NotEct };
@@ -122,6 +132,14 @@ fn receive_bytes(socket: &Socket, inbox: &mut Inbox) -> usize {
 impl Bench {
     fn take_core(&self) {
         pin(self.next_core.fetch_add(1, Relaxed));
+    }
+
+    /// Also moves the calling thread to the port of `host`.
+    fn bind(&self, host: usize, address: SocketAddr) -> Socket {
+        self.plan
+            .enter(host)
+            .and_then(|()| Socket::bind(address, &Options::default()))
+            .expect("the port is free")
     }
 
     fn poll(&self, mut turn: impl FnMut()) {
@@ -140,7 +158,8 @@ impl Bench {
     }
 
     fn echo(&self, hosts: &[usize]) {
-        let sockets: Vec<_> = hosts.iter().map(|&host| bind(self.plan.bind_address(host))).collect();
+        let sockets: Vec<_> =
+            hosts.iter().map(|&host| self.bind(host, self.plan.bind_address(host))).collect();
         let mut frame = vec![0; 1 << 16];
         self.poll(|| {
             for socket in &sockets {
@@ -151,31 +170,9 @@ impl Bench {
         });
     }
 
-    fn flood(&self, hosts: [usize; 2]) {
-        let sockets = hosts.map(|host| bind(bulk_lane(self.plan.bind_address(host))));
-        let to = bulk_lane(self.plan.peer_address(hosts[0], 0));
-        let (batch, mut turns) = (vec![1; self.arguments.batch * SEGMENT_BYTES], sockets.iter().cycle());
-        self.poll(|| {
-            let spend = |credit: i64| Some(credit - batch.len() as i64).filter(|&left| left >= 0);
-            if self.credit.fetch_update(Relaxed, Relaxed, spend).is_ok() {
-                send(turns.next().expect("a cycle has no end"), to, 1, &batch);
-            }
-        });
-    }
-
-    fn sink(&self) {
-        let (socket, mut inbox) = (bind(bulk_lane(self.plan.bind_address(0))), Inbox::new(4));
-        self.poll(|| {
-            if let bytes @ 1.. = receive_bytes(&socket, &mut inbox) as i64 {
-                self.credit.fetch_add(bytes, Relaxed);
-                self.delivered.fetch_add(bytes, Relaxed);
-            }
-        });
-    }
-
     fn measure(&self) {
         self.take_core();
-        let socket = bind(self.plan.bind_address(0));
+        let socket = self.bind(0, self.plan.bind_address(0));
         let row = |name: &str, address: &dyn Fn(usize) -> SocketAddr| {
             let cases =
                 [(&SERVERS[..1], 100), (&SERVERS[11..12], 100), (&SERVERS[11..12], 2048), (&SERVERS, 600)];
@@ -190,7 +187,9 @@ impl Bench {
         println!(
             "us at P50 P99 P99.9 | 100 B in rack | 100 B across | 2 KB across | step of 22 | bulk Gbit/s"
         );
-        row("direct", &|host| self.plan.bind_address(host));
+        if !self.arguments.tun {
+            row("direct", &|host| self.plan.bind_address(host));
+        }
         row("quiet", &|host| self.plan.peer_address(0, host));
         self.credit.store(self.arguments.window, Relaxed);
         row("flood", &|host| self.plan.peer_address(0, host));
@@ -204,9 +203,8 @@ impl Bench {
         while Instant::now() < end {
             let (start, mut awaited) = (Instant::now(), bytes * servers.len());
             servers.iter().for_each(|&server| send(socket, server, 7, &request));
-            while awaited > 0 {
-                awaited -= receive_bytes(socket, &mut inbox);
-                assert!(start.elapsed() < Duration::from_secs(1), "a packet was lost");
+            while awaited > 0 && start.elapsed() < GIVE_UP {
+                awaited = awaited.saturating_sub(receive_bytes(socket, &mut inbox));
             }
             times.push(start.elapsed());
             let resume = Instant::now() + Duration::from_nanos(random.u64(..20_000));

@@ -1,0 +1,144 @@
+//! The medium for unmodified TCP and UDP: a TUN device for each host and lane.
+//!
+//! Between switches, a frame travels whole as one datagram of the [`Loopback`] medium.
+
+mod device;
+mod frame;
+pub(crate) mod namespaces;
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use device::DropCounter;
+use lanebreak_udp::MAX_BATCH_BYTES;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+
+use super::{Arrival, DropCount, Headers, Loopback, Medium, Received, Run};
+use crate::{AddressPlan, Config, Lane};
+
+/// Reading every device's drop count is too slow for each beat of the monitor.
+const DROP_COUNT_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Tun {
+    plan: AddressPlan,
+    first_host: usize,
+    /// This thread's queue on the device of each host in the rack. The kernel picks one for each connection.
+    queues: Vec<File>,
+    trunk: Loopback,
+    /// Gives the index of a readable queue, or one past them for the trunk.
+    readable: Epoll,
+    /// Held by one thread of the lane, since its threads share the devices.
+    drop_counters: Vec<DropCounter>,
+}
+
+impl Tun {
+    /// One for each thread of `lane`.
+    pub(crate) fn open(config: &Config, lane: Lane) -> io::Result<Vec<Self>> {
+        let trunks = Loopback::open(config, lane)?;
+        let mut media =
+            trunks.into_iter().map(|trunk| Self::new(config, trunk)).collect::<io::Result<Vec<_>>>()?;
+        let (name, mut hosts) = (namespaces::device_name(lane), config.plan.fabric().hosts_in(config.rack));
+        let attach = |host| {
+            config.plan.enter(host)?;
+            media[0].drop_counters.push(DropCounter::open(name)?);
+            media.iter_mut().try_for_each(|medium| medium.add_queue(device::attach(name)?))
+        };
+        // On a thread of its own, which need not find its way back from the hosts' namespaces.
+        thread::scope(|scope| {
+            scope.spawn(|| hosts.try_for_each(attach)).join().expect("attaching does not panic")
+        })?;
+        Ok(media)
+    }
+
+    fn new(config: &Config, trunk: Loopback) -> io::Result<Self> {
+        let hosts = config.plan.fabric().hosts_in(config.rack);
+        let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        readable.add(&trunk, EpollEvent::new(EpollFlags::EPOLLIN, hosts.len() as u64))?;
+        let plan = config.plan.clone();
+        Ok(Self { plan, first_host: hosts.start, queues: vec![], trunk, readable, drop_counters: vec![] })
+    }
+
+    fn add_queue(&mut self, queue: File) -> io::Result<()> {
+        self.readable.add(&queue, EpollEvent::new(EpollFlags::EPOLLIN, self.queues.len() as u64))?;
+        self.queues.push(queue);
+        Ok(())
+    }
+
+    fn parse(&self, frame: &[u8]) -> Option<Arrival> {
+        frame::parse(frame, |ip| self.plan.host_at((ip, 0).into()))
+    }
+
+    fn receive_from_trunk(&mut self, frame: &mut [u8]) -> io::Result<Received> {
+        Ok(match self.trunk.receive(frame)? {
+            Received::Batch(Arrival { payload, stamp, .. }) => {
+                self.parse(&frame[payload]).map(|arrival| Arrival { stamp, ..arrival }).into()
+            }
+            other => other,
+        })
+    }
+
+    /// The longest frames are a few bytes more than a datagram holds.
+    fn send_to_trunk(&self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {
+        let packets = run.packets.clone();
+        if packets.len() > 1
+            && arrival.payload.start + arrival.payload_of(packets.clone()).len() > MAX_BATCH_BYTES
+        {
+            let middle = packets.start.midpoint(packets.end);
+            let mut send = |packets| self.send_to_trunk(arrival, frame, &Run { packets, ..*run });
+            return send(packets.start..middle).and_then(|()| send(middle..packets.end));
+        }
+        frame::with_run(arrival, frame, run, |part| self.trunk.send_datagram(arrival, part))
+    }
+}
+
+impl Medium for Tun {
+    fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
+        let mut event = [EpollEvent::empty()];
+        if self.readable.wait(&mut event, EpollTimeout::ZERO)? == 0 {
+            return Ok(Received::Nothing);
+        }
+        let Some(mut queue) = self.queues.get(event[0].data() as usize) else {
+            return self.receive_from_trunk(frame);
+        };
+        match queue.read(frame) {
+            Ok(length) => Ok(self.parse(&frame[..length]).into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(Received::Nothing),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A corrupted packet is dropped here, as the checksum that offloading skips would have had it dropped.
+    fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {
+        if run.flip.is_some() {
+            return Ok(());
+        }
+        match self.queues.get(arrival.destination.wrapping_sub(self.first_host)) {
+            Some(mut queue) => frame::with_run(arrival, frame, run, |part| queue.write(part)).map(drop),
+            None => self.send_to_trunk(arrival, frame, run),
+        }
+    }
+
+    fn headers(&self, arrival: &Arrival, frame: &[u8], run: &Run) -> Headers {
+        frame::headers(arrival, frame, run)
+    }
+
+    fn kernel_drops(&mut self) -> DropCount {
+        let (mut trunk, counters) = (self.trunk.kernel_drops(), std::mem::take(&mut self.drop_counters));
+        let (mut devices, mut read_at) = (0, Instant::now());
+        Box::new(move || {
+            if read_at.elapsed() >= DROP_COUNT_INTERVAL {
+                (devices, read_at) = (counters.iter().filter_map(DropCounter::read).sum(), Instant::now());
+            }
+            devices + trunk()
+        })
+    }
+}
+
+impl AsFd for Tun {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.readable.0.as_fd()
+    }
+}
