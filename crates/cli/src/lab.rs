@@ -1,0 +1,41 @@
+//! `lanebreak lab`: runs a scenario on real processes, checks the promises, and reports.
+
+use std::process::ExitCode;
+
+use lanebreak_lab::{Machine, Options};
+
+use crate::interrupt;
+use crate::lab_child::TransportName;
+use crate::scenario::ScenarioArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    scenario: ScenarioArguments,
+    /// What carries the calls
+    #[arg(long, value_name = "T", value_enum, default_value_t)]
+    transport: TransportName,
+    /// Let the hosts' threads sleep, as a service's do by default, rather than poll
+    #[arg(long)]
+    sleeping_hosts: bool,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let machine = Machine::claim()?;
+        let workload = self.scenario.load(machine.scale())?;
+        let dir = self.scenario.make_out_dir()?;
+        let options = Options {
+            transport: self.transport.to_string(),
+            seed: self.scenario.seed,
+            warm: self.scenario.warm,
+            no_priorities: self.scenario.no_priorities,
+            sleeping_hosts: self.sleeping_hosts,
+        };
+        let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
+        drop(machine);
+        let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
+        print!("{report}");
+        Ok(report.exit_code().into())
+    }
+}

@@ -1,0 +1,48 @@
+//! The `lanebreak` command. Each subcommand is one file, with its `Arguments` and a `run`.
+
+mod check;
+mod interrupt;
+mod lab;
+mod lab_child;
+mod scenario;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use lanebreak_lab::Interrupted;
+use lanebreak_workload::FileError;
+
+/// An RPC transport in which short calls do not notice an incast, and the tools that show it.
+#[derive(Parser)]
+#[command(name = "lanebreak", version)]
+enum Command {
+    /// Run a scenario on real processes and a software rack, check the promises, and report
+    Lab(lab::Arguments),
+    /// Judge a finished run again
+    Check(check::Arguments),
+    #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
+    LabChild(lab_child::Arguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Lab(arguments) => arguments.run(),
+        Command::Check(arguments) => arguments.run(),
+        Command::LabChild(arguments) => arguments.run(),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("lanebreak: {error:#}");
+        exit_code(&error)
+    })
+}
+
+fn exit_code(error: &anyhow::Error) -> ExitCode {
+    if error.is::<FileError>() {
+        FileError::EXIT_CODE.into()
+    } else if error.is::<Interrupted>() {
+        // As a shell reports a death by Ctrl-C.
+        130.into()
+    } else {
+        ExitCode::FAILURE
+    }
+}

@@ -1,0 +1,56 @@
+//! The arguments of every subcommand that runs a scenario.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::Context;
+use lanebreak_workload::{FileError, Workload};
+
+#[derive(clap::Args)]
+pub struct ScenarioArguments {
+    /// A built-in scenario, such as `incast` or `steps`, or a folder with topology.json, trace.csv and faults.csv
+    pub scenario: String,
+    /// Where to write the results [default: a new folder under runs/]
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// Decides a built-in scenario's trace, the payloads, and which packets the faults hit
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// Open the sessions before time zero
+    #[arg(long)]
+    pub warm: bool,
+    /// Make every port one FIFO
+    #[arg(long)]
+    pub no_priorities: bool,
+}
+
+impl ScenarioArguments {
+    /// Reads the scenario. `scale` applies to a built-in one.
+    pub fn load(&self, scale: f64) -> Result<Workload, FileError> {
+        Workload::load(&self.scenario, self.seed, scale)
+    }
+
+    /// Makes the folder for the results.
+    pub fn make_out_dir(&self) -> anyhow::Result<PathBuf> {
+        if let Some(out) = &self.out {
+            let bad_folder = |error: io::Error| FileError { path: out.clone(), line: None, problem: error.to_string() };
+            fs::create_dir_all(out).map_err(bad_folder)?;
+            return Ok(out.clone());
+        }
+        let name = Path::new(&self.scenario).file_name().map_or("trace".into(), |name| name.to_string_lossy());
+        new_folder(Path::new("runs"), &name).context("cannot make a folder under runs/; name another with --out")
+    }
+}
+
+/// Makes the first of `name-1`, `name-2` and so on that does not exist.
+fn new_folder(parent: &Path, name: &str) -> io::Result<PathBuf> {
+    fs::create_dir_all(parent)?;
+    let mut number = 1;
+    loop {
+        let dir = parent.join(format!("{name}-{number}"));
+        match fs::create_dir(&dir) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            made => return made.map(|()| dir),
+        }
+    }
+}

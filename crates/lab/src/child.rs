@@ -1,0 +1,81 @@
+//! How the lab starts a host or a switch: as its own program again, with a plan as the argument and the file
+//! that the two share as standard input.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io;
+use std::process::{self, Command};
+use std::str::FromStr;
+
+use lanebreak_switch::{Config, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::process::{Process, die_with_parent};
+use crate::{HostPlan, Seat};
+
+/// What one of the lab's processes is told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Child {
+    lab_pid: u32,
+    part: Part,
+}
+
+/// The part that a process plays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    /// A host.
+    Host(HostPlan),
+    /// A rack's switch.
+    Switch(SwitchPlan),
+}
+
+impl Child {
+    /// The program must pass the argument of this subcommand to [`Child::from_str`], and play the part.
+    pub const SUBCOMMAND: &str = "lab-child";
+
+    pub(crate) fn spawn(part: Part, shared: &File) -> io::Result<Process> {
+        let plan = serde_json::to_string(&Self { lab_pid: process::id(), part })?;
+        let mut command = Command::new(std::env::current_exe()?);
+        Process::spawn(command.args([Self::SUBCOMMAND, &plan]).stdin(shared.try_clone()?))
+    }
+
+    /// Ties this process's life to the lab's, and returns its part.
+    pub fn enter(self) -> io::Result<Part> {
+        die_with_parent(self.lab_pid)?;
+        // A thread that panicked alone would leave a host half alive, and its calls hanging.
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            process::abort();
+        }));
+        Ok(self.part)
+    }
+}
+
+impl FromStr for Child {
+    type Err = serde_json::Error;
+
+    fn from_str(plan: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(plan)
+    }
+}
+
+/// All that a switch's process is told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwitchPlan {
+    pub(crate) config: Config,
+    pub(crate) express: Vec<Seat>,
+    pub(crate) bulk: Vec<Seat>,
+    pub(crate) pool: Seat,
+}
+
+impl SwitchPlan {
+    /// Is this switch until the lab kills the process. Returns only if it cannot start.
+    pub fn run(&self) -> io::Result<Infallible> {
+        lanebreak_switch::run(&self.config, |role| match role {
+            Role::Express(nth) => self.express[nth].take(),
+            Role::Bulk(nth) => self.bulk[nth].take(),
+            Role::Monitor => self.pool.take(),
+        })
+    }
+}

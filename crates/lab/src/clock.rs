@@ -1,0 +1,30 @@
+//! The one clock of a run: `CLOCK_MONOTONIC`, which every process on the machine reads alike.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// Nanoseconds on the machine's monotonic clock.
+pub fn monotonic_ns() -> u64 {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// Counts nanoseconds from the trace's zero.
+#[derive(Clone, Copy, Debug)]
+pub struct TraceClock {
+    /// The trace's zero, on the monotonic clock.
+    pub zero_ns: u64,
+}
+
+impl TraceClock {
+    /// The time in the trace; 0 until it begins.
+    pub fn now_ns(self) -> u64 {
+        monotonic_ns().saturating_sub(self.zero_ns)
+    }
+
+    /// How long it is until `at_ns` in the trace; zero once that has passed.
+    pub fn until(self, at_ns: u64) -> Duration {
+        Duration::from_nanos(self.zero_ns.saturating_add(at_ns).saturating_sub(monotonic_ns()))
+    }
+}

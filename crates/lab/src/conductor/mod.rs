@@ -1,0 +1,100 @@
+//! The lab's own process, from an empty machine to a history. It sleeps in the pool throughout, so that it
+//! disturbs nothing that is being timed.
+
+mod cluster;
+mod faults;
+mod history;
+mod hosts;
+mod session;
+mod switches;
+
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+use std::{fmt, io, panic, thread};
+
+use lanebreak_workload::{History, Setup, Workload};
+
+use crate::placement::{Load, Placement, Seat, Thread, Waiting};
+use crate::{Machine, echo};
+use cluster::Cluster;
+
+/// How to run a workload.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The transport's name, which is passed on to the hosts and written in the report.
+    pub transport: String,
+    /// Decides the payloads, and which packets the faults hit.
+    pub seed: u64,
+    /// Open the sessions before time zero.
+    pub warm: bool,
+    /// Make every port one FIFO.
+    pub no_priorities: bool,
+    /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
+    pub sleeping_hosts: bool,
+}
+
+/// The error of a run that was asked to stop. All its processes have ended.
+#[derive(Debug)]
+pub struct Interrupted;
+
+impl fmt::Display for Interrupted {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("interrupted")
+    }
+}
+
+impl std::error::Error for Interrupted {}
+
+/// Runs the workload, and returns what happened. Setting `interrupt` ends it early, with [`Interrupted`].
+///
+/// The hosts and switches are started as this same program: see [`Child`](crate::Child).
+pub fn run(workload: &Workload, machine: &Machine, options: &Options, interrupt: &AtomicBool) -> anyhow::Result<History> {
+    // On a thread of its own, so that the caller keeps its affinity.
+    thread::scope(|scope| scope.spawn(|| conduct(workload, machine, options, interrupt)).join())
+        .unwrap_or_else(|panic| panic::resume_unwind(panic))
+}
+
+fn conduct(workload: &Workload, machine: &Machine, options: &Options, interrupt: &AtomicBool) -> anyhow::Result<History> {
+    let cores = machine.cores();
+    let mut load = Load::of(workload, cores.len());
+    if options.sleeping_hosts {
+        load.leave_out_hosts();
+    }
+    let placement = if machine.can_poll() { Placement::new(cores, &load) } else { Placement::all_sleeping(cores) };
+    let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
+    placement.pool().take();
+    lanebreak_udp::tighten_timers();
+
+    let mut cluster = Cluster::new(workload, options, &load, &placement)?;
+    let events = session::run(workload, &mut cluster, interrupt)?;
+    let mut history = history::gather(workload, cluster, events);
+
+    history.counters.bare_echo_us = bare_echo.map(|echo| echo.as_secs_f64() * 1e6);
+    let mut warnings = machine_warnings(workload, machine, placement.crowded_threads(&load));
+    warnings.append(&mut history.setup.warnings);
+    let Options { transport, seed, warm, no_priorities, .. } = options.clone();
+    let notes = [history.setup.notes, placement.describe()].concat();
+    history.setup = Setup { runner: "lab".into(), transport, seed, warm, no_priorities, warnings, notes };
+    Ok(history)
+}
+
+/// Measured between the cores of the first short call's two hosts, where they have their own.
+fn bare_echo(workload: &Workload, cores: &[usize], placement: &Placement) -> io::Result<Option<Duration>> {
+    let first = workload.trace.iter().find(|row| row.is_short() && row.src != row.dst);
+    let seats = first.map(|row| [row.src, row.dst].map(|host| placement.seat(Thread::Express(host.index())).clone()));
+    let last_two = || [1, 2].map(|nth| Seat { cores: vec![cores[cores.len() - nth]], waiting: Waiting::Polls });
+    let own = |seats: &[Seat; 2]| seats.iter().all(|seat| seat.waiting == Waiting::Polls);
+    let [caller, server] = seats.filter(own).unwrap_or_else(last_two);
+    echo::median_round_trip(&caller, &server)
+}
+
+fn machine_warnings(workload: &Workload, machine: &Machine, crowded_threads: usize) -> Vec<String> {
+    let mut warnings = Vec::from_iter(machine.warning());
+    if workload.built_in.is_some() && machine.scale() < 1.0 {
+        warnings.push(format!("The links and the load were scaled down to {:.0}%.", 100.0 * machine.scale()));
+    }
+    if machine.can_poll() && crowded_threads > 0 {
+        warnings.push(format!("This machine is too small for the trace: {crowded_threads} busy threads share cores."));
+    }
+    warnings
+}

@@ -1,0 +1,88 @@
+//! The switches' processes, and the panels through which the lab works them.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+
+use anyhow::bail;
+use lanebreak_switch::{self as switch, AddressPlan, Config, Panel, Threads};
+use rustix::process::Signal;
+
+use crate::child::{Child, Part, SwitchPlan};
+use crate::ledger::anonymous_file;
+use crate::placement::{Load, Placement, Seat, Thread, Waiting};
+use crate::process::Process;
+
+pub struct Switch {
+    pub panel: Panel,
+    panel_file: File,
+    plan: SwitchPlan,
+    process: Process,
+    killed: bool,
+    /// How many switches had become ready on the panel before this process was started.
+    earlier_starts: u64,
+}
+
+impl Switch {
+    pub fn start(addresses: &AddressPlan, rack: usize, seed: u64, load: &Load, placement: &Placement) -> io::Result<Self> {
+        let seats = |count, thread: fn(usize, usize) -> Thread| -> Vec<Seat> {
+            (0..count).map(|nth| placement.seat(thread(rack, nth)).clone()).collect()
+        };
+        let express = seats(load.switch_express_threads(rack), Thread::SwitchExpress);
+        let bulk = seats(load.switch_bulk_threads(rack), Thread::SwitchBulk);
+        let config = Config {
+            seed,
+            express: threads(&express),
+            bulk: threads(&bulk),
+            ..Config::new(addresses.clone(), rack, path_of(&io::stdin()))
+        };
+        let plan = SwitchPlan { config, express, bulk, pool: placement.pool().clone() };
+
+        let panel_file = anonymous_file()?;
+        let panel = Panel::create(&path_of(&panel_file), addresses.fabric(), rack)?;
+        let process = Child::spawn(Part::Switch(plan.clone()), &panel_file)?;
+        Ok(Self { panel, panel_file, plan, process, killed: false, earlier_starts: 0 })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.killed && self.panel.starts() > self.earlier_starts
+    }
+
+    pub fn kill(&mut self) {
+        self.process.signal(Signal::KILL);
+        self.killed = true;
+    }
+
+    /// Takes the next step toward having a killed switch back, and says whether it is.
+    pub fn revive(&mut self) -> io::Result<bool> {
+        if self.killed && self.process.exit_status().is_some() {
+            self.earlier_starts = self.panel.starts();
+            self.process = Child::spawn(Part::Switch(self.plan.clone()), &self.panel_file)?;
+            self.killed = false;
+        }
+        Ok(self.is_ready())
+    }
+
+    /// Fails if the process has ended without being killed.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        match self.process.exit_status() {
+            Some(status) if !self.killed => bail!("the switch of rack {} died ({status})", self.plan.config.rack),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn path_of(file: &impl AsRawFd) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// A lane's threads all wait alike: as the least favoured of them must.
+fn threads(seats: &[Seat]) -> Threads {
+    let waiting = match seats.iter().map(|seat| seat.waiting).max() {
+        Some(Waiting::Polls) => switch::Waiting::Poll,
+        Some(Waiting::Yields) => switch::Waiting::Yield,
+        Some(Waiting::Sleeps) | None => switch::Waiting::Sleep,
+    };
+    Threads { count: seats.len(), waiting }
+}

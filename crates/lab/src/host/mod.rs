@@ -1,0 +1,132 @@
+//! One host's process: it serves what comes, issues its own rows on time, and writes both into the ledger.
+//!
+//! Beside the transport's threads it has an issuer, on a seat of its own, and three threads that sleep in the
+//! pool: this one, a checker for long messages, and a timer for service times.
+
+mod checker;
+mod issuer;
+mod pending;
+mod server;
+mod timer;
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::Context;
+use lanebreak_switch::AddressPlan;
+use lanebreak_workload::Host;
+use serde::{Deserialize, Serialize};
+
+pub use server::Server;
+
+use crate::ledger::{Ledger, Page, Stage};
+use crate::placement::Seat;
+use crate::transport::Transport;
+use checker::Checker;
+use issuer::Issuer;
+
+/// A host that is killed takes at most this much of its counters with it.
+const PUBLISH_EVERY: Duration = Duration::from_millis(250);
+
+/// All that a host's process is told, beside the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostPlan {
+    /// The host's number.
+    pub host: u32,
+    /// How many times it has been started before.
+    pub incarnation: u32,
+    /// The transport, by its name on the command line.
+    pub transport: String,
+    /// Whether to open sessions before time zero.
+    pub warm: bool,
+    /// The network.
+    pub addresses: AddressPlan,
+    /// The run's secret, from which each transport makes its keys.
+    pub secret: [u8; 32],
+    /// For the thread that carries short calls.
+    pub express: Seat,
+    /// For the thread that carries long messages.
+    pub bulk: Seat,
+    /// For the thread that issues calls and times them.
+    pub issuer: Seat,
+    /// For all other threads.
+    pub pool: Seat,
+}
+
+impl HostPlan {
+    /// The address that this host binds.
+    pub fn address(&self) -> SocketAddr {
+        self.addresses.bind_address(self.host as usize)
+    }
+
+    /// The address at which this host reaches `peer`.
+    pub fn address_of(&self, peer: Host) -> SocketAddr {
+        self.addresses.peer_address(self.host as usize, peer.index())
+    }
+
+    /// Is this host until the lab kills the process. Returns only if it cannot start.
+    pub fn run<T: Transport>(&self) -> anyhow::Result<Infallible> {
+        self.pool.take();
+        lanebreak_udp::tighten_timers();
+        let ledger = Ledger::open(&File::from(io::stdin().as_fd().try_clone_to_owned()?))?;
+        let page = &ledger.pages[self.host as usize];
+        ledger.fault_in(page);
+        let checker = Checker::start(ledger)?;
+        let server = Server::start(ledger, page, self.incarnation, checker.clone())?;
+
+        // A successor is made ready while the host is still down, so that it comes back on time.
+        page.status.prepared.raise(self.incarnation);
+        page.status.admitted.wait_for(self.incarnation);
+        let transport = T::start(self, server).with_context(|| format!("host {} cannot start", self.host))?;
+        page.status.reports_stalls.store(T::REPORTS_STALLS.into(), Relaxed);
+        page.status.finished.raise(Stage::Start);
+
+        ledger.notices.stage.wait_for(Stage::Warm);
+        if self.warm && self.incarnation == 0 {
+            transport.connect(&self.peers(ledger, page)).context("cannot open sessions ahead")?;
+        }
+        page.status.finished.raise(Stage::Warm);
+
+        thread::scope(|scope| {
+            thread::Builder::new().name("issuer".into()).spawn_scoped(scope, || {
+                self.issuer.take();
+                Issuer::new(self, ledger, &transport, &checker).run();
+                page.status.finished.raise(Stage::Run);
+                // Ending a thread unmaps memory, which would interrupt the lanes.
+                sleep_for_ever()
+            })?;
+            publish_counters_until_stop(ledger, page, &transport);
+            checker.finish();
+            page.status.finished.raise(Stage::Stop);
+            sleep_for_ever()
+        })
+    }
+
+    /// The hosts that this one calls.
+    fn peers(&self, ledger: &Ledger, page: &Page) -> Vec<SocketAddr> {
+        let mut peers: Vec<u32> = page.rows.iter().map(|&number| ledger.row(number as usize).dst.0).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.into_iter().map(|peer| self.address_of(Host(peer))).collect()
+    }
+}
+
+fn publish_counters_until_stop(ledger: &Ledger, page: &Page, transport: &impl Transport) {
+    let earlier_drops = page.status.kernel_drops.load(Relaxed);
+    let mut stopping = false;
+    while !stopping {
+        stopping = ledger.notices.stage.wait_briefly_for(Stage::Stop, PUBLISH_EVERY);
+        page.status.kernel_drops.store(earlier_drops + transport.kernel_drops(), Relaxed);
+    }
+}
+
+fn sleep_for_ever() -> ! {
+    loop {
+        thread::park();
+    }
+}

@@ -1,0 +1,141 @@
+//! How much of a trace falls on each thread.
+
+use std::cmp::Reverse;
+
+use lanebreak_workload::{MS, SECOND, Workload};
+
+use super::Thread;
+
+/// A host with no short call still polls if it has this many calls, since they cannot all be very long.
+const CALLS_TO_POLL: u64 = 100;
+/// A host's bulk thread gets a core if it moves this fast on average, or this share of all bulk.
+const BUSY_BULK_GBPS: f64 = 2.0;
+const BUSY_BULK_SHARE: f64 = 0.2;
+/// A switch gets another express thread for each so many calls a second, and another bulk thread likewise.
+const CALLS_A_SWITCH_THREAD: f64 = 20_000.0;
+const GBPS_A_SWITCH_THREAD: f64 = 8.0;
+
+/// What passes through one host or switch.
+#[derive(Clone, Copy, Debug, Default)]
+struct Traffic {
+    calls: u64,
+    short_calls: u64,
+    bulk_bytes: u64,
+}
+
+impl Traffic {
+    fn is_urgent(&self) -> bool {
+        self.short_calls > 0 || self.calls >= CALLS_TO_POLL
+    }
+}
+
+/// The traffic of every host and switch, over a whole trace.
+#[derive(Debug)]
+pub struct Load {
+    seconds: f64,
+    /// The most threads that one lane of one switch may have.
+    most_switch_threads: usize,
+    total: Traffic,
+    issued: Vec<Traffic>,
+    hosts: Vec<Traffic>,
+    racks: Vec<Traffic>,
+}
+
+impl Load {
+    /// Adds up the trace, for a machine of so many cores.
+    pub fn of(workload: &Workload, cores: usize) -> Self {
+        let topology = &workload.topology;
+        let (mut total, mut racks) = (Traffic::default(), vec![Traffic::default(); topology.racks as usize]);
+        let mut hosts = vec![Traffic::default(); topology.hosts() as usize];
+        let mut issued = hosts.clone();
+        for row in &workload.trace {
+            let bulk_bytes = if row.is_short() { 0 } else { row.request_bytes + row.response_bytes };
+            let add = |traffic: &mut Traffic| {
+                traffic.calls += 1;
+                traffic.short_calls += u64::from(row.is_short());
+                traffic.bulk_bytes += u64::from(bulk_bytes);
+            };
+            add(&mut total);
+            add(&mut issued[row.src.index()]);
+            add(&mut hosts[row.src.index()]);
+            add(&mut hosts[row.dst.index()]);
+            let (from, to) = (topology.rack_of(row.src), topology.rack_of(row.dst));
+            add(&mut racks[from as usize]);
+            if to != from {
+                add(&mut racks[to as usize]);
+            }
+        }
+        // A trace lasts until its last row, and at least as long as its busiest link needs.
+        let busiest_bits = hosts.iter().map(|host| host.bulk_bytes * 8).max().unwrap_or(0);
+        let last_start_ns = workload.trace.last().map_or(0, |row| row.start_ns).max(100 * MS);
+        let seconds = (last_start_ns as f64).max(busiest_bits as f64 / topology.link_gbps) / SECOND as f64;
+        let most_switch_threads = (cores / 8 / racks.len()).clamp(1, lanebreak_switch::Threads::MAX);
+        Self { seconds, most_switch_threads, total, issued, hosts, racks }
+    }
+
+    /// Has the hosts' threads ask for no seat, so that they sleep in the pool.
+    pub fn leave_out_hosts(&mut self) {
+        self.hosts.clear();
+        self.issued.clear();
+    }
+
+    /// So many calls over the whole trace, as a rate.
+    pub(super) fn per_second(&self, calls: u64) -> f64 {
+        calls as f64 / self.seconds
+    }
+
+    fn gbps(&self, traffic: &Traffic) -> f64 {
+        traffic.bulk_bytes as f64 * 8e-9 / self.seconds
+    }
+
+    /// What all hosts' bulk threads send and receive together.
+    pub(super) fn hosts_bulk_gbps(&self) -> f64 {
+        2.0 * self.gbps(&self.total)
+    }
+
+    /// How many express threads this rack's switch should have.
+    pub fn switch_express_threads(&self, rack: usize) -> usize {
+        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD)
+    }
+
+    /// How many bulk threads this rack's switch should have.
+    pub fn switch_bulk_threads(&self, rack: usize) -> usize {
+        self.switch_threads(self.gbps(&self.racks[rack]) / GBPS_A_SWITCH_THREAD)
+    }
+
+    fn switch_threads(&self, wanted: f64) -> usize {
+        (1 + wanted as usize).min(self.most_switch_threads)
+    }
+
+    /// The bulk threads that deserve a core, with their Gbit/s, busiest first.
+    pub(super) fn bulk_threads(&self) -> Vec<(Thread, f64)> {
+        let mut threads = Vec::new();
+        for (rack, traffic) in self.racks.iter().enumerate().filter(|(_, rack)| rack.bulk_bytes > 0) {
+            let count = self.switch_bulk_threads(rack);
+            threads.extend((0..count).map(|nth| (Thread::SwitchBulk(rack, nth), self.gbps(traffic))));
+        }
+        let busy_gbps = BUSY_BULK_GBPS.min(BUSY_BULK_SHARE * self.gbps(&self.total));
+        let hosts = self.hosts.iter().enumerate().map(|(host, traffic)| (Thread::Bulk(host), self.gbps(traffic)));
+        threads.extend(hosts.filter(|&(_, gbps)| gbps > busy_gbps));
+        threads.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+        threads
+    }
+
+    /// The threads that some short call waits for, with the calls that pass through each, busiest first.
+    pub(super) fn express_threads(&self) -> Vec<(Thread, u64)> {
+        let mut threads = Vec::new();
+        for (rack, calls) in urgent(&self.racks) {
+            let count = self.switch_express_threads(rack);
+            // A switch handles each call twice: on its way out, and on its way back.
+            threads.extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
+        }
+        threads.extend(urgent(&self.hosts).map(|(host, calls)| (Thread::Express(host), calls)));
+        threads.extend(urgent(&self.issued).map(|(host, calls)| (Thread::Issuer(host), calls)));
+        threads.sort_by_key(|&(_, calls)| Reverse(calls));
+        threads
+    }
+}
+
+fn urgent(all: &[Traffic]) -> impl Iterator<Item = (usize, u64)> {
+    all.iter().enumerate().filter(|(_, traffic)| traffic.is_urgent()).map(|(number, traffic)| (number, traffic.calls))
+}

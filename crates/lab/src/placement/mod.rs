@@ -1,0 +1,146 @@
+//! Which cores each thread of a run may use, and how it waits. Decided from the trace alone, once for the
+//! whole run, so that lone, quiet and flood phases are measured on the same cores.
+//!
+//! The cores fall into three sets that never overlap:
+//! - *bulk cores*, one for each switch or host that moves much of the bulk;
+//! - *express cores*, for the threads that carry short calls: a busy one polls alone, and light ones take
+//!   turns by yielding. Nothing that works for long at a time runs here;
+//! - the *pool*, where every other thread sleeps until it has work.
+
+mod load;
+mod sharing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use rustix::thread::{CpuSet, sched_setaffinity};
+use serde::{Deserialize, Serialize};
+
+pub use load::Load;
+
+/// Beyond this many on each core, yielding threads wait longer for a turn than sleeping ones take to wake.
+const THREADS_A_CORE: usize = 12;
+/// Where there are more than that, a thread still gets a core if it has this many calls a second.
+const CALLS_TO_KEEP_A_CORE: f64 = 1_000.0;
+/// A thread with this many calls a second cannot share a core and be timed fairly.
+const BUSY_CALLS: f64 = 20_000.0;
+/// What one core of the pool is counted on to send, receive and compare.
+const POOL_GBPS_A_CORE: f64 = 8.0;
+
+/// A thread whose place matters. A switch's is known by its rack, and its number in its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Thread {
+    /// Relays a rack's express lanes.
+    SwitchExpress(usize, usize),
+    /// Relays a rack's bulk lanes.
+    SwitchBulk(usize, usize),
+    /// A host's express lane.
+    Express(usize),
+    /// A host's bulk lane.
+    Bulk(usize),
+    /// Issues and times a host's calls.
+    Issuer(usize),
+}
+
+/// What a thread does when it has no work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Waiting {
+    /// Polls without pause: the core is its own.
+    Polls,
+    /// Polls, and yields to the others on its core between polls.
+    Yields,
+    /// Sleeps.
+    Sleeps,
+}
+
+/// Where a thread runs, and how it waits there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The cores that it may use.
+    pub cores: Vec<usize>,
+    /// How it waits.
+    pub waiting: Waiting,
+}
+
+impl Seat {
+    /// Moves the calling thread here. Threads that it starts afterwards begin here too.
+    pub fn take(&self) {
+        let mut mask = CpuSet::new();
+        self.cores.iter().for_each(|&core| mask.set(core));
+        if let Err(error) = sched_setaffinity(None, &mask) {
+            eprintln!("lanebreak: cannot move a thread to cores {:?}: {error}", self.cores);
+        }
+    }
+}
+
+/// A seat for every thread of a run.
+#[derive(Debug)]
+pub struct Placement {
+    seats: BTreeMap<Thread, Seat>,
+    pool: Seat,
+}
+
+impl Placement {
+    /// Every thread sleeps, wherever the kernel puts it.
+    pub fn all_sleeping(cores: &[usize]) -> Self {
+        Self { seats: BTreeMap::new(), pool: Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps } }
+    }
+
+    /// Seats the threads of a run with this load.
+    pub fn new(cores: &[usize], load: &Load) -> Self {
+        // Seats are taken from the pool's end, since the first cores tend to get the machine's interrupts.
+        let mut placement = Self::all_sleeping(cores);
+        let mut pooled_gbps = load.hosts_bulk_gbps();
+        for (thread, gbps) in load.bulk_threads().into_iter().take(cores.len() / 3) {
+            placement.give_core(&[thread]);
+            pooled_gbps -= if matches!(thread, Thread::Bulk(_)) { gbps } else { 0.0 };
+        }
+        let left = placement.pool.cores.len();
+        let pool_cores = (cores.len() / 8 + (pooled_gbps / POOL_GBPS_A_CORE).ceil() as usize).min(left / 2);
+        let express_cores = left - pool_cores.max(1);
+
+        let mut express_threads = load.express_threads();
+        if express_threads.len() > express_cores * THREADS_A_CORE {
+            // Most must sleep, so the pool needs the cores more than any but the busy threads do.
+            express_threads.retain(|&(_, calls)| load.per_second(calls) >= CALLS_TO_KEEP_A_CORE);
+            express_threads.truncate(express_cores / 2);
+        }
+        for sharers in sharing::share(&express_threads, express_cores) {
+            placement.give_core(&sharers);
+        }
+        placement
+    }
+
+    fn give_core(&mut self, threads: &[Thread]) {
+        let core = self.pool.cores.pop().expect("some cores are always left to the pool");
+        let waiting = if threads.len() == 1 { Waiting::Polls } else { Waiting::Yields };
+        self.seats.extend(threads.iter().map(|&thread| (thread, Seat { cores: vec![core], waiting })));
+    }
+
+    /// The seat of this thread.
+    pub fn seat(&self, thread: Thread) -> &Seat {
+        self.seats.get(&thread).unwrap_or(&self.pool)
+    }
+
+    /// The seat of every thread that has no other.
+    pub fn pool(&self) -> &Seat {
+        &self.pool
+    }
+
+    /// How many busy threads had to go without a core of their own.
+    pub fn crowded_threads(&self, load: &Load) -> usize {
+        let busy = load.express_threads().into_iter().filter(|&(_, calls)| load.per_second(calls) >= BUSY_CALLS);
+        busy.filter(|&(thread, _)| self.seat(thread).waiting != Waiting::Polls).count()
+    }
+
+    /// One line for each core that threads poll on, and one for the pool.
+    pub fn describe(&self) -> Vec<String> {
+        let mut by_core = BTreeMap::<usize, Vec<Thread>>::new();
+        for (&thread, seat) in &self.seats {
+            by_core.entry(seat.cores[0]).or_default().push(thread);
+        }
+        let polled = by_core.iter().map(|(core, threads)| format!("core {core}: {threads:?}"));
+        [format!("cores {:?}: every other thread, sleeping", self.pool.cores)].into_iter().chain(polled).collect()
+    }
+}

@@ -1,0 +1,66 @@
+use lanebreak_workload::{Host, MS, Row, Topology, Workload};
+
+use super::*;
+
+fn place(workload: &Workload, cores: &[usize]) -> Placement {
+    Placement::new(cores, &Load::of(workload, cores.len()))
+}
+
+fn built_in(name: &str) -> Workload {
+    Workload::load(name, 1, 1.0).unwrap()
+}
+
+/// Every host calls its neighbour once.
+fn ring(racks: u32) -> Workload {
+    let topology = Topology::new(racks, 40, 10.0, 100.0);
+    let hosts = topology.hosts();
+    let call = |host| Row::new(u64::from(host) * MS, Host(host), Host((host + 1) % hosts), 100, 100);
+    Workload { trace: (0..hosts).map(call).collect(), ..Workload::new(topology) }
+}
+
+fn sharers(placement: &Placement, thread: Thread) -> usize {
+    placement.seats.values().filter(|seat| seat.cores == placement.seat(thread).cores).count()
+}
+
+#[test]
+fn every_thread_on_the_path_of_an_incasts_short_calls_polls_alone() {
+    let workload = built_in("incast");
+    let placement = place(&workload, &Vec::from_iter(0..32));
+    let callers = workload.trace.iter().filter(|row| row.is_short()).take(100).map(|row| row.src.index());
+    let fixed = [Thread::Express(0), Thread::Bulk(0), Thread::SwitchExpress(1, 0), Thread::SwitchBulk(0, 0)];
+    for thread in callers.flat_map(|host| [Thread::Express(host), Thread::Issuer(host)]).chain(fixed) {
+        assert_eq!((placement.seat(thread).waiting, sharers(&placement, thread)), (Waiting::Polls, 1));
+    }
+}
+
+#[test]
+fn the_servers_of_a_step_all_poll_and_the_busier_share_with_fewer() {
+    let workload = built_in("steps");
+    let (placement, load) = (place(&workload, &Vec::from_iter(0..32)), Load::of(&workload, 32));
+    let threads = load.express_threads();
+    assert!(threads.iter().all(|&(thread, _)| placement.seat(thread).waiting != Waiting::Sleeps));
+    assert!(sharers(&placement, threads[10].0) < sharers(&placement, threads[threads.len() - 1].0));
+    assert_eq!(placement.crowded_threads(&load), 0);
+}
+
+#[test]
+fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
+    for workload in [built_in("steps"), built_in("crash"), built_in("mixed"), ring(60)] {
+        for count in [8, 11, 32, 200] {
+            let cores = Vec::from_iter((0..count).map(|nth| 3 + 2 * nth));
+            let placement = place(&workload, &cores);
+            assert!(!placement.pool.cores.is_empty());
+            for (&thread, seat) in &placement.seats {
+                assert!(cores.contains(&seat.cores[0]) && !placement.pool.cores.contains(&seat.cores[0]));
+                let is_bulk = matches!(thread, Thread::Bulk(_) | Thread::SwitchBulk(..));
+                assert!(!is_bulk || sharers(&placement, thread) == 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn thousands_of_idle_hosts_sleep_and_have_the_whole_machine_to_do_it_on() {
+    let cores = Vec::from_iter(0..32);
+    assert_eq!(place(&ring(60), &cores).pool().cores, cores);
+}

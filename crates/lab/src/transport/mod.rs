@@ -1,0 +1,60 @@
+//! What a host needs of a transport. Everything else about a host is the same for all of them: the issuing,
+//! the timing, the handlers, the comparing and the cores.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use lanebreak_workload::Outcome;
+
+use crate::host::{HostPlan, Server};
+
+/// The response, or what the error says of the call's fate.
+pub type Reply = Result<Bytes, Outcome>;
+
+/// One call to be made.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The row's number, which the server's handler must be told.
+    pub row: usize,
+    /// Who serves it.
+    pub address: SocketAddr,
+    /// The request's bytes.
+    pub body: Bytes,
+    /// Whether the response is short as well as the request. An application knows which of its calls are
+    /// which, and can keep them on separate connections.
+    pub short: bool,
+}
+
+/// A call that is under way. It must end within two seconds.
+pub trait Call: Future<Output = Reply> + Unpin {
+    /// The reply, if it has come. A busy host asks this in a tight loop.
+    fn try_reply(&mut self) -> Option<Reply>;
+}
+
+/// One host's end of a transport.
+pub trait Transport: Sized + Sync {
+    /// A call of this transport.
+    type Call: Call;
+
+    /// Whether it calls [`Server::note_stall`].
+    const REPORTS_STALLS: bool = false;
+
+    /// Binds the host's address, seats the transport's threads, and gives every request to `server`.
+    fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self>;
+
+    /// Opens a session with each of these, and returns when all are open.
+    fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()>;
+
+    /// Starts one call, without waiting.
+    fn call(&self, request: Request) -> Self::Call;
+
+    /// Starts the calls of one step, without waiting, and returns them in the same order.
+    fn step(&self, requests: Vec<Request>) -> Vec<Self::Call> {
+        requests.into_iter().map(|request| self.call(request)).collect()
+    }
+
+    /// How many packets have overflowed this host's sockets.
+    fn kernel_drops(&self) -> u64 {
+        0
+    }
+}

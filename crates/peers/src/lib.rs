@@ -1,0 +1,17 @@
+//! The transports that Lanebreak is measured against, each set up as its advocate would.
+//!
+//! All of them get what Lanebreak gets from a host: short calls and bulk are kept apart, on two ports, two
+//! connections and two sets of threads; the short calls' thread polls on the same seat; and a call ends within
+//! two seconds. Only QUIC pays for encryption, as Lanebreak does. `docs/peers.md` lists every setting.
+
+mod call;
+mod grpc;
+mod header;
+mod lanes;
+mod quic;
+mod sockets;
+mod tcp;
+
+pub use grpc::Grpc;
+pub use quic::Quic;
+pub use tcp::{Tcp, TcpDscp};
