@@ -15,6 +15,9 @@ pub struct Arguments {
     /// What carries the calls
     #[arg(long, value_name = "T", value_enum, default_value_t)]
     transport: TransportName,
+    /// Put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Urn`
+    #[arg(long)]
+    tun: bool,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll
     #[arg(long)]
     sleeping_hosts: bool,
@@ -30,6 +33,7 @@ impl Arguments {
             seed: self.scenario.seed,
             warm: self.scenario.warm,
             no_priorities: self.scenario.no_priorities,
+            tun: self.tun || self.transport.needs_tun(),
             sleeping_hosts: self.sleeping_hosts,
         };
         let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;

@@ -20,6 +20,13 @@ pub enum TransportName {
     Quic,
 }
 
+impl TransportName {
+    /// Whether it is something other than UDP, which is all that a switch relays on loopback.
+    pub fn needs_tun(self) -> bool {
+        matches!(self, Self::Tcp | Self::TcpDscp | Self::Grpc)
+    }
+}
+
 impl fmt::Display for TransportName {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
@@ -35,12 +42,14 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let never = match self.child.enter()? {
             Part::Switch(switch) => switch.run()?,
-            Part::Host(host) => match TransportName::from_str(&host.transport, false).map_err(anyhow::Error::msg)? {
-                TransportName::Tcp => host.run::<Tcp>()?,
-                TransportName::TcpDscp => host.run::<TcpDscp>()?,
-                TransportName::Grpc => host.run::<Grpc>()?,
-                TransportName::Quic => host.run::<Quic>()?,
-            },
+            Part::Host(host) => {
+                match TransportName::from_str(&host.transport, false).map_err(anyhow::Error::msg)? {
+                    TransportName::Tcp => host.run::<Tcp>()?,
+                    TransportName::TcpDscp => host.run::<TcpDscp>()?,
+                    TransportName::Grpc => host.run::<Grpc>()?,
+                    TransportName::Quic => host.run::<Quic>()?,
+                }
+            }
         };
         match never {}
     }

@@ -33,12 +33,15 @@ impl ScenarioArguments {
     /// Makes the folder for the results.
     pub fn make_out_dir(&self) -> anyhow::Result<PathBuf> {
         if let Some(out) = &self.out {
-            let bad_folder = |error: io::Error| FileError { path: out.clone(), line: None, problem: error.to_string() };
+            let bad_folder =
+                |error: io::Error| FileError { path: out.clone(), line: None, problem: error.to_string() };
             fs::create_dir_all(out).map_err(bad_folder)?;
             return Ok(out.clone());
         }
-        let name = Path::new(&self.scenario).file_name().map_or("trace".into(), |name| name.to_string_lossy());
-        new_folder(Path::new("runs"), &name).context("cannot make a folder under runs/; name another with --out")
+        let name =
+            Path::new(&self.scenario).file_name().map_or("trace".into(), |name| name.to_string_lossy());
+        new_folder(Path::new("runs"), &name)
+            .context("cannot make a folder under runs/; name another with --out")
     }
 }
 

@@ -70,9 +70,13 @@ impl Machine {
         if self.claims.is_none() {
             Some("Another lab is using this machine's cores, so every thread of this one sleeps.".into())
         } else if cores < CORES_TO_POLL {
-            Some(format!("This machine is too small: with {cores} cores, every thread sleeps between packets."))
+            Some(format!(
+                "This machine is too small: with {cores} cores, every thread sleeps between packets."
+            ))
         } else if cores < CORES_FOR_FULL_SCALE {
-            Some(format!("This machine is too small: it has {cores} cores of the {CORES_FOR_FULL_SCALE} wanted."))
+            Some(format!(
+                "This machine is too small: it has {cores} cores of the {CORES_FOR_FULL_SCALE} wanted."
+            ))
         } else {
             None
         }

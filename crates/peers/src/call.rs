@@ -34,7 +34,11 @@ impl Call {
     }
 
     /// A call that a task on `lane` makes. The task is cancelled if the call runs out of time.
-    pub fn spawn(lanes: &Lanes, lane: Lane, work: impl Future<Output = anyhow::Result<Bytes>> + Send + 'static) -> Self {
+    pub fn spawn(
+        lanes: &Lanes,
+        lane: Lane,
+        work: impl Future<Output = anyhow::Result<Bytes>> + Send + 'static,
+    ) -> Self {
         let (mut respond, call) = Self::new(lanes);
         lanes[lane].spawn(async move {
             tokio::select! {

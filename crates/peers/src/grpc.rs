@@ -132,7 +132,8 @@ impl Service<http::Request<Body>> for Handler {
     }
 
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let (handler, mut grpc) = (*self, tonic::server::Grpc::new(Raw).max_decoding_message_size(usize::MAX));
+        let (handler, mut grpc) =
+            (*self, tonic::server::Grpc::new(Raw).max_decoding_message_size(usize::MAX));
         Box::pin(async move { Ok(grpc.unary(handler, request).await) })
     }
 }

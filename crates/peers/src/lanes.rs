@@ -53,18 +53,21 @@ fn express_runtime(seat: Seat) -> io::Result<Handle> {
     let handle = runtime.handle().clone();
     thread::Builder::new().name("express".into()).spawn(move || {
         seat.take();
-        runtime.block_on(async {
-            // A task that is always ready makes the runtime poll its sockets, and never sleep.
-            while seat.waiting != Waiting::Sleeps {
-                if seat.waiting == Waiting::Yields {
-                    thread::yield_now();
-                }
-                tokio::task::yield_now().await;
-            }
-            future::pending::<()>().await;
-        });
+        runtime.block_on(idle(seat.waiting));
     })?;
     Ok(handle)
+}
+
+/// Never ends. A task that is always ready makes its runtime poll the sockets, rather than sleep on them.
+async fn idle(waiting: Waiting) {
+    loop {
+        match waiting {
+            Waiting::Polls => {}
+            Waiting::Yields => thread::yield_now(),
+            Waiting::Sleeps => future::pending().await,
+        }
+        tokio::task::yield_now().await;
+    }
 }
 
 /// A busy host's threads may use the pool as well as its own bulk core, which is more than Lanebreak may.

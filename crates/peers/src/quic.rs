@@ -9,7 +9,9 @@ use bytes::{Bytes, BytesMut};
 use lanebreak_lab::{HostPlan, Request, Server, Transport};
 use quinn::rustls::RootCertStore;
 use quinn::rustls::pki_types::PrivatePkcs8KeyDer;
-use quinn::{ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream, ServerConfig, TransportConfig};
+use quinn::{
+    ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream, ServerConfig, TransportConfig,
+};
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
 
@@ -38,9 +40,14 @@ pub struct Quic {
 }
 
 impl Quic {
-    fn connection(&self, host: SocketAddr, lane: Lane) -> impl Future<Output = anyhow::Result<Connection>> + use<> {
+    fn connection(
+        &self,
+        host: SocketAddr,
+        lane: Lane,
+    ) -> impl Future<Output = anyhow::Result<Connection>> + use<> {
         let (endpoint, address) = (self.endpoints[lane as usize].clone(), lane.at(host));
-        let slot = Arc::clone(self.slots.lock().expect("a panic ends the process").entry(address).or_default());
+        let slot =
+            Arc::clone(self.slots.lock().expect("a panic ends the process").entry(address).or_default());
         async move {
             let mut slot = slot.lock().await;
             match slot.as_ref().filter(|connection| connection.close_reason().is_none()) {
@@ -85,13 +92,18 @@ impl Transport for Quic {
 fn bind(plan: &HostPlan, lane: Lane) -> anyhow::Result<Endpoint> {
     let key = PrivatePkcs8KeyDer::from([ED25519_PREFIX, &plan.secret].concat());
     let signer = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
-    let certificate = rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?.self_signed(&signer)?.der().clone();
+    let certificate =
+        rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?.self_signed(&signer)?.der().clone();
     let mut trusted = RootCertStore::empty();
     trusted.add(certificate.clone())?;
 
     let payload_bytes = u16::try_from(plan.addresses.fabric().mtu - IP_AND_UDP_HEADER_BYTES)?;
     let mut transport = TransportConfig::default();
-    transport.initial_mtu(payload_bytes).min_mtu(payload_bytes).mtu_discovery_config(None).max_idle_timeout(None);
+    transport
+        .initial_mtu(payload_bytes)
+        .min_mtu(payload_bytes)
+        .mtu_discovery_config(None)
+        .max_idle_timeout(None);
     transport.initial_rtt(INITIAL_RTT).max_concurrent_bidi_streams(STREAMS.into());
     transport.stream_receive_window(STREAM_WINDOW_BYTES.into());
     let transport = Arc::new(transport);

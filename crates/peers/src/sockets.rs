@@ -40,7 +40,8 @@ impl TcpSettings {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
         options.set_tos_v4(u32::from(self.dscp) << 2)?;
-        let _ = self.congestion_controls.iter().find(|name| options.set_tcp_congestion(name.as_bytes()).is_ok());
+        let _ =
+            self.congestion_controls.iter().find(|name| options.set_tcp_congestion(name.as_bytes()).is_ok());
         Ok(socket)
     }
 }

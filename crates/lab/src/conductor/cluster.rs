@@ -25,10 +25,16 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts the switches. The hosts follow one by one, in [`Self::spawn_one_host`].
-    pub fn new(workload: &Workload, options: &Options, load: &Load, placement: &Placement) -> io::Result<Self> {
+    pub fn new(
+        workload: &Workload,
+        options: &Options,
+        load: &Load,
+        placement: &Placement,
+    ) -> io::Result<Self> {
         let ledger_file = Ledger::create(workload, options.seed)?;
         let ledger = Ledger::open(&ledger_file)?;
-        let (addresses, ports) = AddressPlan::reserve(fabric(&workload.topology, !options.no_priorities))?;
+        let reserve = if options.tun { AddressPlan::reserve_tun } else { AddressPlan::reserve };
+        let (addresses, ports) = reserve(fabric(&workload.topology, !options.no_priorities))?;
         let racks = 0..addresses.fabric().racks;
         let switches = racks.map(|rack| Switch::start(&addresses, rack, options.seed, load, placement));
         let switches = switches.collect::<io::Result<_>>()?;
@@ -69,7 +75,13 @@ impl Cluster {
     pub fn has_no_calls_left(&self, now_ns: u64) -> bool {
         let is_past = |&number: &u32| self.ledger.row(number as usize).start_ns < now_ns;
         let idle = |host: &HostProcess| host.page.rows.last().is_none_or(is_past);
-        self.hosts.iter().all(|host| if host.is_down() { idle(host) } else { host.has_finished(Stage::Run) || host.page.rows.is_empty() })
+        self.hosts.iter().all(|host| {
+            if host.is_down() {
+                idle(host)
+            } else {
+                host.has_finished(Stage::Run) || host.page.rows.is_empty()
+            }
+        })
     }
 
     /// Fails if any process has ended without being killed.

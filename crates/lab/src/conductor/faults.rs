@@ -25,7 +25,13 @@ pub struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     pub fn new(workload: &'a Workload, clock: TraceClock) -> Self {
-        Self { topology: &workload.topology, planned: &workload.faults, clock, events: vec![], active: vec![] }
+        Self {
+            topology: &workload.topology,
+            planned: &workload.faults,
+            clock,
+            events: vec![],
+            active: vec![],
+        }
     }
 
     /// When [`Self::advance`] next has something to do, if ever.
@@ -72,12 +78,15 @@ impl<'a> Faults<'a> {
     fn try_to_end(&mut self, number: usize, cluster: &mut Cluster) -> io::Result<()> {
         let fault = &self.planned[number];
         self.active.retain(|&other| other != number);
-        let released: Vec<usize> =
-            self.targets(fault).filter(|&target| self.in_force(fault.action, target).next().is_none()).collect();
+        let released: Vec<usize> = self
+            .targets(fault)
+            .filter(|&target| self.in_force(fault.action, target).next().is_none())
+            .collect();
         let ended_ns = match fault.action {
             Action::Kill => self.admit(&released, cluster),
             Action::KillSwitch => {
-                let revive = |all: bool, &rack: &usize| cluster.switches[rack].revive().map(|back| all && back);
+                let revive =
+                    |all: bool, &rack: &usize| cluster.switches[rack].revive().map(|back| all && back);
                 released.iter().try_fold(true, revive)?.then(|| self.clock.now_ns())
             }
             Action::Pause => {
@@ -98,7 +107,8 @@ impl<'a> Faults<'a> {
 
     /// Brings these hosts back at one moment, if all are ready, and returns that moment.
     fn admit(&self, hosts: &[usize], cluster: &mut Cluster) -> Option<u64> {
-        let now_ns = hosts.iter().all(|&host| cluster.hosts[host].can_admit()).then(|| self.clock.now_ns())?;
+        let now_ns =
+            hosts.iter().all(|&host| cluster.hosts[host].can_admit()).then(|| self.clock.now_ns())?;
         hosts.iter().for_each(|&host| cluster.hosts[host].admit(now_ns));
         Some(now_ns)
     }
@@ -112,9 +122,13 @@ impl<'a> Faults<'a> {
             Action::Duplicate => PortFault::Duplicate,
             Action::Reorder => PortFault::Reorder,
             Action::Corrupt => PortFault::Corrupt,
-            Action::Kill | Action::KillSwitch | Action::Pause => unreachable!("{action:?} is done to a process"),
+            Action::Kill | Action::KillSwitch | Action::Pause => {
+                unreachable!("{action:?} is done to a process")
+            }
         };
-        cluster.switches[host / self.topology.hosts_per_rack as usize].panel.set_fault(host, port_fault, percent);
+        cluster.switches[host / self.topology.hosts_per_rack as usize]
+            .panel
+            .set_fault(host, port_fault, percent);
     }
 
     fn in_force(&self, action: Action, target: usize) -> impl Iterator<Item = &Fault> {

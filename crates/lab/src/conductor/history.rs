@@ -65,13 +65,17 @@ pub fn gather(workload: &Workload, cluster: Cluster, events: Vec<Event>) -> Hist
 fn outages_by_host(workload: &Workload, events: &[Event]) -> Vec<Vec<Event>> {
     let mut outages = vec![Vec::new(); workload.topology.hosts() as usize];
     for event in events.iter().filter(|event| matches!(event.action, Action::Kill | Action::Pause)) {
-        event.target.hosts(event.action, &workload.topology).for_each(|host| outages[host.index()].push(*event));
+        event
+            .target
+            .hosts(event.action, &workload.topology)
+            .for_each(|host| outages[host.index()].push(*event));
     }
     outages
 }
 
 fn calls(workload: &Workload, ledger: &Ledger, outages: &[Vec<Event>]) -> Vec<CallRecord> {
-    let mut calls = vec![CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::Hung }; workload.trace.len()];
+    let mut calls =
+        vec![CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::Hung }; workload.trace.len()];
     for page in &ledger.pages {
         for (&number, slot) in page.rows.iter().zip(page.calls) {
             let (call, row) = (&mut calls[number as usize], &workload.trace[number as usize]);
@@ -103,7 +107,8 @@ fn died_with_caller(row: &Row, call: &CallRecord, outages: &[Event]) -> bool {
 fn issue_lag_p99_ns(workload: &Workload, calls: &[CallRecord], outages: &[Vec<Event>]) -> u64 {
     let lag = |(row, call): (&Row, &CallRecord)| {
         let issued_ns = call.issued_ns?;
-        let holds_up = |outage: &Event| outage.began_ns <= issued_ns && row.start_ns <= outage.ended_ns + 10 * MS;
+        let holds_up =
+            |outage: &Event| outage.began_ns <= issued_ns && row.start_ns <= outage.ended_ns + 10 * MS;
         (!outages[row.src.index()].iter().any(holds_up)).then(|| issued_ns.saturating_sub(row.start_ns))
     };
     let mut lags: Vec<u64> = workload.trace.iter().zip(calls).filter_map(lag).collect();

@@ -29,6 +29,8 @@ pub struct Options {
     pub warm: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
+    /// Give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.
+    pub tun: bool,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
     pub sleeping_hosts: bool,
 }
@@ -48,19 +50,30 @@ impl std::error::Error for Interrupted {}
 /// Runs the workload, and returns what happened. Setting `interrupt` ends it early, with [`Interrupted`].
 ///
 /// The hosts and switches are started as this same program: see [`Child`](crate::Child).
-pub fn run(workload: &Workload, machine: &Machine, options: &Options, interrupt: &AtomicBool) -> anyhow::Result<History> {
+pub fn run(
+    workload: &Workload,
+    machine: &Machine,
+    options: &Options,
+    interrupt: &AtomicBool,
+) -> anyhow::Result<History> {
     // On a thread of its own, so that the caller keeps its affinity.
     thread::scope(|scope| scope.spawn(|| conduct(workload, machine, options, interrupt)).join())
         .unwrap_or_else(|panic| panic::resume_unwind(panic))
 }
 
-fn conduct(workload: &Workload, machine: &Machine, options: &Options, interrupt: &AtomicBool) -> anyhow::Result<History> {
+fn conduct(
+    workload: &Workload,
+    machine: &Machine,
+    options: &Options,
+    interrupt: &AtomicBool,
+) -> anyhow::Result<History> {
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
     if options.sleeping_hosts {
         load.leave_out_hosts();
     }
-    let placement = if machine.can_poll() { Placement::new(cores, &load) } else { Placement::all_sleeping(cores) };
+    let placement =
+        if machine.can_poll() { Placement::new(cores, &load) } else { Placement::all_sleeping(cores) };
     let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
     placement.pool().take();
     lanebreak_udp::tighten_timers();
@@ -81,8 +94,10 @@ fn conduct(workload: &Workload, machine: &Machine, options: &Options, interrupt:
 /// Measured between the cores of the first short call's two hosts, where they have their own.
 fn bare_echo(workload: &Workload, cores: &[usize], placement: &Placement) -> io::Result<Option<Duration>> {
     let first = workload.trace.iter().find(|row| row.is_short() && row.src != row.dst);
-    let seats = first.map(|row| [row.src, row.dst].map(|host| placement.seat(Thread::Express(host.index())).clone()));
-    let last_two = || [1, 2].map(|nth| Seat { cores: vec![cores[cores.len() - nth]], waiting: Waiting::Polls });
+    let seats =
+        first.map(|row| [row.src, row.dst].map(|host| placement.seat(Thread::Express(host.index())).clone()));
+    let last_two =
+        || [1, 2].map(|nth| Seat { cores: vec![cores[cores.len() - nth]], waiting: Waiting::Polls });
     let own = |seats: &[Seat; 2]| seats.iter().all(|seat| seat.waiting == Waiting::Polls);
     let [caller, server] = seats.filter(own).unwrap_or_else(last_two);
     echo::median_round_trip(&caller, &server)
@@ -94,7 +109,9 @@ fn machine_warnings(workload: &Workload, machine: &Machine, crowded_threads: usi
         warnings.push(format!("The links and the load were scaled down to {:.0}%.", 100.0 * machine.scale()));
     }
     if machine.can_poll() && crowded_threads > 0 {
-        warnings.push(format!("This machine is too small for the trace: {crowded_threads} busy threads share cores."));
+        warnings.push(format!(
+            "This machine is too small for the trace: {crowded_threads} busy threads share cores."
+        ));
     }
     warnings
 }

@@ -38,7 +38,8 @@ struct Session<'a> {
 /// Starts the hosts, plays the trace, and returns the faults as they happened.
 pub fn run(workload: &Workload, cluster: &mut Cluster, interrupt: &AtomicBool) -> anyhow::Result<Vec<Event>> {
     let style = ProgressStyle::with_template("{msg:9} {bar:40} {percent:>3}%")?;
-    let bar = ProgressBar::new(workload.span_ns().max(1)).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar =
+        ProgressBar::new(workload.span_ns().max(1)).with_style(style).with_finish(ProgressFinish::AndClear);
     let ledger = cluster.ledger;
     let mut session = Session { cluster, interrupt, bar };
     session.start()?;
@@ -58,7 +59,8 @@ pub fn run(workload: &Workload, cluster: &mut Cluster, interrupt: &AtomicBool) -
 impl Session<'_> {
     fn start(&mut self) -> anyhow::Result<()> {
         self.bar.set_message("starting");
-        while !self.interrupt.load(Relaxed) && self.cluster.spawn_one_host().context("cannot start a host")? {}
+        while !self.interrupt.load(Relaxed) && self.cluster.spawn_one_host().context("cannot start a host")? {
+        }
         self.wait_until("the switches to start", |cluster| cluster.switches.iter().all(Switch::is_ready))?;
         self.wait_until("the hosts to start", |cluster| cluster.has_finished(Stage::Start))?;
         self.cluster.ledger.notices.stage.raise(Stage::Warm);
@@ -67,7 +69,8 @@ impl Session<'_> {
 
     fn play(&mut self, workload: &Workload) -> anyhow::Result<Vec<Event>> {
         // Every host has to wake and read the zero before it comes.
-        let clock = TraceClock { zero_ns: monotonic_ns() + 50 * MS + 100 * US * self.cluster.hosts.len() as u64 };
+        let clock =
+            TraceClock { zero_ns: monotonic_ns() + 50 * MS + 100 * US * self.cluster.hosts.len() as u64 };
         self.cluster.ledger.notices.zero_ns.store(clock.zero_ns, Relaxed);
         self.cluster.ledger.notices.stage.raise(Stage::Run);
         self.bar.set_message("running");

@@ -25,7 +25,13 @@ pub struct Switch {
 }
 
 impl Switch {
-    pub fn start(addresses: &AddressPlan, rack: usize, seed: u64, load: &Load, placement: &Placement) -> io::Result<Self> {
+    pub fn start(
+        addresses: &AddressPlan,
+        rack: usize,
+        seed: u64,
+        load: &Load,
+        placement: &Placement,
+    ) -> io::Result<Self> {
         let seats = |count, thread: fn(usize, usize) -> Thread| -> Vec<Seat> {
             (0..count).map(|nth| placement.seat(thread(rack, nth)).clone()).collect()
         };
@@ -67,7 +73,9 @@ impl Switch {
     /// Fails if the process has ended without being killed.
     pub fn check(&mut self) -> anyhow::Result<()> {
         match self.process.exit_status() {
-            Some(status) if !self.killed => bail!("the switch of rack {} died ({status})", self.plan.config.rack),
+            Some(status) if !self.killed => {
+                bail!("the switch of rack {} died ({status})", self.plan.config.rack)
+            }
             _ => Ok(()),
         }
     }

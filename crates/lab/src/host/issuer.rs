@@ -41,7 +41,8 @@ impl<'a, T: Transport> Issuer<'a, T> {
         let page = &ledger.pages[plan.host as usize];
         let up_ns = page.status.admitted_ns.load(Relaxed);
         let next = page.rows.partition_point(|&number| ledger.row(number as usize).start_ns < up_ns);
-        let pending = Pending::new(if plan.issuer.waiting == Waiting::Sleeps { 0 } else { POLL_A_CALL_FOR_NS });
+        let pending =
+            Pending::new(if plan.issuer.waiting == Waiting::Sleeps { 0 } else { POLL_A_CALL_FOR_NS });
         ledger.notices.stage.wait_for(Stage::Run);
         let (clock, responses) = (ledger.clock(), Vec::with_capacity(1024));
         Self { plan, ledger, page, transport, checker, clock, next, pending, responses }

@@ -71,6 +71,7 @@ impl HostPlan {
 
     /// Is this host until the lab kills the process. Returns only if it cannot start.
     pub fn run<T: Transport>(&self) -> anyhow::Result<Infallible> {
+        self.addresses.enter(self.host as usize)?;
         self.pool.take();
         lanebreak_udp::tighten_timers();
         let ledger = Ledger::open(&File::from(io::stdin().as_fd().try_clone_to_owned()?))?;

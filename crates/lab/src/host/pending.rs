@@ -67,7 +67,8 @@ impl<C: Call> Pending<C> {
 
     /// Hands over the place and reply of each call that has ended.
     pub fn collect(&mut self, now_ns: u64, mut ended: impl FnMut(usize, Reply)) {
-        self.young.retain_mut(|young| young.call.try_reply().map(|reply| ended(young.place, reply)).is_none());
+        self.young
+            .retain_mut(|young| young.call.try_reply().map(|reply| ended(young.place, reply)).is_none());
         while self.young.front().is_some_and(|young| young.issued_ns + self.young_for_ns <= now_ns) {
             self.old.extend(self.young.pop_front());
         }

@@ -76,7 +76,8 @@ impl Ledger {
         Payloads::fill(&mut pool, seed);
 
         let mut file = anonymous_file()?;
-        let header = Header { hosts: shares.len() as u64, rows: trace.len() as u64, pool_bytes: pool.len() as u64 };
+        let header =
+            Header { hosts: shares.len() as u64, rows: trace.len() as u64, pool_bytes: pool.len() as u64 };
         append(&mut file, &[header])?;
         append(&mut file, &shares)?;
         append(&mut file, &trace.iter().map(PackedRow::pack).collect::<Vec<_>>())?;
@@ -108,7 +109,8 @@ impl Ledger {
     pub fn fault_in(&self, page: &Page) {
         if page.share.longest_bytes > 0 {
             let longest = self.pages.iter().map(|page| page.share.longest_bytes).max().unwrap_or(0);
-            self.memory.fault_in(&self.pool[..self.pool.len() - (longest - page.share.longest_bytes) as usize]);
+            self.memory
+                .fault_in(&self.pool[..self.pool.len() - (longest - page.share.longest_bytes) as usize]);
             self.memory.fault_in(self.rows);
         }
         page.fault_in(&self.memory);

@@ -141,7 +141,9 @@ impl RequestCopy {
     pub fn read_into(&self, bytes: &mut Vec<u8>) {
         let length = self.length.load(Relaxed) as usize;
         bytes.clear();
-        bytes.extend(self.words[..length.div_ceil(8)].iter().flat_map(|word| word.load(Relaxed).to_ne_bytes()));
+        bytes.extend(
+            self.words[..length.div_ceil(8)].iter().flat_map(|word| word.load(Relaxed).to_ne_bytes()),
+        );
         bytes.truncate(length);
     }
 }

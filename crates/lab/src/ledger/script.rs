@@ -31,7 +31,15 @@ pub struct PackedRow {
 
 impl PackedRow {
     pub fn pack(row: &Row) -> Self {
-        let &Row { start_ns, step, src: Host(src), dst: Host(dst), request_bytes, response_bytes, service_ns } = row;
+        let &Row {
+            start_ns,
+            step,
+            src: Host(src),
+            dst: Host(dst),
+            request_bytes,
+            response_bytes,
+            service_ns,
+        } = row;
         let (step, in_step) = (step.unwrap_or(0), step.is_some().into());
         Self { start_ns, service_ns, step, in_step, src, dst, request_bytes, response_bytes }
     }

@@ -5,7 +5,8 @@ use super::*;
 /// Host 1 calls host 0, once with each length.
 fn ledger(lengths: &[u32]) -> (File, &'static Ledger) {
     let trace = lengths.iter().map(|&length| Row::new(0, Host(1), Host(0), length, 1)).collect();
-    let file = Ledger::create(&Workload { trace, ..Workload::new(Topology::new(1, 2, 1.0, 1.0)) }, 7).unwrap();
+    let file =
+        Ledger::create(&Workload { trace, ..Workload::new(Topology::new(1, 2, 1.0, 1.0)) }, 7).unwrap();
     let ledger = Ledger::open(&file).unwrap();
     (file, ledger)
 }
@@ -67,6 +68,10 @@ fn another_mapping_sees_each_call_as_far_as_it_got() {
     let seen = Ledger::open(&file).unwrap().pages[1].calls.iter().map(CallSlot::read);
     assert_eq!(
         Vec::from_iter(seen.map(|call| (call.issued_ns, call.ended_ns, call.outcome))),
-        [(Some(5), Some(9), Outcome::NotExecuted), (Some(0), None, Outcome::Hung), (None, None, Outcome::Hung)]
+        [
+            (Some(5), Some(9), Outcome::NotExecuted),
+            (Some(0), None, Outcome::Hung),
+            (None, None, Outcome::Hung)
+        ]
     );
 }

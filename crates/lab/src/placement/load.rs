@@ -115,7 +115,8 @@ impl Load {
             threads.extend((0..count).map(|nth| (Thread::SwitchBulk(rack, nth), self.gbps(traffic))));
         }
         let busy_gbps = BUSY_BULK_GBPS.min(BUSY_BULK_SHARE * self.gbps(&self.total));
-        let hosts = self.hosts.iter().enumerate().map(|(host, traffic)| (Thread::Bulk(host), self.gbps(traffic)));
+        let hosts =
+            self.hosts.iter().enumerate().map(|(host, traffic)| (Thread::Bulk(host), self.gbps(traffic)));
         threads.extend(hosts.filter(|&(_, gbps)| gbps > busy_gbps));
         threads.sort_by(|(_, one), (_, other)| other.total_cmp(one));
         threads
@@ -127,7 +128,8 @@ impl Load {
         for (rack, calls) in urgent(&self.racks) {
             let count = self.switch_express_threads(rack);
             // A switch handles each call twice: on its way out, and on its way back.
-            threads.extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
+            threads
+                .extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
         }
         threads.extend(urgent(&self.hosts).map(|(host, calls)| (Thread::Express(host), calls)));
         threads.extend(urgent(&self.issued).map(|(host, calls)| (Thread::Issuer(host), calls)));
@@ -137,5 +139,8 @@ impl Load {
 }
 
 fn urgent(all: &[Traffic]) -> impl Iterator<Item = (usize, u64)> {
-    all.iter().enumerate().filter(|(_, traffic)| traffic.is_urgent()).map(|(number, traffic)| (number, traffic.calls))
+    all.iter()
+        .enumerate()
+        .filter(|(_, traffic)| traffic.is_urgent())
+        .map(|(number, traffic)| (number, traffic.calls))
 }

@@ -130,7 +130,8 @@ impl Placement {
 
     /// How many busy threads had to go without a core of their own.
     pub fn crowded_threads(&self, load: &Load) -> usize {
-        let busy = load.express_threads().into_iter().filter(|&(_, calls)| load.per_second(calls) >= BUSY_CALLS);
+        let busy =
+            load.express_threads().into_iter().filter(|&(_, calls)| load.per_second(calls) >= BUSY_CALLS);
         busy.filter(|&(thread, _)| self.seat(thread).waiting != Waiting::Polls).count()
     }
 
@@ -141,6 +142,9 @@ impl Placement {
             by_core.entry(seat.cores[0]).or_default().push(thread);
         }
         let polled = by_core.iter().map(|(core, threads)| format!("core {core}: {threads:?}"));
-        [format!("cores {:?}: every other thread, sleeping", self.pool.cores)].into_iter().chain(polled).collect()
+        [format!("cores {:?}: every other thread, sleeping", self.pool.cores)]
+            .into_iter()
+            .chain(polled)
+            .collect()
     }
 }

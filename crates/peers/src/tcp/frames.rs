@@ -69,7 +69,11 @@ impl Outbox {
         }
     }
 
-    async fn read_frames(&self, mut reader: OwnedReadHalf, mut deliver: impl FnMut(usize, Bytes)) -> io::Result<()> {
+    async fn read_frames(
+        &self,
+        mut reader: OwnedReadHalf,
+        mut deliver: impl FnMut(usize, Bytes),
+    ) -> io::Result<()> {
         let mut buffer = BytesMut::new();
         loop {
             let mut wanted = Header::BYTES;

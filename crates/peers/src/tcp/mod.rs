@@ -35,7 +35,10 @@ struct Connection {
 }
 
 impl Connection {
-    fn with_waiting<T>(&self, change: impl FnOnce(&mut FxHashMap<usize, oneshot::Sender<Bytes>>) -> T) -> Option<T> {
+    fn with_waiting<T>(
+        &self,
+        change: impl FnOnce(&mut FxHashMap<usize, oneshot::Sender<Bytes>>) -> T,
+    ) -> Option<T> {
         self.waiting.lock().expect("a panic ends the process").as_mut().map(change)
     }
 }
@@ -57,20 +60,29 @@ impl<const PRIORITIES: bool> FramedTcp<PRIORITIES> {
     }
 
     /// The connection to this lane of this host. `connected` is told when a new one is up.
-    fn connection(&self, host: SocketAddr, lane: Lane, connected: Option<oneshot::Sender<()>>) -> Arc<Connection> {
+    fn connection(
+        &self,
+        host: SocketAddr,
+        lane: Lane,
+        connected: Option<oneshot::Sender<()>>,
+    ) -> Arc<Connection> {
         let (own_ip, address) = (self.own_ip, lane.at(host));
         let mut connections = self.connections.lock().expect("a panic ends the process");
         if let Some(open) = connections.get(&address).filter(|known| known.with_waiting(|_| ()).is_some()) {
             return Arc::clone(open);
         }
-        let connection = Arc::new(Connection { outbox: Outbox::default(), waiting: Some(FxHashMap::default()).into() });
+        let connection =
+            Arc::new(Connection { outbox: Outbox::default(), waiting: Some(FxHashMap::default()).into() });
         connections.insert(address, Arc::clone(&connection));
         let shared = Arc::clone(&connection);
         self.lanes[lane].spawn(async move {
             if let Ok(stream) = Self::settings(lane).connect(own_ip, address).await {
                 connected.map(|connected| connected.send(()));
                 let deliver = |row, response| {
-                    shared.with_waiting(|waiting| waiting.remove(&row)).flatten().map(|call| call.send(response));
+                    shared
+                        .with_waiting(|waiting| waiting.remove(&row))
+                        .flatten()
+                        .map(|call| call.send(response));
                 };
                 let _ = shared.outbox.carry(stream, deliver).await;
             }
@@ -117,7 +129,8 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
     }
 
     fn step(&self, requests: Vec<Request>) -> Vec<Call> {
-        let (connections, calls): (Vec<_>, _) = requests.into_iter().map(|request| self.queue(request)).unzip();
+        let (connections, calls): (Vec<_>, _) =
+            requests.into_iter().map(|request| self.queue(request)).unzip();
         connections.iter().for_each(|connection| connection.outbox.flush());
         calls
     }
