@@ -1,0 +1,136 @@
+//! The express lane, and the application on top of it: it issues its host's rows and serves those of others.
+//!
+//! A row's number travels as the call's method. Handlers run in the lane and cost nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use lanebreak_proto::{
+    Answer, CallHandle, Event, Express, MAX_BATCH_BYTES, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
+    Time, ToBulk, ToExpress, Transmit, Verdict,
+};
+use lanebreak_workload::Host;
+
+use super::Context;
+use super::thread::Lane;
+use crate::network::{LaneKind, Packet, address_of};
+use crate::script::Quirk;
+
+/// Something that the application means to do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Chore {
+    Connect(Host),
+    Issue { row: usize },
+    Cancel(CallHandle),
+    Answer { row: usize, id: RequestId },
+}
+
+pub(super) struct ExpressLane {
+    /// A call's token is its row, or `None` if it only opens a session.
+    pub protocol: Express<Option<usize>>,
+    pub from_bulk: VecDeque<ToExpress>,
+    pub to_bulk: VecDeque<ToBulk>,
+    /// Each with its true time.
+    pub chores: BTreeSet<(u64, Chore)>,
+}
+
+impl ExpressLane {
+    pub fn new(protocol: Express<Option<usize>>) -> Self {
+        Self { protocol, from_bulk: VecDeque::new(), to_bulk: VecDeque::new(), chores: BTreeSet::new() }
+    }
+
+    fn issue(&mut self, row: usize, due_ns: u64, context: &mut Context) {
+        let (quirk, issued_ns) = (context.script.quirk(row), due_ns.max(context.running_since_ns));
+        let call = NewCall {
+            peer: address_of(context.script.workload.trace[row].dst),
+            method: Method(row as u64),
+            body: context.recorder.issue(issued_ns, row),
+            issued: context.clock.read(issued_ns),
+            timeout: if let Some(Quirk::Timeout(timeout)) = quirk { timeout } else { MAX_TIMEOUT },
+            one_way: false,
+            into: None,
+        };
+        let handle = self.protocol.call(context.now, call, Some(row));
+        if let Some(Quirk::CancelledAfter { ns }) = quirk {
+            self.chores.insert((issued_ns + ns, Chore::Cancel(handle)));
+        }
+    }
+
+    fn serve(&mut self, request: Request, context: &mut Context) {
+        let (row, id) = (request.method.0 as usize, request.id);
+        if self.refuse_unknown(row, id, context) {
+            return;
+        }
+        context.recorder.execute(context.now_ns, (context.host, context.incarnation), row, &request.body);
+        match context.script.workload.trace[row].service_ns {
+            0 => self.answer(row, id, context),
+            service_ns => _ = self.chores.insert((context.now_ns + service_ns, Chore::Answer { row, id })),
+        }
+    }
+
+    fn refuse_unknown(&mut self, row: usize, id: RequestId, context: &Context) -> bool {
+        let is_unknown = context.script.quirk(row) == Some(Quirk::NoHandler);
+        if is_unknown {
+            self.protocol.answer(context.now, id, Answer::Verdict(Verdict::UnknownMethod));
+        }
+        is_unknown
+    }
+
+    fn answer(&mut self, row: usize, id: RequestId, context: &Context) {
+        let answer = match context.script.quirk(row) {
+            Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail")),
+            _ => Answer::Response(context.recorder.response(row)),
+        };
+        self.protocol.answer(context.now, id, answer);
+    }
+}
+
+impl Lane for ExpressLane {
+    const KIND: LaneKind = LaneKind::Express;
+
+    fn take_orders(&mut self, context: &mut Context) {
+        self.from_bulk.drain(..).for_each(|handoff| self.protocol.handle_handoff(context.now, handoff));
+        while let Some(&(due_ns, chore)) =
+            self.chores.first().filter(|&&(due_ns, _)| due_ns <= context.now_ns)
+        {
+            self.chores.pop_first();
+            match chore {
+                Chore::Connect(peer) => _ = self.protocol.connect(context.now, address_of(peer), None),
+                Chore::Issue { row } => self.issue(row, due_ns, context),
+                Chore::Cancel(handle) => self.protocol.cancel(context.now, handle),
+                Chore::Answer { row, id } => self.answer(row, id, context),
+            }
+        }
+    }
+
+    fn handle_packet(&mut self, now: Time, packet: &Packet) {
+        self.protocol.handle_packet(now, packet.cargo.source(), packet.cargo.bytes());
+    }
+
+    fn act(&mut self, context: &mut Context) {
+        self.protocol.handle_timeout(context.now);
+        while let Some(event) = self.protocol.poll_event() {
+            match event {
+                Event::Ended(Some(row), result) => context.recorder.end(context.now_ns, row, result),
+                Event::Ended(None, _) => context.recorder.connecting -= 1,
+                Event::Announced { id, method, .. } => {
+                    _ = self.refuse_unknown(method.0 as usize, id, context)
+                }
+                Event::Request(request) => self.serve(request, context),
+                // A handler that has started runs to its end.
+                Event::Cancelled(_) => {}
+                Event::Stall(stall) => context.recorder.stall(context.now_ns, context.host, stall),
+            }
+        }
+        self.to_bulk.extend(std::iter::from_fn(|| self.protocol.poll_handoff()));
+    }
+
+    fn poll_transmit(&mut self, _: &mut Context, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+        self.protocol.poll_transmit(buffer)
+    }
+
+    fn next_due_ns(&mut self, context: &Context) -> Option<u64> {
+        let timer = self.protocol.poll_timeout().map(|time| context.clock.when(time));
+        let chore = self.chores.first().map(|&(due_ns, _)| due_ns);
+        [timer, chore, self.from_bulk.front().map(|_| context.now_ns)].into_iter().flatten().min()
+    }
+}

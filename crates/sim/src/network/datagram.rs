@@ -1,0 +1,104 @@
+//! Addresses, and the contents of packets. The packets of a batch share one copy of its bytes.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::rc::Rc;
+
+use lanebreak_proto::{Transmit, bulk_address};
+use lanebreak_switch::model::{self, BitFlip, Ecn};
+use lanebreak_workload::Host;
+
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
+const EXPRESS_PORT: u16 = 7400;
+
+/// The address of a host's endpoint.
+pub(crate) fn address_of(host: Host) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host.0), EXPRESS_PORT).into()
+}
+
+/// The host that has `address`, for either lane.
+pub(crate) fn host_at(address: SocketAddr) -> Host {
+    let IpAddr::V4(ip) = address.ip() else { unreachable!("no host has the address {address}") };
+    Host(ip.to_bits() - FIRST_ADDRESS.to_bits())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LaneKind {
+    Express,
+    Bulk,
+}
+
+impl LaneKind {
+    fn address_at(self, host: Host) -> SocketAddr {
+        match self {
+            Self::Express => address_of(host),
+            Self::Bulk => bulk_address(address_of(host)),
+        }
+    }
+}
+
+pub(crate) type Packet = model::Packet<Datagram>;
+
+/// A UDP payload between two lanes of one kind.
+#[derive(Clone, Debug)]
+pub(crate) struct Datagram {
+    pub from: Host,
+    pub to: Host,
+    pub lane: LaneKind,
+    /// A receiver pays for a batch once, with its first packet.
+    pub opens_batch: bool,
+    batch: Rc<[u8]>,
+    range: Range<u16>,
+}
+
+impl Datagram {
+    pub fn source(&self) -> SocketAddr {
+        self.lane.address_at(self.from)
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.batch[self.range.start.into()..self.range.end.into()]
+    }
+
+    pub fn damage(&mut self, flip: BitFlip) {
+        let mut bytes = self.bytes().to_vec();
+        flip.apply(&mut bytes);
+        (self.range, self.batch) = (0..bytes.len() as u16, bytes.into());
+    }
+}
+
+/// What a lane hands to its link in one send.
+pub(crate) struct Batch {
+    from: Host,
+    lane: LaneKind,
+    transmit: Transmit,
+    bytes: Rc<[u8]>,
+}
+
+impl Batch {
+    pub fn new(from: Host, lane: LaneKind, transmit: Transmit, buffer: &[u8]) -> Self {
+        assert_eq!(transmit.to, lane.address_at(host_at(transmit.to)), "a lane talks only to its own kind");
+        Self { from, lane, transmit, bytes: buffer[..transmit.bytes].into() }
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        self.transmit.wire_bytes()
+    }
+
+    pub fn packets(&self) -> impl Iterator<Item = Packet> {
+        let Transmit { to, priority, bytes, segment_bytes, ecn_capable } = self.transmit;
+        let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
+        (0..bytes).step_by(segment_bytes).map(move |start| {
+            let end = bytes.min(start + segment_bytes);
+            let datagram = Datagram {
+                from: self.from,
+                to: host_at(to),
+                lane: self.lane,
+                opens_batch: start == 0,
+                batch: self.bytes.clone(),
+                range: start as u16..end as u16,
+            };
+            Packet::udp(end - start, dscp, ecn, datagram)
+        })
+    }
+}

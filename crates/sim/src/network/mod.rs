@@ -1,0 +1,232 @@
+//! The racks: every port, the cables between them, and what faults do to packets on the way.
+//!
+//! A port has one event on the agenda while it holds packets, and none otherwise. That event is a packet's
+//! arrival at the far end of the cable, so a hop costs one event.
+
+mod datagram;
+mod depths;
+
+use fastrand::Rng;
+use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Port};
+use lanebreak_workload::{Counters, Host, PortSamples};
+use slotmap::SlotMap;
+
+pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
+use self::depths::Depths;
+use crate::agenda::{Agenda, Event};
+use crate::script::Script;
+
+const DEFAULT_DELAY_NS: u64 = 1_000;
+
+slotmap::new_key_type! {
+    /// A packet that was reordered, duplicated or saved for replay.
+    pub(crate) struct HeldPacket;
+}
+
+/// The ports that a packet crosses, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Hop {
+    FromHost,
+    OutOfRack,
+    IntoRack,
+    ToHost,
+}
+
+/// A port: its kind, and the number of its host or rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PortId(Hop, u32);
+
+struct Line {
+    port: Port<datagram::Datagram>,
+    depths: Depths,
+}
+
+pub(crate) struct Network<'a> {
+    /// The simulation's time at the trace's zero, once that is known.
+    pub zero_ns: Option<u64>,
+    script: &'a Script<'a>,
+    fabric: Fabric,
+    /// By hop, then by host or rack.
+    lines: [Vec<Line>; 4],
+    faults: Vec<Faults>,
+    switch_is_dead: Vec<bool>,
+    /// Each with the port that it has left.
+    held: SlotMap<HeldPacket, (PortId, Packet)>,
+    dice: Dice,
+    rng: Rng,
+    drops: u64,
+}
+
+impl<'a> Network<'a> {
+    pub fn new(script: &'a Script<'a>) -> Self {
+        let fabric = fabric(script);
+        let depths = Depths::new(script.workload.span_ns());
+        let lines = |count, config| {
+            (0..count).map(|_| Line { port: Port::new(config), depths: depths.clone() }).collect()
+        };
+        Self {
+            zero_ns: None,
+            script,
+            lines: [
+                lines(fabric.hosts(), fabric.host_link()),
+                lines(fabric.racks, fabric.uplink()),
+                lines(fabric.racks, fabric.uplink()),
+                lines(fabric.hosts(), fabric.downlink()),
+            ],
+            faults: vec![Faults::default(); fabric.hosts()],
+            switch_is_dead: vec![false; fabric.racks],
+            held: SlotMap::with_key(),
+            dice: Dice::new(script.options.seed),
+            rng: Rng::with_seed(!script.options.seed),
+            drops: 0,
+            fabric,
+        }
+    }
+
+    pub fn set_fault(&mut self, host: Host, fault: Fault, percent: f64) {
+        self.faults[host.index()].set(fault, percent);
+    }
+
+    /// A dead switch loses whatever reaches it, and whatever was to leave it.
+    pub fn set_switch(&mut self, rack: u32, is_dead: bool) {
+        self.switch_is_dead[rack as usize] = is_dead;
+    }
+
+    pub fn send(&mut self, batch: &Batch, agenda: &mut Agenda) {
+        for packet in batch.packets() {
+            assert!(
+                packet.ip_bytes <= self.fabric.mtu,
+                "a packet of {} bytes exceeds the MTU",
+                packet.ip_bytes
+            );
+            self.enqueue(PortId(Hop::FromHost, packet.cargo.from.0), packet, agenda);
+        }
+    }
+
+    /// Moves on the packet that has come down `port`'s cable. Returns it if it has reached its host.
+    pub fn handle_arrival(&mut self, port: PortId, agenda: &mut Agenda) -> Option<Packet> {
+        let (delay_ns, line) = (self.fabric.delay_ns, self.line(port));
+        let packet = line.port.dequeue(agenda.now_ns() - delay_ns)?.packet;
+        if let Some(at_ns) = line.port.next_departure() {
+            agenda.add(at_ns + delay_ns, Event::Arrival(port));
+        }
+        let packet = match port.0 {
+            Hop::FromHost | Hop::ToHost => self.impair(port, packet, agenda)?,
+            Hop::OutOfRack | Hop::IntoRack => packet,
+        };
+        self.forward(port, packet, agenda)
+    }
+
+    /// Like [`Self::handle_arrival`], for a packet that was held back.
+    pub fn handle_release(&mut self, held: HeldPacket, agenda: &mut Agenda) -> Option<Packet> {
+        let (port, packet) = self.held.remove(held)?;
+        self.forward(port, packet, agenda)
+    }
+
+    /// Applies the faults of the host whose link the packet has just crossed.
+    fn impair(&mut self, port: PortId, mut packet: Packet, agenda: &mut Agenda) -> Option<Packet> {
+        if let Some(replay) = self.script.replay.filter(|replay| self.rng.f64() < replay.share) {
+            // Evenly in logarithm: as many come back within a call's life as after its session's.
+            let delay_ns = (replay.latest_ns as f64 * 1e-6_f64.powf(self.rng.f64())) as u64;
+            self.hold(port, packet.clone(), delay_ns, agenda);
+        }
+        let Fate::Passed { duplicated, delay_ns, flip } = self.faults[port.1 as usize].judge(&mut self.dice)
+        else {
+            return None;
+        };
+        if let Some(flip) = flip {
+            packet.cargo.damage(flip);
+        }
+        if duplicated {
+            self.hold(port, packet.clone(), delay_ns, agenda);
+        }
+        if delay_ns == 0 {
+            return Some(packet);
+        }
+        self.hold(port, packet, delay_ns, agenda);
+        None
+    }
+
+    fn hold(&mut self, port: PortId, packet: Packet, delay_ns: u64, agenda: &mut Agenda) {
+        agenda.add(agenda.now_ns() + delay_ns, Event::Release(self.held.insert((port, packet))));
+    }
+
+    fn forward(&mut self, PortId(hop, _): PortId, packet: Packet, agenda: &mut Agenda) -> Option<Packet> {
+        let (from, to) = (packet.cargo.from, packet.cargo.to);
+        let [near, far] = [from, to].map(|host| self.script.workload.topology.rack_of(host));
+        let (switch, next) = match hop {
+            Hop::FromHost if near == far => (near, Some(PortId(Hop::ToHost, to.0))),
+            Hop::FromHost => (near, Some(PortId(Hop::OutOfRack, near))),
+            Hop::OutOfRack => (near, Some(PortId(Hop::IntoRack, far))),
+            Hop::IntoRack => (far, Some(PortId(Hop::ToHost, to.0))),
+            Hop::ToHost => (far, None),
+        };
+        if self.switch_is_dead[switch as usize] || self.is_cut(from, to, agenda.now_ns()) {
+            return None;
+        }
+        let Some(next) = next else { return Some(packet) };
+        self.enqueue(next, packet, agenda);
+        None
+    }
+
+    fn is_cut(&self, from: Host, to: Host, now_ns: u64) -> bool {
+        let Some(zero_ns) = self.zero_ns else { return false };
+        let mut cuts = self.script.one_way_cuts.iter();
+        cuts.any(|cut| (cut.from, cut.to) == (from, to) && cut.span_ns.contains(&(now_ns - zero_ns)))
+    }
+
+    fn enqueue(&mut self, port: PortId, packet: Packet, agenda: &mut Agenda) {
+        let (now_ns, zero_ns, delay_ns) = (agenda.now_ns(), self.zero_ns, self.fabric.delay_ns);
+        let line = self.line(port);
+        let was_idle = line.port.next_departure().is_none();
+        if line.port.enqueue(now_ns, packet).is_err() {
+            self.drops += 1;
+        } else if was_idle {
+            agenda.add(
+                line.port.next_departure().expect("it has just taken a packet") + delay_ns,
+                Event::Arrival(port),
+            );
+        } else if let Some(zero_ns) = zero_ns.filter(|_| port.0 != Hop::FromHost) {
+            line.depths.observe(now_ns - zero_ns, &line.port);
+        }
+    }
+
+    fn line(&mut self, PortId(hop, number): PortId) -> &mut Line {
+        &mut self.lines[hop as usize][number as usize]
+    }
+
+    /// Adds what the switches counted to `counters`, and gives the depths of their ports over time.
+    pub fn into_samples(self, counters: &mut Counters) -> Vec<PortSamples> {
+        let peak = |lines: &[Line]| lines.iter().map(|line| line.port.peak_bytes()).max().unwrap_or(0);
+        let [from_host, out_of_rack, into_rack, to_host] = self.lines;
+        counters.switch_drops = self.drops;
+        counters.peak_port_buffer_bytes = peak(&to_host);
+        counters.details.insert("peak_host_queue_bytes".into(), peak(&from_host));
+        counters.details.insert("peak_uplink_buffer_bytes".into(), peak(&out_of_rack).max(peak(&into_rack)));
+
+        let kinds = [("to host", to_host), ("out of rack", out_of_rack), ("into rack", into_rack)];
+        let ports = kinds.into_iter().flat_map(|(kind, lines)| {
+            let named =
+                move |(number, line): (usize, Line)| line.depths.into_samples(format!("{kind} {number}"));
+            lines.into_iter().enumerate().map(named)
+        });
+        ports.collect()
+    }
+}
+
+fn fabric(script: &Script) -> Fabric {
+    let topology = &script.workload.topology;
+    Fabric {
+        racks: topology.racks as usize,
+        hosts_per_rack: topology.hosts_per_rack as usize,
+        link_bits_per_second: (topology.link_gbps * 1e9) as u64,
+        uplink_bits_per_second: (topology.uplink_gbps * 1e9) as u64,
+        port_buffer_bytes: topology.port_buffer_bytes,
+        uplink_buffer_bytes: topology.uplink_buffer_bytes,
+        host_queue_bytes: topology.host_queue_bytes,
+        ecn_threshold_bytes: topology.ecn_threshold_bytes,
+        mtu: topology.mtu as u32,
+        delay_ns: topology.delay_ns.unwrap_or(DEFAULT_DELAY_NS),
+        priorities: !script.options.no_priorities,
+    }
+}

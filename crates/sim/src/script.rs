@@ -1,0 +1,122 @@
+//! All that is decided before a run: the workload, and the kinds of trouble that its files cannot express.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning};
+use lanebreak_workload::{Host, Setup, Workload};
+use rustc_hash::FxHashMap;
+
+use crate::Options;
+
+/// With stand-ins, a message longer than this is compared by its length alone. No head is longer.
+pub(crate) const STAND_IN_BYTES: usize = 64 << 10;
+/// The receive buffer of each socket.
+const SOCKET_BYTES: usize = 4 << 20;
+
+pub(crate) struct Script<'a> {
+    pub workload: &'a Workload,
+    pub options: Options,
+    pub keys: Keys,
+    pub hosts: Vec<HostScript>,
+    /// By row. Most rows have none.
+    pub quirks: FxHashMap<usize, Quirk>,
+    pub one_way_cuts: Vec<OneWayCut>,
+    pub replay: Option<Replay>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct HostScript {
+    pub config: Config,
+    pub clock: Clock,
+}
+
+/// A host's own clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    /// What it shows when the simulation begins.
+    pub origin_ns: u64,
+    /// How many of its nanoseconds pass in 1,024 true ones.
+    pub ticks: u64,
+}
+
+/// What is unusual about one call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Quirk {
+    Timeout(Duration),
+    CancelledAfter { ns: u64 },
+    HandlerFails,
+    NoHandler,
+}
+
+/// Nothing gets from one host to another, while the way back stays open.
+#[derive(Clone, Debug)]
+pub(crate) struct OneWayCut {
+    pub from: Host,
+    pub to: Host,
+    pub span_ns: Range<u64>,
+}
+
+/// Some packets are delivered a second time, up to minutes later.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Replay {
+    pub share: f64,
+    pub latest_ns: u64,
+}
+
+impl<'a> Script<'a> {
+    /// The workload as it stands, on like hosts with true clocks.
+    pub fn new(workload: &'a Workload, mut options: Options) -> Self {
+        let topology = &workload.topology;
+        options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
+        let config = Config {
+            mtu: topology.mtu as usize,
+            link: Some(Rate::from_gbps(topology.link_gbps)),
+            socket_bytes: SOCKET_BYTES,
+            tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
+            ..Config::default()
+        };
+        let mut key = [0; 32];
+        fastrand::Rng::with_seed(options.seed).fill(&mut key);
+        Self {
+            workload,
+            options,
+            keys: if options.stand_ins { Keys::none() } else { Key::from(key).into() },
+            hosts: vec![HostScript { config, clock: Clock::TRUE }; topology.hosts() as usize],
+            quirks: FxHashMap::default(),
+            one_way_cuts: Vec::new(),
+            replay: None,
+        }
+    }
+
+    pub fn quirk(&self, row: usize) -> Option<Quirk> {
+        self.quirks.get(&row).copied()
+    }
+
+    /// How the run is described in its report.
+    pub fn setup(&self) -> Setup {
+        let Options { seed, warm, no_priorities, classic, stand_ins } = self.options;
+        let mut notes =
+            vec!["Simulated. A host's memory is the most that it held in messages at once.".to_owned()];
+        if stand_ins {
+            notes.push(
+                "Stand-ins: checksums in place of keys, and long messages compared by length alone.".into(),
+            );
+        }
+        let transport = if classic { "classic" } else { "lanebreak" }.into();
+        Setup { runner: "sim".into(), transport, seed, warm, no_priorities, warnings: Vec::new(), notes }
+    }
+}
+
+impl Clock {
+    pub const TRUE: Self = Self { origin_ns: 0, ticks: 1024 };
+
+    pub fn read(self, now_ns: u64) -> Time {
+        Time(self.origin_ns + now_ns * self.ticks / Self::TRUE.ticks)
+    }
+
+    /// The first true instant at which it shows `time`.
+    pub fn when(self, time: Time) -> u64 {
+        time.0.saturating_sub(self.origin_ns).saturating_mul(Self::TRUE.ticks).div_ceil(self.ticks)
+    }
+}

@@ -1,0 +1,83 @@
+//! What a seed's history is held to: the lab's checkers, and then more than they can know.
+//!
+//! An error breaks no promise by itself, so a protocol that failed every call would pass them. Here a call has to
+//! succeed unless there is a reason why it might not.
+
+use lanebreak_workload::promises::{self, Status};
+use lanebreak_workload::{Action, CallRecord, Fault, History, MS, Outcome, Row, SECOND};
+
+use super::universe::Universe;
+use crate::script::Quirk;
+
+/// A call is owed success if the links need less than this for the whole storm, its handler takes less than
+/// this, and its ends are silenced for less than this in all.
+const EASY_NS: u64 = 200 * MS;
+/// And if its ends' faults lose or damage at most this many packets in a hundred, added up.
+const EASY_PERCENT: f64 = 10.0;
+/// A restart may cost the calls that begin within this time after it.
+const RECOVERY_NS: u64 = SECOND;
+
+pub(super) fn breaches(universe: &Universe, history: &History) -> Vec<String> {
+    let verdicts = promises::rules(&universe.workload, history).into_iter();
+    // A stall is owed to the lab's faults alone, and the checker knows nothing of one-way cuts.
+    let binds = |promise| promise != "Moves" || universe.one_way_cuts.is_empty() && is_light(universe);
+    let broken = verdicts.filter(|verdict| verdict.status == Status::Broken && binds(verdict.promise));
+    let mut breaches =
+        Vec::from_iter(broken.map(|verdict| format!("{}: {}", verdict.promise, verdict.detail)));
+
+    let is_light = is_light(universe);
+    let calls = universe.workload.trace.iter().zip(&history.calls).enumerate();
+    let mut wrong = calls.filter(|&(number, (row, call))| {
+        let is_owed = || number >= universe.first_fresh_row || is_light && is_easy(row, universe);
+        !is_possible(universe.quirks.get(&number), call, is_owed)
+    });
+    breaches.extend(
+        wrong.next().map(|(number, (_, call))| format!("row {number} may not be {}", call.outcome.name())),
+    );
+    breaches
+}
+
+fn is_possible(quirk: Option<&Quirk>, call: &CallRecord, is_owed: impl Fn() -> bool) -> bool {
+    match (quirk, call.outcome) {
+        (None, Outcome::Ok) | (Some(Quirk::HandlerFails), Outcome::Executed) => true,
+        (Some(Quirk::NoHandler), Outcome::NotExecuted) => true,
+        (Some(Quirk::HandlerFails | Quirk::NoHandler), Outcome::Ok) => false,
+        (Some(Quirk::Timeout(_)), _) => true,
+        // Cancelling is no excuse for not knowing what happened.
+        (Some(Quirk::CancelledAfter { .. }), outcome) if outcome != Outcome::Unknown => true,
+        _ => !is_owed(),
+    }
+}
+
+/// Whether the slowest link, and the slowest lane, could take the whole storm with time to spare.
+fn is_light(universe: &Universe) -> bool {
+    let topology = &universe.workload.topology;
+    let rows = &universe.workload.trace[..universe.first_fresh_row];
+    let bytes: u64 = rows.iter().map(|row| u64::from(row.request_bytes + row.response_bytes) + 500).sum();
+    let link_ns = 8.0 * bytes as f64 / topology.link_gbps.min(topology.uplink_gbps);
+    (link_ns as u64).max(bytes / 500 * topology.packet_cost_ns) < EASY_NS
+}
+
+fn is_easy(row: &Row, universe: &Universe) -> bool {
+    let topology = &universe.workload.topology;
+    let is_near = |from_ns, to_ns| from_ns < row.start_ns + 2 * SECOND && row.start_ns < to_ns + RECOVERY_NS;
+    let hits = |fault: &&Fault| {
+        fault.target.hosts(fault.action, topology).any(|host| host == row.src || host == row.dst)
+    };
+    let faults =
+        universe.workload.faults.iter().filter(|fault| is_near(fault.at_ns, fault.end_ns())).filter(hits);
+    let cuts = universe.one_way_cuts.iter().filter(|cut| is_near(cut.span_ns.start, cut.span_ns.end));
+    let cuts = cuts.filter(|cut| [(row.src, row.dst), (row.dst, row.src)].contains(&(cut.from, cut.to)));
+
+    let (mut silent_ns, mut harmed_percent) =
+        (cuts.map(|cut| cut.span_ns.end - cut.span_ns.start).sum::<u64>(), 0.0);
+    for fault in faults {
+        match fault.action {
+            Action::Kill => return false,
+            Action::Pause | Action::Isolate | Action::KillSwitch => silent_ns += fault.duration_ns,
+            Action::Loss | Action::Corrupt => harmed_percent += fault.percent,
+            Action::Duplicate | Action::Reorder => {}
+        }
+    }
+    row.service_ns < EASY_NS && silent_ns < EASY_NS && harmed_percent <= EASY_PERCENT
+}

@@ -1,0 +1,98 @@
+//! The swarm: each seed invents a small network, its settings, its traffic and its troubles, and is then held
+//! to every promise. A seed that fails, fails the same way every time.
+
+mod audit;
+mod traffic;
+mod trouble;
+mod universe;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic;
+
+use bytes::Bytes;
+use lanebreak_workload::{History, Payloads, Workload};
+use rayon::prelude::*;
+
+use self::universe::Universe;
+use crate::world::World;
+
+/// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
+const MAX_EVENTS: usize = 20_000_000;
+
+/// One seed's run.
+#[derive(Debug)]
+pub struct Trial {
+    /// What the seed invented, as far as the lab's files can say it.
+    pub workload: Workload,
+    /// What happened. Its notes tell the rest of what was invented.
+    pub history: History,
+    /// Everything that went wrong.
+    pub breaches: Vec<String>,
+}
+
+/// Runs one seed. A broken invariant inside the protocol panics.
+pub fn try_seed(seed: u64) -> Trial {
+    let universe = Universe::draw(seed);
+    let script = universe.script();
+    let mut pool = vec![0; Payloads::pool_bytes(&universe.workload.trace)];
+    Payloads::fill(&mut pool, seed);
+    let pool = Bytes::from(pool);
+
+    let mut world = World::with_payloads(&script, Payloads::new(pool.clone()));
+    let mut breaches = Vec::new();
+    if !world.play_until_silent(MAX_EVENTS) {
+        breaches.push("the hosts never fell silent".to_owned());
+    }
+    let (mut history, machines) = world.into_history();
+    let leaky = machines.iter().enumerate().filter(|(_, machine)| !machine.is_empty());
+    breaches.extend(leaky.map(|(host, _)| format!("host {host} still holds state")));
+    if !pool.is_unique() {
+        breaches.push("a message was never let go".to_owned());
+    }
+    breaches.extend(audit::breaches(&universe, &history));
+    history.setup.notes.extend(universe.notes());
+    Trial { workload: universe.workload.clone(), history, breaches }
+}
+
+/// What many seeds came to.
+#[derive(Debug, Default)]
+pub struct Tally {
+    /// What went wrong, by seed.
+    pub failures: BTreeMap<u64, String>,
+    /// For each of the protocol's counters, in how many seeds it moved: the proof that rare paths were reached.
+    pub reached: BTreeMap<String, u64>,
+}
+
+/// Runs `seeds` on every core, and calls `on_seed` after each.
+pub fn run(seeds: Range<u64>, on_seed: impl Fn() + Sync) -> Tally {
+    seeds.into_par_iter().map(Tally::of).inspect(|_| on_seed()).reduce(Tally::default, Tally::merge)
+}
+
+impl Tally {
+    fn of(seed: u64) -> Self {
+        let (breaches, counters) = match panic::catch_unwind(|| try_seed(seed)) {
+            Ok(trial) => (trial.breaches, trial.history.counters),
+            Err(_) => (vec!["panicked".to_owned()], Default::default()),
+        };
+        let drops = [
+            ("switch_drops".to_owned(), counters.switch_drops),
+            ("kernel_drops".to_owned(), counters.kernel_drops),
+        ];
+        Self {
+            failures: (!breaches.is_empty()).then(|| (seed, breaches.join("; "))).into_iter().collect(),
+            reached: counters
+                .details
+                .into_iter()
+                .chain(drops)
+                .map(|(name, count)| (name, count.min(1)))
+                .collect(),
+        }
+    }
+
+    fn merge(mut self, mut other: Self) -> Self {
+        self.failures.append(&mut other.failures);
+        other.reached.into_iter().for_each(|(name, seeds)| *self.reached.entry(name).or_default() += seeds);
+        self
+    }
+}
