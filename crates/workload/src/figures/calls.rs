@@ -45,10 +45,12 @@ pub(super) fn issue_delay(run: &Run) -> Option<Latency> {
     )
 }
 
-pub(super) fn short(run: &Run) -> Group {
+pub(super) fn together(run: &Run, label: &str, belongs: impl Fn(&Row) -> bool) -> Group {
     let mut tally = Tally::default();
-    run.short_latencies().for_each(|(row, latency_ns)| tally.add(run.loads.at(row.start_ns), latency_ns));
-    tally.into_group("all short calls")
+    for (row, latency_ns) in run.latencies().filter(|(row, _)| belongs(row)) {
+        tally.add(run.loads.at(row.start_ns), latency_ns);
+    }
+    tally.into_group(label)
 }
 
 pub(super) fn short_at_wave_receivers(run: &Run) -> Group {

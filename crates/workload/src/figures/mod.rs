@@ -19,7 +19,7 @@ pub use steps::StepFigures;
 pub use waves::Wave;
 pub(crate) use waves::deliveries;
 
-use crate::{History, Workload};
+use crate::{History, Row, Workload};
 
 /// Everything that is measured from a history's calls.
 #[derive(Clone, Debug, Serialize)]
@@ -36,6 +36,8 @@ pub struct Figures {
     pub short_calls_by_size_and_rack: Vec<Group>,
     /// Short calls from or to the receiver of a wave. Their flood is that wave.
     pub short_calls_at_wave_receivers: Group,
+    /// All other calls together.
+    pub long_calls: Group,
     /// All calls, by the power of two of their longer message.
     pub calls_by_doubling: Vec<Group>,
     /// The steps, if the trace has any.
@@ -62,7 +64,8 @@ impl Figures {
             outcomes: calls::outcomes(history),
             time_to_outcome: calls::time_to_outcome(&run),
             issue_delay: calls::issue_delay(&run),
-            short_calls: calls::short(&run),
+            short_calls: calls::together(&run, "all short calls", Row::is_short),
+            long_calls: calls::together(&run, "all longer calls", |row| !row.is_short()),
             short_calls_by_size_and_rack: calls::short_by_size_and_rack(&run),
             short_calls_at_wave_receivers: calls::short_at_wave_receivers(&run),
             calls_by_doubling: calls::by_doubling(&run),

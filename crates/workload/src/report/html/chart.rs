@@ -33,15 +33,16 @@ impl Chart {
 
     /// Draws a line through the points, with a gap at each `None`.
     pub fn line(&mut self, name: &str, colour: &str, points: impl Iterator<Item = Option<(f64, f64)>>) {
-        let (mut path, mut pen_is_down) = (String::new(), false);
-        for point in points {
-            if let Some(point) = point {
-                // The step of no length makes a dot of a point that stands alone.
-                path += &format!("{}{}h0", if pen_is_down { 'L' } else { 'M' }, self.coordinates(point));
-            }
-            pen_is_down = point.is_some();
+        for stretch in Vec::from_iter(points).split(Option::is_none) {
+            let stretch = Vec::from_iter(stretch.iter().flatten().map(|&point| self.coordinates(point)));
+            // A point that stands alone is drawn as a dot.
+            let (path, width) = match &stretch[..] {
+                [] => continue,
+                [point] => (format!("{point}h0"), 7.0),
+                _ => (stretch.join(" "), 1.8),
+            };
+            self.shapes += &format!("<path d='M{path}' fill=none stroke={colour} stroke-width={width} />");
         }
-        self.shapes += &format!("<path d='{path}' fill=none stroke={colour} />");
         self.explain(name, colour);
     }
 

@@ -12,7 +12,8 @@ const BLUE: &str = "#3a7bd5";
 const ORANGE: &str = "#e8662c";
 const GREY: &str = "#9aa3b0";
 const FLOOD_SHADE: &str = "#8890a01f";
-const FAULT_SHADE: &str = "#d7302733";
+const BAD_LINK_SHADE: &str = "#f2c14e1f";
+const OUTAGE_SHADE: &str = "#d7302733";
 /// From priority 0 to 7: granted data in blues, unscheduled data and short calls in warm colours.
 const PRIORITY_COLOURS: [&str; 8] =
     [GREY, "#a9cdee", "#76aee3", BLUE, "#24519b", "#f2c14e", "#f09a37", "#d7402b"];
@@ -22,7 +23,9 @@ const PORTS_SHOWN: usize = 3;
 
 pub(super) fn distributions(figures: &Figures) -> String {
     let steps = figures.steps.as_ref().map(|steps| tail("Steps", &steps.all));
-    steps.unwrap_or_default() + &tail("Short calls", &figures.short_calls)
+    steps.unwrap_or_default()
+        + &tail("Short calls", &figures.short_calls)
+        + &tail("Longer calls", &figures.long_calls)
 }
 
 fn tail(subject: &str, group: &Group) -> String {
@@ -140,14 +143,21 @@ impl<'a> Timeline<'a> {
         let us = |ns| Time::from_ns(ns).0;
         let mut chart = Chart::new(Axis::linear(us(self.bin_ns * BINS as u64), microseconds), y, height);
         let floods = self.workload.phases.iter().filter(|phase| phase.load == Load::Flood);
-        let floods = floods.map(|phase| (phase.start_ns, phase.end_ns, "flood".to_owned()));
-        let faults = self.history.events.iter();
-        let faults = faults.map(|event| {
-            (event.began_ns, event.ended_ns, format!("{} {}", event.action.name(), event.target))
-        });
-        for (name, colour, mut spans) in
-            [("flood", FLOOD_SHADE, Vec::from_iter(floods)), ("fault", FAULT_SHADE, faults.collect())]
-        {
+        let floods = floods.map(|phase| (phase.start_ns, phase.end_ns, "flood".to_owned())).collect();
+        let faults = |outages: bool| -> Vec<_> {
+            let events = self.history.events.iter().filter(|event| event.action.is_outage() == outages);
+            events
+                .map(|event| {
+                    (event.began_ns, event.ended_ns, format!("{} {}", event.action.name(), event.target))
+                })
+                .collect()
+        };
+        let shades = [
+            ("flood", FLOOD_SHADE, floods),
+            ("bad link", BAD_LINK_SHADE, faults(false)),
+            ("outage", OUTAGE_SHADE, faults(true)),
+        ];
+        for (name, colour, mut spans) in shades {
             // Faults that strike many hosts together would shade the chart opaque.
             spans.dedup_by_key(|&mut (from_ns, to_ns, _)| (self.bin(from_ns), self.bin(to_ns)));
             spans.iter().for_each(|(from_ns, to_ns, tip)| chart.shade(us(*from_ns), us(*to_ns), colour, tip));
