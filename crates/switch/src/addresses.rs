@@ -66,7 +66,7 @@ impl AddressPlan {
         Err(io::Error::new(io::ErrorKind::AddrInUse, format!("no block of UDP ports in {PORTS:?} is free")))
     }
 
-    /// A plan for any IPv4 traffic on TUN ports. Needs root (or a user namespace) and the `ip` command.
+    /// A plan for any IPv4 traffic on TUN ports. Needs root (or a user namespace) and iproute2.
     ///
     /// Traffic with the bulk port at either end is relayed by the bulk threads, and all else by the express.
     pub fn reserve_tun(fabric: Fabric) -> io::Result<(Self, Reservation)> {

@@ -6,6 +6,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lanebreak_udp::{Batch, Envelope, Options, Socket};
 
@@ -16,6 +17,9 @@ use crate::{AddressPlan, Config, Lane};
 
 /// As much as the kernel will give. What overflows it is lost outside the model.
 const SOCKET_BUFFER_BYTES: usize = 256 << 20;
+
+/// How long to wait for a port to come free, as it does a little after its last owner is killed.
+const BIND_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Loopback {
     socket: Arc<Socket>,
@@ -35,17 +39,10 @@ impl Loopback {
             share_port: true,
             ..Options::default()
         };
-        let bind = |options: &Options| {
-            Socket::bind((Ipv4Addr::UNSPECIFIED, port).into(), options).map_err(|error| {
-                let message =
-                    format!("the switch of rack {} cannot use UDP port {port}: {error}", config.rack);
-                io::Error::new(error.kind(), message)
-            })
-        };
         // Sharing the port with a switch that still runs would split the rack in two.
-        bind(&Options::default())?;
+        bind(port, &Options::default())?;
         let open_one = |_| {
-            let socket = bind(&options)?;
+            let socket = bind(port, &options)?;
             socket.stamp_arrivals()?;
             Ok(Self { socket: socket.into(), plan: config.plan.clone(), rack: config.rack, lane })
         };
@@ -121,5 +118,23 @@ impl Medium for Loopback {
 impl AsFd for Loopback {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+fn bind(port: u16, options: &Options) -> io::Result<Socket> {
+    let start = Instant::now();
+    loop {
+        match Socket::bind((Ipv4Addr::UNSPECIFIED, port).into(), options) {
+            Ok(socket) => return Ok(socket),
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && start.elapsed() < BIND_PATIENCE => {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            Err(error) => {
+                return Err(io::Error::new(
+                    error.kind(),
+                    format!("the switch cannot use UDP port {port}: {error}"),
+                ));
+            }
+        }
     }
 }

@@ -47,7 +47,8 @@ struct Running(Arc<AtomicBool>, Option<JoinHandle<()>>);
 impl Drop for Running {
     fn drop(&mut self) {
         self.0.store(true, Ordering::Relaxed);
-        self.1.take().unwrap().join().unwrap();
+        let ended = self.1.take().unwrap().join();
+        assert!(ended.is_ok() || thread::panicking(), "the switch failed");
     }
 }
 

@@ -55,20 +55,42 @@ fn create_one(plan: &AddressPlan, host: usize) -> io::Result<File> {
         let message = format!("TUN ports need root, or a user namespace (`unshare -Urn`): {error}");
         io::Error::new(io::Error::from(error).kind(), message)
     })?;
-    configure(&script(plan, host))?;
+    thread::scope(|scope| scope.spawn(|| configure(plan, host)).join().expect("configuring does not panic"))?;
     File::open("/proc/thread-self/ns/net")
 }
 
+/// Needs a thread of its own, on which no descriptor of the process is used afterwards.
+fn configure(plan: &AddressPlan, host: usize) -> io::Result<()> {
+    // A child holds a copy of its parent's descriptors until it has started, which would keep the ports of
+    // sockets that other threads close meanwhile. So this thread starts its children from an empty table.
+    #[allow(unsafe_code)]
+    // SAFETY: only this thread's view of the descriptors changes, and it owns none of them.
+    unsafe {
+        libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+    };
+    // Where TUN is missing or forbidden, say so plainly before `ip` does obscurely.
+    File::options()
+        .write(true)
+        .open("/dev/net/tun")
+        .map_err(|error| io::Error::new(error.kind(), format!("TUN ports need /dev/net/tun: {error}")))?;
+    // The hosts speak IPv4, so IPv6 would only send router solicitations. Not every kernel has it.
+    let _ = std::fs::write("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
+    let for_each_device = |command: fn(&str) -> String| Lane::ALL.map(device_name).map(command).join("\n");
+    run_batch("ip", &for_each_device(|name| format!("tuntap add dev {name} mode tun multi_queue vnet_hdr")))?;
+    // The host's queue is in the model. The default would also allocate one for each of 256 possible threads.
+    run_batch("tc", &for_each_device(|name| format!("qdisc add dev {name} root noqueue")))?;
+    run_batch("ip", &routing(plan, host))
+}
+
 /// Traffic with the bulk port at either end takes the bulk device, and all else the express one. Going by port
-/// treats TCP and UDP alike, and never splits a connection between two threads.
-fn script(plan: &AddressPlan, host: usize) -> String {
+/// treats TCP and UDP alike, and never splits a connection between two lanes.
+fn routing(plan: &AddressPlan, host: usize) -> String {
     let (ip, mtu) = (plan.bind_address(host).ip(), plan.fabric().mtu);
     let bulk_port = Lane::Bulk.port(plan.host_port());
     let device = |lane, table| {
         let name = device_name(lane);
         format!(
-            "tuntap add dev {name} mode tun multi_queue vnet_hdr
-             link set {name} mtu {mtu} txqueuelen {DEVICE_QUEUE} up
+            "link set {name} mtu {mtu} txqueuelen {DEVICE_QUEUE} up
              address add {ip}/32 dev {name}
              route add default dev {name} src {ip} table {table}"
         )
@@ -79,26 +101,21 @@ fn script(plan: &AddressPlan, host: usize) -> String {
          {express}
          {bulk}
          rule add sport {bulk_port} table 1
-         rule add dport {bulk_port} table 1\n"
+         rule add dport {bulk_port} table 1"
     )
 }
 
-fn configure(script: &str) -> io::Result<()> {
-    // The hosts speak IPv4, so IPv6 would only send router solicitations. Not every kernel has it.
-    let _ = std::fs::write("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
-    let mut ip = Command::new("ip")
-        .args(["-batch", "-"])
-        .stdin(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .map_err(|error| {
-            io::Error::new(error.kind(), format!("TUN ports need `ip`, from iproute2: {error}"))
-        })?;
-    ip.stdin.take().expect("stdin is piped").write_all(script.as_bytes())?;
-    let output = ip.wait_with_output()?;
+fn run_batch(program: &str, commands: &str) -> io::Result<()> {
+    let spawned =
+        Command::new(program).args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = spawned.map_err(|error| {
+        io::Error::new(error.kind(), format!("TUN ports need `{program}`, from iproute2: {error}"))
+    })?;
+    writeln!(child.stdin.take().expect("stdin is piped"), "{commands}")?;
+    let output = child.wait_with_output()?;
     if !output.status.success() {
         let reason = String::from_utf8_lossy(&output.stderr);
-        return Err(io::Error::other(format!("`ip` could not set up a TUN port: {}", reason.trim())));
+        return Err(io::Error::other(format!("`{program}` could not set up a TUN port: {}", reason.trim())));
     }
     Ok(())
 }
