@@ -64,6 +64,8 @@ counters! {
     cancels_early,
     /// Times that a caller asked after a call.
     probes_sent,
+    /// Times that it did not, because the call was in a moving queue or others were asking already.
+    probes_spared,
     /// Unscheduled parts of requests and responses sent again.
     heads_resent,
     /// Grants sent.

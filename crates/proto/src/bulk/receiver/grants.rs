@@ -13,7 +13,9 @@ use crate::units::{Priority, Rate, Time};
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
 const NUDGE_PART: f64 = 0.125;
 const NUDGE_CYCLE: Duration = Duration::from_millis(250);
-const NUDGE_BURST_PACKETS: usize = 8;
+/// A link that has carried only nudges measures as slow as they are, which must not slow them further.
+const MIN_NUDGES_PER_CYCLE: usize = 16;
+const NUDGE_BURST_PACKETS: u32 = 8;
 /// With no scheduled data for this long, short calls may be filling the link.
 const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
@@ -100,9 +102,13 @@ impl Receiver {
 
     fn send_nudges(&mut self, now: Time, shared: &mut Shared) {
         while let Some(&key) = self.nudges.front() {
-            let needed = Rate::of(self.messages.len() * shared.config.mtu, NUDGE_CYCLE);
+            let needed =
+                Rate::of(self.messages.len().max(MIN_NUDGES_PER_CYCLE) * shared.config.mtu, NUDGE_CYCLE);
             let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).max(needed));
-            let ready_at = self.nudge_pacer.ready_at(rate.time_for(NUDGE_BURST_PACKETS * shared.config.mtu));
+            let packet = rate.time_for(shared.config.mtu);
+            // Nudges that were charged while the rate seemed far lower must not hold up these.
+            self.nudge_pacer.forgive_beyond(now + packet * (NUDGE_BURST_PACKETS + 1));
+            let ready_at = self.nudge_pacer.ready_at(packet * NUDGE_BURST_PACKETS);
             if ready_at > now {
                 self.paced_until = ready_at;
                 return;

@@ -262,6 +262,7 @@ impl<T> Caller<T> {
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
         session.prove(flight.sent_at);
+        session.news.hear(now, seq);
         let ending = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);
@@ -329,9 +330,16 @@ impl<T> Caller<T> {
 
     pub(super) fn probe(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
         if let Stage::Sent(flight) = &mut self.calls[handle].stage
-            && let Some(session) = self.sessions.get(&flight.session)
+            && let Some(session) = self.sessions.get_mut(&flight.session)
         {
-            flight.probe(now, session, shared);
+            let is_first_cancel = flight.cancelled.is_some() && flight.probes == 0;
+            let waited = self.patience.before_probe(session.rtt, flight.probes);
+            if is_first_cancel || flight.is_patient() || session.news.allow_probe(now, flight.seq, waited) {
+                flight.probe(now, session, shared);
+            } else {
+                flight.probes += 1;
+                shared.counters.probes_spared += 1;
+            }
         }
         self.await_news(now, handle);
     }

@@ -7,6 +7,7 @@
 
 mod flight;
 mod greeting;
+mod news;
 mod patience;
 mod session;
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::news::News;
 use super::{CallHandle, Timer};
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
@@ -30,6 +31,7 @@ const ACK_RANGES: usize = 64;
 pub(super) struct Session {
     pub channel: Channel,
     pub rtt: Rtt,
+    pub news: News,
     pub due: Time,
     /// Of heads sent that the server has not shown it has.
     pub unread_bytes: usize,
@@ -49,6 +51,7 @@ impl Session {
         Self {
             channel,
             rtt: Rtt::new(now - hello_sent_at),
+            news: News::default(),
             due: Time::NEVER,
             unread_bytes: 0,
             proven_at: Some(hello_sent_at),
