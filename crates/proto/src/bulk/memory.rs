@@ -1,12 +1,12 @@
 //! Where arriving long messages go. The driver supplies it, since good large buffers take system calls.
 
-use std::fmt::Debug;
+use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 /// Room for one message. Until it is finished it may hold anything, forged bytes included.
-pub trait Buffer: Debug + Send {
+pub trait Buffer: Send {
     /// The longest message that fits.
     fn capacity(&self) -> usize;
 
@@ -15,6 +15,12 @@ pub trait Buffer: Debug + Send {
 
     /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
     fn finish(self: Box<Self>, length: usize) -> Bytes;
+}
+
+impl fmt::Debug for dyn Buffer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Buffer({} bytes)", self.capacity())
+    }
 }
 
 /// A source of buffers.

@@ -283,7 +283,12 @@ impl<T> Express<T> {
 
     /// How many calls have begun and not ended, as caller and as server.
     pub fn unfinished_calls(&self) -> usize {
-        self.caller.calls() + self.server.tally().unfinished
+        self.caller.calls() + self.unfinished_requests()
+    }
+
+    /// How many of those are being served.
+    pub fn unfinished_requests(&self) -> usize {
+        self.server.tally().unfinished
     }
 
     /// The memory that the server holds for requests and saved answers.

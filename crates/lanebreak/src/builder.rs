@@ -1,0 +1,239 @@
+//! An endpoint's settings. The defaults suit a service that shares its host with other work.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::sync::Arc;
+
+use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning};
+use lanebreak_udp::Link;
+
+use crate::serve::Routes;
+use crate::{BindError, Endpoint, Handler};
+
+/// The environment variable that names the file of cluster keys.
+pub const KEY_FILE_VARIABLE: &str = "LANEBREAK_KEY_FILE";
+
+const MAX_LANE_THREADS: usize = 64;
+/// Jumbo frames have to be asked for: one hop that lacks them would swallow every full packet.
+const DEFAULT_MTU: usize = 1_500;
+
+/// One of an endpoint's two lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Sessions, calls and short messages.
+    Express,
+    /// Long messages.
+    Bulk,
+}
+
+/// What a lane's thread does when it has nothing to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Polling {
+    /// Polls for a fraction of a millisecond, then sleeps. An idle endpoint costs nothing.
+    #[default]
+    Briefly,
+    /// Never sleeps. The fastest, for a thread with a core of its own.
+    Forever,
+    /// Never sleeps, but lets other threads on its core run between polls.
+    Yielding,
+}
+
+/// What one of an endpoint's threads is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The express lane's thread with this number.
+    Express(usize),
+    /// The bulk lane's thread with this number.
+    Bulk(usize),
+    /// Blocking handlers, name lookups and large buffers. Keep these off the lanes' cores.
+    Worker,
+}
+
+pub(crate) type Hook<T> = Arc<dyn Fn(T) + Send + Sync>;
+
+/// Everything but keys and handlers.
+#[derive(Clone)]
+pub(crate) struct Settings {
+    pub config: Config,
+    pub dscp: [u8; Priority::COUNT],
+    pub express_polling: Polling,
+    pub bulk_polling: Polling,
+    pub lane_threads: usize,
+    pub offloads: bool,
+    pub handler_queue: usize,
+    pub on_thread_start: Hook<Role>,
+    pub on_stall: Hook<Stall>,
+}
+
+/// Makes an [`Endpoint`].
+#[must_use = "nothing happens until `bind`"]
+pub struct Builder {
+    settings: Settings,
+    keys: Option<Keys>,
+    mtu: Option<usize>,
+    link_gbps: Option<f64>,
+    routes: Routes,
+}
+
+impl Builder {
+    pub(crate) fn new() -> Self {
+        let settings = Settings {
+            config: Config::default(),
+            dscp: std::array::from_fn(|level| (level as u8) << 3),
+            express_polling: Polling::default(),
+            bulk_polling: Polling::default(),
+            lane_threads: 1,
+            offloads: true,
+            handler_queue: 65_536,
+            on_thread_start: Arc::new(|_| ()),
+            on_stall: Arc::new(|_| ()),
+        };
+        Self { settings, keys: None, mtu: None, link_gbps: None, routes: Routes::default() }
+    }
+
+    /// Serves `method`, given as a name or a [`Method`].
+    pub fn handle(mut self, method: impl Into<Method>, handler: Handler) -> Self {
+        self.routes.insert(Some(method.into()), handler);
+        self
+    }
+
+    /// Serves every method that has no handler of its own.
+    pub fn handle_others(mut self, handler: Handler) -> Self {
+        self.routes.insert(None, handler);
+        self
+    }
+
+    /// Uses this key or these keys, instead of the file that `LANEBREAK_KEY_FILE` names.
+    pub fn keys(mut self, keys: impl Into<Keys>) -> Self {
+        self.keys = Some(keys.into());
+        self
+    }
+
+    /// Runs with no key. Anyone who can reach the port can then call, and anyone on the path can read and forge.
+    pub fn without_keys(self) -> Self {
+        self.keys(Keys::none())
+    }
+
+    /// The largest IP packet. By default the interface's, up to 1,500.
+    pub fn mtu(mut self, bytes: usize) -> Self {
+        self.mtu = Some(bytes);
+        self
+    }
+
+    /// The link's rate. By default what the interface reports, if anything.
+    ///
+    /// With it, bulk is paced so that this host's own short calls find its link free. It is also a limit.
+    pub fn link_gbps(mut self, gbps: f64) -> Self {
+        self.link_gbps = Some(gbps);
+        self
+    }
+
+    /// The DSCP for each priority, from 0 up to 7, which goes first. By default eight times the priority.
+    pub fn dscp(mut self, table: [u8; 8]) -> Self {
+        self.settings.dscp = table;
+        self
+    }
+
+    /// How a lane waits for work.
+    pub fn polling(mut self, lane: Lane, polling: Polling) -> Self {
+        match lane {
+            Lane::Express => self.settings.express_polling = polling,
+            Lane::Bulk => self.settings.bulk_polling = polling,
+        }
+        self
+    }
+
+    /// How many threads each lane has. Peers are spread over them by address, so one peer uses one.
+    pub fn lane_threads(mut self, threads: usize) -> Self {
+        self.settings.lane_threads = threads;
+        self
+    }
+
+    /// The memory for long messages that are arriving: 2 GiB by default. Requests that wait for a handler may
+    /// hold as much again. A message that finds no room waits for it.
+    pub fn memory_bytes(mut self, bytes: usize) -> Self {
+        self.settings.config.memory_bytes = bytes;
+        self
+    }
+
+    /// How many requests may wait for their handlers to start: 65,536 by default. More are refused.
+    pub fn handler_queue(mut self, requests: usize) -> Self {
+        self.settings.handler_queue = requests;
+        self
+    }
+
+    /// Does without the kernel's segmentation and receive offloads, for a driver on which they are broken.
+    pub fn without_offloads(mut self) -> Self {
+        self.settings.offloads = false;
+        self
+    }
+
+    /// Changes the protocol's policies, for experiments.
+    pub fn tuning(mut self, tuning: Tuning) -> Self {
+        self.settings.config.tuning = tuning;
+        self
+    }
+
+    /// Runs `hook` first on each of the endpoint's threads, for instance to pin it to a core.
+    pub fn on_thread_start(mut self, hook: impl Fn(Role) + Send + Sync + 'static) -> Self {
+        self.settings.on_thread_start = Arc::new(hook);
+        self
+    }
+
+    /// Tells `hook` of each arriving message that went a millisecond or more without a new byte.
+    /// It runs in a lane, so it must be quick.
+    pub fn on_stall(mut self, hook: impl Fn(Stall) + Send + Sync + 'static) -> Self {
+        self.settings.on_stall = Arc::new(hook);
+        self
+    }
+
+    /// Starts the endpoint on `address` and the port after it. Port 0 picks a free pair.
+    pub fn bind(mut self, address: impl ToSocketAddrs) -> Result<Endpoint, BindError> {
+        let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
+        let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;
+        self.check()?;
+        let link = local_link(address);
+        let reported_gbps = link.as_ref().and_then(|link| link.bits_per_second).map(|bits| bits as f64 / 1e9);
+        let config = &mut self.settings.config;
+        config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
+        config.mtu = self.mtu.unwrap_or_else(|| link.map_or(DEFAULT_MTU, |link| link.mtu.min(DEFAULT_MTU)));
+        config.validate()?;
+        let keys = match self.keys {
+            Some(keys) => keys,
+            None => read_keys(std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?)?,
+        };
+        Endpoint::start(address, self.settings, &keys, &self.routes)
+    }
+
+    fn check(&self) -> Result<(), BindError> {
+        let Settings { dscp, lane_threads, .. } = &self.settings;
+        let complaint = if let Some(code) = dscp.iter().find(|&&code| code > 63) {
+            format!("{code} is no DSCP: use 0 to 63")
+        } else if !(1..=MAX_LANE_THREADS).contains(lane_threads) {
+            format!("a lane cannot have {lane_threads} threads: use 1 to {MAX_LANE_THREADS}")
+        } else if let Some(gbps) = self.link_gbps.filter(|gbps| !(gbps.is_finite() && *gbps > 0.0)) {
+            format!("a link cannot run at {gbps} Gbit/s: give a positive rate, or none")
+        } else {
+            return Ok(());
+        };
+        Err(BindError::Setting(complaint))
+    }
+}
+
+/// The interface of `address`, or for a wildcard that of the default route.
+fn local_link(address: SocketAddr) -> Option<Link> {
+    /// Reserved for documentation, so no route is more specific. Nothing is sent to it.
+    const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+    if address.ip().is_unspecified() {
+        lanebreak_udp::link_toward(ELSEWHERE)
+    } else {
+        lanebreak_udp::link_of(address.ip())
+    }
+}
+
+/// Reads a file of keys, one on each line. Calls use the first; callers may use any.
+pub fn read_keys(path: impl AsRef<Path>) -> Result<Keys, BindError> {
+    let unusable = |reason: String| BindError::KeyFile { path: path.as_ref().into(), reason };
+    let text = std::fs::read_to_string(&path).map_err(|error| unusable(error.to_string()))?;
+    text.parse().map_err(|error: lanebreak_proto::ParseKeyError| unusable(error.to_string()))
+}

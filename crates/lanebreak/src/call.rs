@@ -1,0 +1,112 @@
+//! A call that has been started.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+
+use crate::CallError;
+use crate::lane::{Command, Lanes};
+use crate::names::Name;
+use crate::slot::Slot;
+use crate::wait;
+
+/// A call under way. It is a future, on any executor, and can also be waited for without one.
+///
+/// It goes on whether or not it is polled. Dropping it cancels it.
+pub struct Call<T = Bytes> {
+    slot: Arc<Slot>,
+    lanes: Arc<Lanes>,
+    /// Told of a failure, so that it is looked up again.
+    name: Option<Arc<Name>>,
+    output: fn(Bytes, &Slot) -> T,
+    cancel_on_drop: bool,
+    taken: bool,
+}
+
+impl<T> Call<T> {
+    pub(crate) fn new(
+        slot: Arc<Slot>,
+        lanes: Arc<Lanes>,
+        name: Option<Arc<Name>>,
+        output: fn(Bytes, &Slot) -> T,
+    ) -> Self {
+        Self { slot, lanes, name, output, cancel_on_drop: true, taken: false }
+    }
+
+    /// Blocks this thread until the call ends. Never do so in an inline handler: the call needs that thread.
+    pub fn wait(mut self) -> Result<T, CallError> {
+        wait::block_on(self.lanes.settings.express_polling, |context| self.poll_result(context))
+    }
+
+    /// The result, once, if the call has ended. Until then this costs one atomic load.
+    pub fn try_result(&mut self) -> Option<Result<T, CallError>> {
+        let result = self.slot.take_result()?;
+        self.taken = true;
+        if let (Err(error), Some(name)) = (&result, &self.name) {
+            name.report(error);
+        }
+        Some(result.map(|response| (self.output)(response, &self.slot)))
+    }
+
+    /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler ran.
+    pub fn cancel(&self) {
+        if !self.slot.has_ended()
+            && let Some((shard, handle)) = self.slot.cancel()
+        {
+            self.lanes.command(shard, Command::Cancel(handle));
+        }
+    }
+
+    /// The same call, but it goes on if it is dropped.
+    pub fn detached(mut self) -> Self {
+        self.cancel_on_drop = false;
+        self
+    }
+
+    /// With no context, it only looks.
+    pub(crate) fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, CallError>> {
+        if let Some(context) = context {
+            ready!(self.poll_ended(context));
+        }
+        self.try_result().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub(crate) fn poll_ended(&self, context: &mut Context<'_>) -> Poll<()> {
+        if !self.slot.has_ended() {
+            self.slot.waker.register(context.waker());
+        }
+        if self.slot.has_ended() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    pub(crate) fn lanes(&self) -> &Lanes {
+        &self.lanes
+    }
+}
+
+impl<T> Future for Call<T> {
+    type Output = Result<T, CallError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.get_mut().poll_result(Some(context))
+    }
+}
+
+impl<T> Drop for Call<T> {
+    fn drop(&mut self) {
+        if !self.taken {
+            if self.cancel_on_drop {
+                self.cancel();
+            }
+            self.slot.abandon();
+        }
+    }
+}
+
+impl<T> fmt::Debug for Call<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Call").field("ended", &self.slot.has_ended()).finish_non_exhaustive()
+    }
+}

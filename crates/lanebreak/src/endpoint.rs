@@ -1,0 +1,176 @@
+//! The endpoint: one address that both calls and serves.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall};
+
+use crate::builder::Settings;
+use crate::lane::{self, Command, Lanes, Threads};
+use crate::memory::Lent;
+use crate::names::{Names, Peer, ToPeer};
+use crate::serve::Routes;
+use crate::slot::{Ending, Slot};
+use crate::{BindError, Builder, Call, CallError, Handler, Stats, Step};
+
+/// Calls peers and serves their calls, over one pair of UDP ports.
+///
+/// Clones are cheap and share everything. The endpoint closes when the last is dropped, or on [`close`](Self::close).
+#[derive(Clone)]
+pub struct Endpoint {
+    inner: Arc<Inner>,
+    timeout: Duration,
+}
+
+struct Inner {
+    lanes: Arc<Lanes>,
+    names: Names,
+    threads: Threads,
+}
+
+impl Endpoint {
+    /// Begins an endpoint's settings.
+    pub fn builder() -> Builder {
+        Builder::new()
+    }
+
+    pub(crate) fn start(
+        address: SocketAddr,
+        settings: Settings,
+        keys: &Keys,
+        routes: &Routes,
+    ) -> Result<Self, BindError> {
+        let (lanes, threads) = lane::start(address, settings, keys, routes)?;
+        let inner = Inner { names: Names::new(lanes.clone()), lanes, threads };
+        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT })
+    }
+
+    /// The address that peers call.
+    pub fn address(&self) -> SocketAddr {
+        self.inner.lanes.address
+    }
+
+    /// The same endpoint, with calls that give up sooner than [`MAX_TIMEOUT`].
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { inner: self.inner.clone(), timeout: timeout.min(MAX_TIMEOUT) }
+    }
+
+    /// Starts a call to `peer`, given as an address or as `"HOST:PORT"`. Await it, or [`wait`](Call::wait).
+    #[must_use = "dropping a call cancels it"]
+    pub fn call(&self, peer: impl ToPeer, method: impl Into<Method>, request: impl Into<Bytes>) -> Call {
+        let call = self.new_call(method.into(), request.into());
+        self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
+    }
+
+    /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with the
+    /// response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let go of it.
+    #[must_use = "dropping a call cancels it"]
+    pub fn call_into<B: AsMut<[u8]> + Send + 'static>(
+        &self,
+        peer: impl ToPeer,
+        method: impl Into<Method>,
+        request: impl Into<Bytes>,
+        buffer: B,
+    ) -> Call<(B, usize)> {
+        let slot = Slot::take();
+        let into = Lent::new(buffer, slot.clone(), self.inner.lanes.workers.clone());
+        let call = NewCall { into: Some(Box::new(into)), ..self.new_call(method.into(), request.into()) };
+        self.submit(peer.to_peer(), slot, Some(call), |_, slot| Lent::reclaim(slot))
+    }
+
+    /// Starts all of `calls` at once. The step ends when the last of them has.
+    #[must_use = "dropping a step cancels its calls"]
+    pub fn step<P: ToPeer, M: Into<Method>, B: Into<Bytes>>(
+        &self,
+        calls: impl IntoIterator<Item = (P, M, B)>,
+    ) -> Step {
+        calls.into_iter().map(|(peer, method, request)| self.call(peer, method, request)).collect()
+    }
+
+    /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result, which
+    /// tells that the handler has started.
+    pub fn send(&self, peer: impl ToPeer, method: impl Into<Method>, message: impl Into<Bytes>) -> Call<()> {
+        let call = NewCall { one_way: true, ..self.new_call(method.into(), message.into()) };
+        self.submit(peer.to_peer(), Slot::take(), Some(call), |_, _| ()).detached()
+    }
+
+    /// Opens the session with `peer` now, so that the first call does not pay a round trip for it.
+    pub fn connect(&self, peer: impl ToPeer) -> Call<()> {
+        self.submit(peer.to_peer(), Slot::take(), None, |_, _| ()).detached()
+    }
+
+    /// Every address behind a name, such as a Kubernetes headless service. It blocks while it looks them up.
+    /// A call by name goes to one of these, and moves on to the next after it fails.
+    pub fn resolve(&self, name: &str) -> Result<Vec<SocketAddr>, CallError> {
+        self.inner.names.look_up(name)
+    }
+
+    /// Serves `method` from now on. Handlers that the first callers need belong in the [`Builder`].
+    pub fn handle(&self, method: impl Into<Method>, handler: Handler) {
+        let method = method.into();
+        self.inner.lanes.command_all(|| Command::Route(method, handler.clone()));
+    }
+
+    /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the next:
+    /// add the new key, make it the first, remove the old.
+    pub fn set_keys(&self, keys: impl Into<Keys>) {
+        let keys = keys.into();
+        self.inner.lanes.command_all(|| Command::SetKeys(Box::new(keys.clone())));
+    }
+
+    /// Answers new requests "not executed" from now on. It ends when every call that had begun has ended.
+    pub fn drain(&self) -> Step<()> {
+        let drains = (0..self.inner.lanes.shards.len()).map(|shard| {
+            let slot = Slot::take();
+            self.inner.lanes.command(shard, Command::Drain(Ending::new(slot.clone(), None)));
+            Call::new(slot, self.inner.lanes.clone(), None, |_, _| ()).detached()
+        });
+        drains.collect()
+    }
+
+    /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers, [`drain`](Self::drain) first.
+    pub fn close(&self) {
+        self.inner.threads.stop();
+    }
+
+    /// What the lanes have done, up to a millisecond ago.
+    pub fn stats(&self) -> Stats {
+        self.inner.lanes.stats()
+    }
+
+    /// A call whose peer is yet to be filled in.
+    fn new_call(&self, method: Method, body: Bytes) -> NewCall {
+        let lanes = &self.inner.lanes;
+        NewCall {
+            peer: lanes.address,
+            method,
+            body,
+            issued: lanes.clock.now(),
+            timeout: self.timeout,
+            one_way: false,
+            into: None,
+        }
+    }
+
+    /// Hands a call to its lane, or with `None` only the wish for a session.
+    fn submit<T>(
+        &self,
+        peer: Peer<'_>,
+        slot: Arc<Slot>,
+        call: Option<NewCall>,
+        output: fn(Bytes, &Slot) -> T,
+    ) -> Call<T> {
+        let name = self.inner.names.route(peer, call, slot.clone());
+        Call::new(slot, self.inner.lanes.clone(), name, output)
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Endpoint").field("address", &self.address()).finish_non_exhaustive()
+    }
+}

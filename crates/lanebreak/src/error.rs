@@ -1,0 +1,58 @@
+//! What can go wrong. Each error says what happened, to which peer, and what to do.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use lanebreak_proto::{ConfigError, Failure, Outcome};
+
+use crate::KEY_FILE_VARIABLE;
+
+/// A call that has no response. Lanebreak never sends it again: that is the caller's choice.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("call{}: {failure}", peer.map(|peer| format!(" to {peer}")).unwrap_or_default())]
+pub struct CallError {
+    /// Whom it was for. `None` if its name could not be resolved.
+    pub peer: Option<SocketAddr>,
+    /// What happened.
+    pub failure: Failure,
+}
+
+impl CallError {
+    /// Whether the handler ran. Only after [`Outcome::NotExecuted`] is it always safe to call again.
+    pub fn outcome(&self) -> Outcome {
+        self.failure.outcome()
+    }
+}
+
+/// A handler's own error. The caller gets its first 1,024 bytes of text, as [`Fault::Handler`](crate::Fault).
+pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
+
+/// An endpoint that could not be made.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum BindError {
+    #[error(
+        "no cluster key: name a file from `lanebreak keygen` in {KEY_FILE_VARIABLE}, or ask for `without_keys`"
+    )]
+    NoKey,
+    #[error("cannot use the key file {}: {reason}", path.display())]
+    KeyFile { path: PathBuf, reason: String },
+    #[error("cannot resolve the address to bind ({0}); give HOST:PORT, such as 0.0.0.0:7400")]
+    Address(#[source] io::Error),
+    #[error(
+        "cannot bind UDP {address}: {source}; an endpoint needs its port and the next, on an address of this host"
+    )]
+    Socket { address: SocketAddr, source: io::Error },
+    #[error("{0}")]
+    Setting(String),
+    #[error("cannot start the endpoint's threads: {0}")]
+    Threads(#[source] io::Error),
+}
+
+impl From<ConfigError> for BindError {
+    fn from(error: ConfigError) -> Self {
+        Self::Setting(error.to_string())
+    }
+}

@@ -1,0 +1,144 @@
+//! The bulk thread: it opens and seals every byte of the long messages, and keeps grants flowing meanwhile.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use lanebreak_proto::{Bulk, Config, Load, Time, Transmit};
+use lanebreak_udp::{Ecn, Inbox, Socket};
+
+use super::wire::Wire;
+use super::{Command, Lanes, Shard};
+use crate::Stats;
+use crate::memory::Pool;
+
+/// A turn reads and sends at most this many batches, so that neither direction waits long for the other.
+const BATCHES_PER_TURN: usize = 4;
+/// Timers wait while the socket has more, since what seems lost may be in it. But not for longer than this.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+
+pub(super) struct BulkLane {
+    lanes: Arc<Lanes>,
+    index: usize,
+    bulk: Bulk,
+    wire: Wire,
+    /// In the wire's buffer, waiting for room in the socket.
+    blocked: Option<Transmit>,
+    express_wire_bytes: u64,
+}
+
+impl BulkLane {
+    pub fn new(lanes: Arc<Lanes>, index: usize, socket: Socket, pool: Pool) -> Self {
+        let settings = &lanes.settings;
+        let config = Config {
+            socket_bytes: socket.receive_buffer_bytes(),
+            memory_bytes: settings.config.memory_bytes / settings.lane_threads,
+            ..settings.config.clone()
+        };
+        let (bulk, wire) =
+            (Bulk::new(config, Box::new(pool)), Wire::new(socket, settings.dscp, settings.bulk_polling));
+        Self { lanes, index, bulk, wire, blocked: None, express_wire_bytes: 0 }
+    }
+
+    pub fn run(mut self) {
+        let lanes = self.lanes.clone();
+        let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
+        let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        while !shard.bulk.is_closed() {
+            let began = clock.now();
+            self.yield_to_express(began);
+            let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
+            let (now, mut worked) = (clock.now(), batches > 0);
+            // Mail first: the order to send a message was posted before any grant for it could be made.
+            while let Some(handoff) = shard.bulk.take() {
+                self.bulk.handle_handoff(now, handoff);
+                worked = true;
+            }
+            for batch in inbox.iter_mut() {
+                for packet in batch.bytes.chunks(batch.segment_bytes) {
+                    self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
+                }
+            }
+            let grace = if batches < BATCHES_PER_TURN { Duration::ZERO } else { MAX_TIMER_DELAY };
+            if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {
+                self.bulk.handle_timeout(began);
+                self.wire.changed(now);
+            }
+            self.report(shard);
+            worked |= self.send();
+
+            self.wire.publish(now, &shard.bulk_stats, || stats(&self.bulk));
+            if worked {
+                self.wire.worked(now);
+            } else {
+                // While the socket is full the pacer's timer is always due, and only the socket can end that.
+                let blocked = self.blocked.is_some();
+                self.wire.rest(now, &shard.bulk, blocked, || {
+                    if blocked { Some(now + MAX_TIMER_DELAY) } else { self.bulk.poll_timeout() }
+                });
+            }
+        }
+    }
+
+    fn yield_to_express(&mut self, now: Time) {
+        let before = std::mem::replace(&mut self.express_wire_bytes, self.lanes.express_wire_bytes());
+        self.bulk.handle_express_traffic(
+            now,
+            (self.express_wire_bytes - before) as usize / self.lanes.shards.len(),
+        );
+    }
+
+    fn report(&mut self, shard: &Shard) {
+        while let Some(handoff) = self.bulk.poll_handoff() {
+            shard.express.post(Command::FromBulk(handoff));
+        }
+        while let Some(stall) = self.bulk.poll_stall() {
+            (self.lanes.settings.on_stall)(stall);
+        }
+        if self.lanes.shards.len() > 1 {
+            self.trade_loads(shard);
+        }
+    }
+
+    /// The bulk threads of one endpoint divide one budget and one link by how much each has to do.
+    fn trade_loads(&mut self, shard: &Shard) {
+        let (own, (inbound, outbound, received)) = (self.bulk.load(), &*shard.load);
+        inbound.store(own.inbound_bytes, Relaxed);
+        outbound.store(own.outbound_bytes, Relaxed);
+        received.store(own.received_bytes, Relaxed);
+        let mut siblings = Load::default();
+        for (inbound, outbound, received) in
+            self.lanes.shards.iter().filter(|other| !std::ptr::eq(*other, shard)).map(|other| &*other.load)
+        {
+            siblings.inbound_bytes += inbound.load(Relaxed);
+            siblings.outbound_bytes += outbound.load(Relaxed);
+            siblings.received_bytes += received.load(Relaxed);
+        }
+        self.bulk.handle_siblings(siblings);
+    }
+
+    /// Returns whether anything left.
+    fn send(&mut self) -> bool {
+        for sent in 0..BATCHES_PER_TURN {
+            let next = self
+                .blocked
+                .take()
+                .or_else(|| self.bulk.poll_transmit(self.lanes.clock.now(), &mut self.wire.buffer));
+            let Some(transmit) = next else { return sent > 0 };
+            if !self.wire.send(&transmit) {
+                self.blocked = Some(transmit);
+                return sent > 0;
+            }
+        }
+        true
+    }
+}
+
+fn stats(bulk: &Bulk) -> Stats {
+    Stats {
+        counters: bulk.counters().clone(),
+        held_bytes: bulk.held_bytes(),
+        budget_bytes: bulk.budget_bytes(),
+        ..Stats::default()
+    }
+}

@@ -1,0 +1,230 @@
+//! The express thread: commands and packets in, handlers run, packets out. A turn is bounded, and never blocks.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanebreak_proto::{
+    Answer, CallHandle, Event, Express, Failure, Key, Keys, Method, NewCall, Refusal, RequestId, Time,
+    ToExpress,
+};
+use lanebreak_udp::{Inbox, Socket};
+
+use super::wire::Wire;
+use super::{Lanes, Shard};
+use crate::serve::{Dispatcher, Routes};
+use crate::slot::Ending;
+use crate::{Handler, Stats};
+
+const COMMANDS_PER_TURN: usize = 128;
+const BATCHES_PER_TURN: usize = 16;
+/// Timers wait while the socket has more, since the answer may be in it. But not for longer than this.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+/// A drained server stays this long after its last call, in case that call's response was lost.
+const LINGER: Duration = Duration::from_millis(50);
+
+/// What other threads ask of an express thread.
+pub(crate) enum Command {
+    Call(NewCall, Ending),
+    Connect(SocketAddr, Ending),
+    Cancel(CallHandle),
+    Answer(RequestId, Answer),
+    FromBulk(ToExpress),
+    Route(Method, Handler),
+    SetKeys(Box<Keys>),
+    Drain(Ending),
+}
+
+pub(super) struct ExpressLane {
+    lanes: Arc<Lanes>,
+    index: usize,
+    express: Express<Ending>,
+    dispatcher: Dispatcher,
+    wire: Wire,
+    wire_bytes: u64,
+    /// Those who wait for the drain to end, and when it will if no call is left by then.
+    draining: Vec<Ending>,
+    drained_at: Time,
+}
+
+impl ExpressLane {
+    pub fn new(lanes: Arc<Lanes>, index: usize, socket: Socket, keys: Keys, routes: Routes) -> Self {
+        let settings = &lanes.settings;
+        Self {
+            express: Express::new(settings.config.clone(), keys, Key::generate().into()),
+            dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.shards[index].express.clone()),
+            wire: Wire::new(socket, settings.dscp, settings.express_polling),
+            lanes,
+            index,
+            wire_bytes: 0,
+            draining: Vec::new(),
+            drained_at: Time(0),
+        }
+    }
+
+    pub fn run(mut self) {
+        let lanes = self.lanes.clone();
+        let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
+        let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        while !shard.express.is_closed() {
+            let mut worked = self.take_commands(shard);
+            if worked {
+                self.flush(shard);
+            }
+            // Read before the socket is, so that being descheduled just here makes nothing look overdue.
+            let now = clock.now();
+            let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
+            if batches > 0 {
+                // A route or a drain that was asked for before these packets were sent must apply to them.
+                self.take_commands(shard);
+                let arrived = clock.now();
+                for batch in inbox.iter_mut() {
+                    for packet in batch.bytes.chunks(batch.segment_bytes) {
+                        self.express.handle_packet(arrived, batch.from, packet);
+                    }
+                }
+                self.flush(shard);
+                worked = true;
+            }
+            let grace = if batches < BATCHES_PER_TURN { Duration::ZERO } else { MAX_TIMER_DELAY };
+            if self.express.poll_timeout().is_some_and(|at| now >= at + grace) {
+                self.express.handle_timeout(now);
+                self.flush(shard);
+                self.wire.changed(now);
+            }
+            self.check_drained(now);
+            self.wire.publish(now, &shard.express_stats, || stats(&self.express));
+            if worked {
+                self.wire.worked(now);
+            } else {
+                let drained_at = (!self.draining.is_empty()).then_some(self.drained_at);
+                self.wire.rest(now, &shard.express, false, || {
+                    self.express.poll_timeout().into_iter().chain(drained_at).min()
+                });
+            }
+        }
+        self.express.close(clock.now());
+        self.flush(shard);
+    }
+
+    /// Returns whether there were any.
+    fn take_commands(&mut self, shard: &Shard) -> bool {
+        let mut commands = std::iter::from_fn(|| shard.express.take()).take(COMMANDS_PER_TURN).peekable();
+        let Some(now) = commands.peek().map(|_| self.lanes.clock.now()) else { return false };
+        commands.for_each(|command| self.obey(now, command));
+        true
+    }
+
+    fn obey(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Call(call, ending) => {
+                self.start(now, ending, |express, ending| express.call(now, call, ending))
+            }
+            Command::Connect(peer, ending) => {
+                self.start(now, ending, |express, ending| express.connect(now, peer, ending))
+            }
+            Command::Cancel(call) => self.express.cancel(now, call),
+            Command::Answer(id, answer) => {
+                self.dispatcher.answered(id);
+                self.express.answer(now, id, answer);
+            }
+            Command::FromBulk(handoff) => self.express.handle_handoff(now, handoff),
+            Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
+            Command::SetKeys(keys) => self.express.set_keys(*keys),
+            Command::Drain(ending) => {
+                self.express.drain();
+                self.draining.push(ending);
+                self.drained_at = now + LINGER;
+            }
+        }
+    }
+
+    fn start(
+        &mut self,
+        now: Time,
+        ending: Ending,
+        begin: impl FnOnce(&mut Express<Ending>, Ending) -> CallHandle,
+    ) {
+        let slot = ending.slot().clone();
+        if slot.is_cancelled() {
+            return ending.end(Err(Failure::NotExecuted(Refusal::Cancelled)));
+        }
+        let handle = begin(&mut self.express, ending);
+        if slot.start(self.index, handle) {
+            self.express.cancel(now, handle);
+        }
+    }
+
+    /// Acts on all that the protocol has to say, and sends all that it has to send.
+    fn flush(&mut self, shard: &Shard) {
+        let mut dispatched = false;
+        loop {
+            while let Some(event) = self.express.poll_event() {
+                dispatched |= self.act_on(event);
+            }
+            // A deferred handler may have answered already.
+            if !(std::mem::take(&mut dispatched) && self.take_commands(shard)) {
+                break;
+            }
+        }
+        while let Some(handoff) = self.express.poll_handoff() {
+            shard.bulk.post(handoff);
+        }
+        while let Some(transmit) = self.express.poll_transmit(&mut self.wire.buffer) {
+            // With megabytes already waiting to leave, dropping is what the next hop would do.
+            self.wire.send(&transmit);
+            self.wire_bytes += transmit.wire_bytes() as u64;
+            shard.express_wire_bytes.store(self.wire_bytes, Relaxed);
+        }
+    }
+
+    /// Returns whether a request has gone to a handler that will answer through the mailbox.
+    fn act_on(&mut self, event: Event<Ending>) -> bool {
+        let (id, answer) = match event {
+            Event::Ended(ending, result) => {
+                ending.end(result);
+                return false;
+            }
+            Event::Cancelled(id) => {
+                self.dispatcher.cancel(id);
+                return false;
+            }
+            Event::Stall(stall) => {
+                (self.lanes.settings.on_stall)(stall);
+                return false;
+            }
+            Event::Announced { id, method, bytes } => {
+                (id, self.dispatcher.screen(method, bytes).map(|()| None))
+            }
+            Event::Request(request) => (request.id, self.dispatcher.dispatch(request)),
+        };
+        let Some(answer) = answer.unwrap_or_else(|verdict| Some(Answer::Verdict(verdict))) else {
+            return true;
+        };
+        self.express.answer(self.lanes.clock.now(), id, answer);
+        false
+    }
+
+    fn check_drained(&mut self, now: Time) {
+        if self.draining.is_empty() {
+            return;
+        }
+        if self.express.unfinished_requests() > 0 {
+            self.drained_at = now + LINGER;
+        } else if now >= self.drained_at {
+            self.draining.drain(..).for_each(|ending| ending.end(Ok(Bytes::new())));
+        }
+    }
+}
+
+fn stats(express: &Express<Ending>) -> Stats {
+    Stats {
+        counters: express.counters().clone(),
+        sessions: express.sessions(),
+        unfinished_calls: express.unfinished_calls(),
+        held_bytes: express.held_bytes(),
+        ..Stats::default()
+    }
+}

@@ -1,0 +1,206 @@
+//! The threads that drive the protocol: for each shard of the peers, one express and one bulk.
+//!
+//! A thread owns its socket and its state machine outright. All that others can reach of it is in its [`Shard`]:
+//! a mailbox and a few published numbers. No lane ever waits for a lock that the other holds.
+
+mod bulk;
+mod express;
+mod mailbox;
+mod sockets;
+mod wire;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use crossbeam_utils::CachePadded;
+use lanebreak_proto::{Keys, NewCall, ToBulk};
+
+use self::bulk::BulkLane;
+pub(crate) use self::express::Command;
+use self::express::ExpressLane;
+pub(crate) use self::mailbox::Mailbox;
+use crate::builder::Settings;
+use crate::clock::Clock;
+use crate::memory::{Pool, Shelves};
+use crate::names::unresolved;
+use crate::serve::{Queue, Routes};
+use crate::slot::Ending;
+use crate::workers::Workers;
+use crate::{BindError, Role, Stats};
+
+/// What the lanes' threads and the application's share.
+pub(crate) struct Lanes {
+    pub address: SocketAddr,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub shards: Vec<Shard>,
+    pub workers: Workers,
+    pub queue: Arc<Queue>,
+}
+
+/// The way to one express thread and its bulk thread.
+pub(crate) struct Shard {
+    express: Arc<Mailbox<Command>>,
+    bulk: Mailbox<ToBulk>,
+    /// All that the express thread has put on the link, for bulk to yield to.
+    express_wire_bytes: CachePadded<AtomicU64>,
+    /// The bulk thread's load, for its siblings.
+    load: CachePadded<(AtomicUsize, AtomicUsize, AtomicU64)>,
+    /// Of each thread. A lane only ever tries these locks.
+    express_stats: Mutex<Stats>,
+    bulk_stats: Mutex<Stats>,
+}
+
+impl Shard {
+    fn new() -> io::Result<Self> {
+        Ok(Self {
+            express: Arc::new(Mailbox::new()?),
+            bulk: Mailbox::new()?,
+            express_wire_bytes: CachePadded::default(),
+            load: CachePadded::default(),
+            express_stats: Mutex::default(),
+            bulk_stats: Mutex::default(),
+        })
+    }
+}
+
+impl Lanes {
+    /// Hands a call, or with `None` the wish for a session, to the thread that serves `peer`.
+    pub fn submit(&self, mut peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
+        peer.set_ip(peer.ip().to_canonical());
+        let ending = ending.addressed_to(peer);
+        if !self.can_reach(peer) {
+            return ending.end(Err(unresolved(
+                &peer.to_string(),
+                &format!("it cannot be called from {}", self.address),
+            )));
+        }
+        let command = match call {
+            Some(call) => Command::Call(NewCall { peer, ..call }, ending),
+            None => Command::Connect(peer, ending),
+        };
+        self.command(lanebreak_udp::shard_of(peer, self.shards.len()), command);
+    }
+
+    pub fn can_reach(&self, peer: SocketAddr) -> bool {
+        let dual_stack = self.address.is_ipv6() && self.address.ip().is_unspecified();
+        (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
+    }
+
+    pub fn command(&self, shard: usize, command: Command) {
+        self.shards[shard].express.post(command);
+    }
+
+    pub fn command_all(&self, command: impl Fn() -> Command) {
+        self.shards.iter().for_each(|shard| shard.express.post(command()));
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut sum = Stats::default();
+        for stats in self.shards.iter().flat_map(|shard| [&shard.express_stats, &shard.bulk_stats]) {
+            sum += &stats.lock().unwrap_or_else(PoisonError::into_inner);
+        }
+        sum
+    }
+
+    fn express_wire_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.express_wire_bytes.load(Relaxed)).sum()
+    }
+
+    fn close(&self) {
+        for shard in &self.shards {
+            shard.express.close();
+            shard.bulk.close();
+        }
+    }
+}
+
+/// The running threads. They stop when this is dropped.
+pub(crate) struct Threads {
+    lanes: Arc<Lanes>,
+    handles: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Threads {
+    /// Returns once the ports are free, unless it is a lane that asks.
+    pub fn stop(&self) {
+        self.lanes.close();
+        let handles = std::mem::take(&mut *self.handles.lock().unwrap_or_else(PoisonError::into_inner));
+        for handle in handles.into_iter().filter(|handle| handle.thread().id() != thread::current().id()) {
+            // A lane that panicked has said so already.
+            let _ = handle.join();
+        }
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        role: Role,
+        run: impl FnOnce() + Send + 'static,
+    ) -> Result<(), BindError> {
+        /// If one lane fails, the endpoint closes: its calls end, rather than hang.
+        struct CloseAfter(Arc<Lanes>);
+        impl Drop for CloseAfter {
+            fn drop(&mut self) {
+                self.0.close();
+            }
+        }
+        let lanes = CloseAfter(self.lanes.clone());
+        let handle = thread::Builder::new().name(name.into()).spawn(move || {
+            (lanes.0.settings.on_thread_start)(role);
+            lanebreak_udp::tighten_timers();
+            run();
+            drop(lanes);
+        });
+        self.handles
+            .get_mut()
+            .unwrap_or_else(PoisonError::into_inner)
+            .push(handle.map_err(BindError::Threads)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Binds the sockets and starts the threads.
+pub(crate) fn start(
+    address: SocketAddr,
+    settings: Settings,
+    keys: &Keys,
+    routes: &Routes,
+) -> Result<(Arc<Lanes>, Threads), BindError> {
+    let sockets = sockets::bind(address, &settings)?;
+    let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2));
+    let to_trim = shelves.clone();
+    let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
+        .map_err(BindError::Threads)?;
+    let lanes = Arc::new(Lanes {
+        address: sockets[0].0.local_addr(),
+        shards: sockets
+            .iter()
+            .map(|_| Shard::new())
+            .collect::<io::Result<_>>()
+            .map_err(BindError::Threads)?,
+        settings,
+        clock: Clock::start(),
+        workers,
+        queue: Arc::default(),
+    });
+    let mut threads = Threads { lanes: lanes.clone(), handles: Mutex::default() };
+    for (index, (express, bulk)) in sockets.into_iter().enumerate() {
+        let express = ExpressLane::new(lanes.clone(), index, express, keys.clone(), routes.clone());
+        let bulk =
+            BulkLane::new(lanes.clone(), index, bulk, Pool::new(shelves.clone(), lanes.workers.clone()));
+        threads.spawn("lb-express", Role::Express(index), move || express.run())?;
+        threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;
+    }
+    Ok((lanes, threads))
+}

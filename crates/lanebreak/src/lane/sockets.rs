@@ -1,0 +1,44 @@
+//! Binds an endpoint's two ports.
+
+use std::io;
+use std::net::SocketAddr;
+
+use lanebreak_proto::bulk_address;
+use lanebreak_udp::{Options, Socket};
+
+use crate::BindError;
+use crate::builder::Settings;
+
+const BUFFER_BYTES: usize = 4 << 20;
+/// Small, so that a full NIC pushes back on the bulk lane before short calls have much to wait behind.
+const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
+/// How many free ports to try for one whose neighbour is free too.
+const TRIES: usize = 64;
+
+/// An express and a bulk socket for each shard.
+pub(super) fn bind(address: SocketAddr, settings: &Settings) -> Result<Vec<(Socket, Socket)>, BindError> {
+    let mut bound = bind_pair(address, settings);
+    for _ in 0..if address.port() == 0 { TRIES } else { 0 } {
+        bound = bound.or_else(|_| bind_pair(address, settings));
+    }
+    bound
+}
+
+fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<Vec<(Socket, Socket)>, BindError> {
+    let group = |address: SocketAddr, send_buffer_bytes, port_offset| {
+        let options = Options {
+            receive_buffer_bytes: BUFFER_BYTES,
+            send_buffer_bytes,
+            offloads: settings.offloads,
+            ..Options::default()
+        };
+        Socket::bind_group(address, &options, settings.lane_threads, port_offset)
+            .map_err(|source| BindError::Socket { address, source })
+    };
+    let express = group(address, BUFFER_BYTES, 0)?;
+    let address = express[0].local_addr();
+    if address.port() == u16::MAX {
+        return Err(BindError::Socket { address, source: io::ErrorKind::AddrNotAvailable.into() });
+    }
+    Ok(express.into_iter().zip(group(bulk_address(address), BULK_SEND_BUFFER_BYTES, 1)?).collect())
+}

@@ -1,0 +1,97 @@
+//! What both lanes do around their socket: send, wait for work, and publish their numbers.
+
+use std::io;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use lanebreak_proto::{MAX_BATCH_BYTES, Priority, Time, Transmit};
+use lanebreak_udp::{Ecn, Envelope, Socket};
+
+use super::Mailbox;
+use crate::{Polling, Stats};
+
+/// How long a lane polls after its last work before it sleeps: a few round trips, or the gaps in steady traffic.
+const POLL_FOR: Duration = Duration::from_micros(150);
+/// Waking takes about this long, so a nearer timer is polled for.
+const WAKING: Duration = Duration::from_micros(20);
+const PUBLISH_EVERY: Duration = Duration::from_millis(1);
+
+pub(super) struct Wire {
+    pub socket: Socket,
+    /// Where the protocol writes what it sends.
+    pub buffer: Box<[u8; MAX_BATCH_BYTES]>,
+    dscp: [u8; Priority::COUNT],
+    polling: Polling,
+    worked_at: Time,
+    /// When the published numbers should next be brought up to date, if they are stale.
+    publish_at: Option<Time>,
+    failed_sends: u64,
+}
+
+impl Wire {
+    pub fn new(socket: Socket, dscp: [u8; Priority::COUNT], polling: Polling) -> Self {
+        let buffer = Box::new([0; MAX_BATCH_BYTES]);
+        Self { socket, buffer, dscp, polling, worked_at: Time(0), publish_at: None, failed_sends: 0 }
+    }
+
+    /// Sends from the buffer. Returns `false` if the socket is full. Any other failure is as good as a loss.
+    pub fn send(&mut self, transmit: &Transmit) -> bool {
+        let envelope = Envelope {
+            to: transmit.to,
+            from: None,
+            segment_bytes: transmit.segment_bytes,
+            dscp: self.dscp[transmit.priority.level()],
+            ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
+        };
+        match self.socket.send(&envelope, &self.buffer[..transmit.bytes]) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+            Err(_) => self.failed_sends += 1,
+            Ok(()) => {}
+        }
+        true
+    }
+
+    pub fn worked(&mut self, now: Time) {
+        self.worked_at = now;
+        self.changed(now);
+    }
+
+    /// The lane's numbers may have changed, though there is no reason to expect more work soon.
+    pub fn changed(&mut self, now: Time) {
+        self.publish_at.get_or_insert(now + PUBLISH_EVERY);
+    }
+
+    /// Publishes the lane's numbers if it is time to, and nobody is reading them.
+    pub fn publish(&mut self, now: Time, place: &Mutex<Stats>, stats: impl FnOnce() -> Stats) {
+        if self.publish_at.is_some_and(|at| now >= at)
+            && let Ok(mut place) = place.try_lock()
+        {
+            *place = Stats {
+                kernel_drops: self.socket.kernel_drops(),
+                failed_sends: self.failed_sends,
+                ..stats()
+            };
+            self.publish_at = None;
+        }
+    }
+
+    /// Ends a turn that found nothing to do. `due` gives the lane's next timer; `blocked` is whether a send waits.
+    pub fn rest<T>(
+        &mut self,
+        now: Time,
+        mailbox: &Mailbox<T>,
+        blocked: bool,
+        due: impl FnOnce() -> Option<Time>,
+    ) {
+        match self.polling {
+            Polling::Forever => {}
+            Polling::Briefly if now >= self.worked_at + POLL_FOR => {
+                let left = due().into_iter().chain(self.publish_at).min().map(|at| at - now);
+                if left.is_none_or(|left| left > WAKING) {
+                    mailbox.sleep(&self.socket, blocked, left);
+                }
+            }
+            Polling::Briefly | Polling::Yielding => std::thread::yield_now(),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Lanebreak keeps short calls fast while large transfers flood the same hosts.
+//!
+//! An [`Endpoint`] both calls and serves. Every call ends within two seconds, runs at most once, and delivers its
+//! messages whole or not at all. A [`CallError`] says whether the handler ran.
+//!
+//! ```
+//! use lanebreak::{Endpoint, Handler, Key};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let key = Key::generate();
+//! let server = Endpoint::builder()
+//!     .keys(key.clone())
+//!     .handle("echo", Handler::inline(|request| Ok(request.into_body())))
+//!     .bind("127.0.0.1:0")?;
+//!
+//! let client = Endpoint::builder().keys(key).bind("127.0.0.1:0")?;
+//! let response = client.call(server.address(), "echo", "hello").wait()?; // or `.await?`
+//! assert_eq!(response, "hello");
+//! # Ok(()) }
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod builder;
+mod call;
+mod clock;
+mod endpoint;
+mod error;
+mod lane;
+mod memory;
+mod names;
+mod recycler;
+mod serve;
+mod slot;
+mod stats;
+mod step;
+mod wait;
+mod workers;
+
+pub use bytes::Bytes;
+pub use lanebreak_proto::{
+    Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
+    ParseKeyError, Refusal, Stall, Tuning,
+};
+
+pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role, read_keys};
+pub use self::call::Call;
+pub use self::endpoint::Endpoint;
+pub use self::error::{BindError, CallError, HandlerError};
+pub use self::names::{Peer, ToPeer};
+pub use self::serve::{Handler, Request, Responder};
+pub use self::stats::Stats;
+pub use self::step::Step;

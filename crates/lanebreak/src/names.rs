@@ -1,0 +1,218 @@
+//! Peers by name. Lookups run on workers, never on a lane or the calling thread, and never outlast a call's deadline.
+//!
+//! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and moves on.
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
+use std::time::Duration;
+
+use crossbeam_channel::RecvTimeoutError;
+use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Outcome, Refusal, Time};
+
+use crate::CallError;
+use crate::lane::Lanes;
+use crate::slot::{Ending, Slot};
+
+/// An address that works is looked up again in the background after this long.
+const REFRESH_AFTER: Duration = Duration::from_secs(30);
+/// How often calls that wait for a lookup are checked for their deadlines.
+const CHECK_EVERY: Duration = Duration::from_millis(5);
+const MAX_NAMES: usize = 65_536;
+
+/// Whom to call.
+#[derive(Clone, Copy, Debug)]
+pub enum Peer<'a> {
+    /// The address of its endpoint.
+    Address(SocketAddr),
+    /// `HOST:PORT`.
+    Name(&'a str),
+}
+
+/// Anything that names a peer: a [`SocketAddr`], or text.
+pub trait ToPeer {
+    /// The peer that this names.
+    fn to_peer(&self) -> Peer<'_>;
+}
+
+impl ToPeer for SocketAddr {
+    fn to_peer(&self) -> Peer<'_> {
+        Peer::Address(*self)
+    }
+}
+
+impl ToPeer for str {
+    fn to_peer(&self) -> Peer<'_> {
+        self.parse().map_or(Peer::Name(self), Peer::Address)
+    }
+}
+
+impl ToPeer for String {
+    fn to_peer(&self) -> Peer<'_> {
+        self.as_str().to_peer()
+    }
+}
+
+impl<P: ToPeer + ?Sized> ToPeer for &P {
+    fn to_peer(&self) -> Peer<'_> {
+        (**self).to_peer()
+    }
+}
+
+pub(crate) struct Names {
+    lanes: Arc<Lanes>,
+    known: RwLock<HashMap<Box<str>, Arc<Name>>>,
+}
+
+pub(crate) struct Name {
+    text: Box<str>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// With when it was looked up.
+    address: Option<(SocketAddr, Time)>,
+    failed: Option<SocketAddr>,
+    looking: bool,
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    call: Option<NewCall>,
+    ending: Ending,
+    deadline: Time,
+}
+
+impl Names {
+    pub fn new(lanes: Arc<Lanes>) -> Self {
+        Self { lanes, known: RwLock::default() }
+    }
+
+    /// Gets a call to the lane that serves `peer`, now or once its name is resolved.
+    pub fn route(&self, peer: Peer<'_>, call: Option<NewCall>, slot: Arc<Slot>) -> Option<Arc<Name>> {
+        let ending = Ending::new(slot, None);
+        let name = match peer {
+            Peer::Address(address) => {
+                self.lanes.submit(address, call, ending);
+                return None;
+            }
+            Peer::Name(text) => self.name(text),
+        };
+        let now = self.lanes.clock.now();
+        let mut state = name.state();
+        if state.address.is_none_or(|(_, at)| now > at + REFRESH_AFTER)
+            && !std::mem::replace(&mut state.looking, true)
+        {
+            let (name, lanes) = (name.clone(), self.lanes.clone());
+            self.lanes.workers.run(move || name.refresh(&lanes));
+        }
+        match state.address {
+            Some((address, _)) => self.lanes.submit(address, call, ending),
+            None => {
+                let deadline = now + call.as_ref().map_or(MAX_TIMEOUT, |call| call.timeout);
+                state.waiting.push(Waiting { call, ending, deadline });
+            }
+        }
+        drop(state);
+        Some(name)
+    }
+
+    fn name(&self, text: &str) -> Arc<Name> {
+        if let Some(name) = self.known.read().unwrap_or_else(PoisonError::into_inner).get(text) {
+            return name.clone();
+        }
+        let mut known = self.known.write().unwrap_or_else(PoisonError::into_inner);
+        if known.len() >= MAX_NAMES {
+            known.clear();
+        }
+        known
+            .entry(text.into())
+            .or_insert_with(|| Arc::new(Name { text: text.into(), state: Mutex::default() }))
+            .clone()
+    }
+
+    pub fn look_up(&self, text: &str) -> Result<Vec<SocketAddr>, CallError> {
+        look_up(text, &self.lanes).map_err(|failure| CallError { peer: None, failure })
+    }
+}
+
+impl Name {
+    /// Learns that a call by this name failed.
+    pub fn report(&self, error: &CallError) {
+        let peer_is_gone = error.outcome() == Outcome::Unknown
+            || matches!(
+                error.failure,
+                Failure::NotExecuted(Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch)
+            );
+        let mut state = self.state();
+        if state.address.take_if(|(address, _)| peer_is_gone && error.peer == Some(*address)).is_some() {
+            state.failed = error.peer;
+        }
+    }
+
+    fn refresh(&self, lanes: &Arc<Lanes>) {
+        // The system's resolver cannot be given a deadline, so one worker waits for it and this one watches the clock.
+        let (sender, answer) = crossbeam_channel::bounded(1);
+        let (text, for_lookup) = (self.text.clone(), lanes.clone());
+        lanes.workers.run(move || _ = sender.send(look_up(&text, &for_lookup)));
+        let found = loop {
+            match answer.recv_timeout(CHECK_EVERY) {
+                Ok(found) => break found,
+                Err(RecvTimeoutError::Disconnected) => {
+                    break Err(unresolved(&self.text, "the lookup failed"));
+                }
+                Err(RecvTimeoutError::Timeout) => self.expire(lanes.clock.now()),
+            }
+        };
+        let mut state = self.state();
+        let chosen = found.map(|addresses| state.choose(&addresses));
+        // If the lookup fails, an address that still works is kept.
+        let kept = chosen.as_ref().ok().copied().or(state.address.map(|(address, _)| address));
+        (state.address, state.looking) = (kept.map(|address| (address, lanes.clock.now())), false);
+        let waiting = std::mem::take(&mut state.waiting);
+        drop(state);
+        for Waiting { call, ending, .. } in waiting {
+            match &chosen {
+                Ok(address) => lanes.submit(*address, call, ending),
+                Err(failure) => ending.end(Err(failure.clone())),
+            }
+        }
+    }
+
+    fn expire(&self, now: Time) {
+        let late: Vec<_> = self.state().waiting.extract_if(.., |waiting| now >= waiting.deadline).collect();
+        late.into_iter()
+            .for_each(|waiting| waiting.ending.end(Err(unresolved(&self.text, "the lookup took too long"))));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    /// The present address if it is still listed, else the one after that which failed, else the first.
+    fn choose(&self, addresses: &[SocketAddr]) -> SocketAddr {
+        let position =
+            |wanted: Option<SocketAddr>| addresses.iter().position(|&address| Some(address) == wanted);
+        let present = position(self.address.map(|(address, _)| address));
+        addresses[present.or(position(self.failed).map(|failed| failed + 1)).unwrap_or(0) % addresses.len()]
+    }
+}
+
+/// The addresses of a name that this endpoint can reach, IPv4 first: at least one.
+fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Failure> {
+    let found = text.to_socket_addrs().map_err(|error| unresolved(text, &error.to_string()))?;
+    let mut addresses: Vec<_> = found.filter(|&address| lanes.can_reach(address)).collect();
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    if addresses.is_empty() {
+        Err(unresolved(text, "it has no address of this endpoint's IP version"))
+    } else {
+        Ok(addresses)
+    }
+}
+
+pub(crate) fn unresolved(peer: &str, why: &str) -> Failure {
+    Failure::NotExecuted(Refusal::Unresolved(format!("{peer}: {why}")))
+}

@@ -1,0 +1,70 @@
+//! The four ways to serve a method. They differ only in where the code runs.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Request, Responder};
+use crate::HandlerError;
+
+pub(super) type Reply = Result<Bytes, HandlerError>;
+pub(super) type Task = Pin<Box<dyn Future<Output = Reply> + Send>>;
+
+/// Code that serves a method. If it panics, only its own call fails.
+#[derive(Clone)]
+pub struct Handler(pub(super) Kind);
+
+#[derive(Clone)]
+pub(super) enum Kind {
+    Inline(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
+    Deferred(Arc<dyn Fn(Request, Responder) + Send + Sync>),
+    Blocking(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
+    Tokio(tokio::runtime::Handle, Arc<dyn Fn(Request) -> Task + Send + Sync>),
+}
+
+impl Handler {
+    /// Runs as a task of the current Tokio runtime. The task is dropped if its call is cancelled or runs out of time.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime, as `tokio::spawn` does.
+    pub fn tokio<F>(handler: impl Fn(Request) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Reply> + Send + 'static,
+    {
+        Self(Kind::Tokio(
+            tokio::runtime::Handle::current(),
+            Arc::new(move |request| Box::pin(handler(request))),
+        ))
+    }
+
+    /// Runs on a worker thread, where it may block.
+    pub fn blocking(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
+        Self(Kind::Blocking(Arc::new(handler)))
+    }
+
+    /// Runs in the express lane: the fastest, for work of a few microseconds that never blocks.
+    /// Every other short call waits for it. A long request goes to a worker instead.
+    pub fn inline(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
+        Self(Kind::Inline(Arc::new(handler)))
+    }
+
+    /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for a queue, an event
+    /// loop or an executor of your own.
+    pub fn deferred(handler: impl Fn(Request, Responder) + Send + Sync + 'static) -> Self {
+        Self(Kind::Deferred(Arc::new(handler)))
+    }
+}
+
+impl fmt::Debug for Handler {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.0 {
+            Kind::Inline(_) => "Handler::inline",
+            Kind::Deferred(_) => "Handler::deferred",
+            Kind::Blocking(_) => "Handler::blocking",
+            Kind::Tokio(..) => "Handler::tokio",
+        })
+    }
+}

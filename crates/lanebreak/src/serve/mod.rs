@@ -1,0 +1,9 @@
+//! Serving: handlers, what they are given, and how a request reaches one.
+
+mod dispatch;
+mod handler;
+mod request;
+
+pub(crate) use self::dispatch::{Dispatcher, Queue, Routes};
+pub use self::handler::Handler;
+pub use self::request::{Request, Responder};

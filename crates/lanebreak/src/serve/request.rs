@@ -1,0 +1,131 @@
+//! What a handler is given: the request, and for some the duty to answer it.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use atomic_waker::AtomicWaker;
+use bytes::Bytes;
+use lanebreak_proto::{Answer, Method, RequestId, Verdict};
+
+use super::handler::Reply;
+use crate::lane::{Command, Mailbox};
+
+/// Set when the caller no longer wants the answer.
+#[derive(Debug, Default)]
+pub(super) struct Cancellation {
+    cancelled: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl Cancellation {
+    pub fn set(&self) {
+        self.cancelled.store(true, Release);
+        self.waker.wake();
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.cancelled.load(Acquire)
+    }
+}
+
+/// A whole request.
+#[derive(Debug)]
+pub struct Request {
+    pub(super) method: Method,
+    pub(super) peer: SocketAddr,
+    pub(super) body: Bytes,
+    pub(super) deadline: Instant,
+    /// `None` for a handler that will have returned before the lane could hear of one.
+    pub(super) cancellation: Option<Arc<Cancellation>>,
+}
+
+impl Request {
+    /// The method that was called.
+    pub fn method(&self) -> Method {
+        self.method
+    }
+
+    /// The address of the caller's endpoint.
+    pub fn peer(&self) -> SocketAddr {
+        self.peer
+    }
+
+    /// The request's bytes.
+    pub fn body(&self) -> &Bytes {
+        &self.body
+    }
+
+    /// The request's bytes, to keep.
+    pub fn into_body(self) -> Bytes {
+        self.body
+    }
+
+    /// When the caller stops waiting.
+    pub fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then.
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.as_ref().is_some_and(|cancellation| cancellation.is_set())
+            || Instant::now() >= self.deadline
+    }
+}
+
+/// The duty to answer one request. Dropping it fails the call as a panic would.
+pub struct Responder {
+    pub(super) id: RequestId,
+    pub(super) lane: Arc<Mailbox<Command>>,
+    pub(super) cancellation: Arc<Cancellation>,
+    /// What to say if this is dropped. `None` once something has been said.
+    pub(super) unanswered: Option<Verdict>,
+}
+
+impl Responder {
+    /// Gives the response, or the handler's error.
+    pub fn respond(mut self, reply: Reply) {
+        self.answer(to_answer(reply));
+    }
+
+    /// Whether the caller has cancelled or given up.
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_set()
+    }
+
+    /// Ready once the caller has cancelled or given up.
+    pub fn poll_cancelled(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.cancellation.waker.register(context.waker());
+        if self.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    pub(super) fn answer(&mut self, answer: Answer) {
+        if self.unanswered.take().is_some() {
+            self.lane.post(Command::Answer(self.id, answer));
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.cancellation.waker.take();
+        if let Some(verdict) = self.unanswered {
+            let stopped = verdict == Verdict::Panicked && self.is_cancelled() && !std::thread::panicking();
+            self.answer(Answer::Verdict(if stopped { Verdict::Interrupted } else { verdict }));
+        }
+    }
+}
+
+impl fmt::Debug for Responder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Responder").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+pub(super) fn to_answer(reply: Reply) -> Answer {
+    reply.map_or_else(|error| Answer::Error(error.to_string()), Answer::Response)
+}

@@ -1,0 +1,83 @@
+//! Threads for whatever must not run in a lane: blocking handlers, name lookups, large buffers.
+//!
+//! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job starts the
+//! next idle one itself, so a lane never waits for a thread to be made.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+
+use crate::Role;
+use crate::builder::Hook;
+
+const MAX_THREADS: usize = 512;
+/// After this long with no job a worker ends, unless it is the last.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// The workers end when the last clone of this has gone.
+#[derive(Clone)]
+pub(crate) struct Workers(Sender<Job>);
+
+struct Crew {
+    jobs: Receiver<Job>,
+    threads: AtomicUsize,
+    idle: AtomicUsize,
+    on_start: Hook<Role>,
+    on_idle: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Workers {
+    /// `on_idle` runs now and then while there are no jobs.
+    pub fn start(on_start: Hook<Role>, on_idle: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+        let (sender, jobs) = crossbeam_channel::unbounded();
+        let crew = Crew { jobs, threads: 0.into(), idle: 0.into(), on_start, on_idle: Box::new(on_idle) };
+        Arc::new(crew).hire()?;
+        Ok(Self(sender))
+    }
+
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+        // The last worker stays for as long as there is a sender.
+        let _ = self.0.send(Box::new(job));
+    }
+}
+
+impl Crew {
+    fn hire(self: Arc<Self>) -> io::Result<()> {
+        let counts = [&self.threads, &self.idle];
+        counts.iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
+        let crew = self.clone();
+        let spawned = std::thread::Builder::new().name("lb-worker".into()).spawn(move || crew.work());
+        spawned.map(drop).inspect_err(|_| counts.iter().for_each(|count| _ = count.fetch_sub(1, SeqCst)))
+    }
+
+    fn work(self: Arc<Self>) {
+        (self.on_start)(Role::Worker);
+        loop {
+            match self.jobs.recv_timeout(IDLE_AFTER) {
+                Ok(job) => {
+                    if self.idle.fetch_sub(1, SeqCst) == 1 && self.threads.load(SeqCst) < MAX_THREADS {
+                        // If the system has no more threads to give, jobs wait for those that there are.
+                        let _ = self.clone().hire();
+                    }
+                    let _ = catch_unwind(AssertUnwindSafe(job));
+                    self.idle.fetch_add(1, SeqCst);
+                }
+                Err(RecvTimeoutError::Timeout) => {
+                    if self.idle.fetch_update(SeqCst, SeqCst, |idle| (idle > 1).then(|| idle - 1)).is_ok() {
+                        self.threads.fetch_sub(1, SeqCst);
+                        return;
+                    }
+                    (self.on_idle)();
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+use std::sync::mpsc;
+
+use lanebreak::{Failure, Fault, MAX_MESSAGE_BYTES, Refusal};
+
+use crate::*;
+
+const LENGTHS: [usize; 8] = [0, 1, 100, 2_048, 8_192, 8_193, 300_000, 5_000_000];
+
+fn echoes_every_length(client: &Endpoint, server: impl lanebreak::ToPeer) {
+    for length in LENGTHS {
+        assert!(client.call(&server, "echo", payload(length)).wait().unwrap() == payload(length), "{length}");
+    }
+}
+
+#[test]
+fn messages_of_any_length_come_back_whole() {
+    let server = bind(echo_builder());
+    echoes_every_length(&bind(builder()), server.address());
+    echoes_every_length(&server, server.address());
+}
+
+#[test]
+fn calls_work_without_offloads_or_keys_and_between_different_mtus() {
+    let server = bind(echo_builder().without_keys().without_offloads().mtu(9_000));
+    for client in [builder().mtu(576), builder().mtu(9_000), builder().without_offloads()] {
+        echoes_every_length(&bind(client.without_keys()), server.address());
+    }
+}
+
+#[test]
+fn a_dual_stack_server_serves_both_ip_versions() {
+    let Ok(v6_client) = builder().bind("[::1]:0") else { return eprintln!("skipped: this host has no IPv6") };
+    let server = echo_builder().bind("[::]:0").unwrap();
+    let port = server.address().port();
+    echoes_every_length(&v6_client, format!("[::1]:{port}"));
+    echoes_every_length(&bind(builder()), format!("127.0.0.1:{port}"));
+}
+
+#[test]
+fn several_lane_threads_serve_and_call_many_peers() {
+    let hub = bind(echo_builder().lane_threads(4));
+    let peers: Vec<_> = (0..8).map(|_| bind(echo_builder())).collect();
+    for length in [100, 400_000] {
+        let outward = hub.step(peers.iter().map(|peer| (peer.address(), "echo", payload(length))));
+        let inward: lanebreak::Step =
+            peers.iter().map(|peer| peer.call(hub.address(), "echo", payload(length))).collect();
+        assert!(outward.wait().into_iter().chain(inward.wait()).all(|result| result == Ok(payload(length))));
+    }
+}
+
+#[tokio::test]
+async fn a_step_gives_every_result_in_order_even_if_some_fail() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let method = |i| if i == 5 { "absent" } else { "echo" };
+    let results = client.step((0..2_000).map(|i| (server.address(), method(i), payload(i)))).await;
+    for (i, result) in results.into_iter().enumerate() {
+        let expected =
+            if i == 5 { Err(Failure::NotExecuted(Refusal::UnknownMethod)) } else { Ok(payload(i)) };
+        assert_eq!(result.map_err(|error| error.failure), expected);
+    }
+}
+
+#[test]
+fn a_peer_can_be_called_by_name() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let name = format!("localhost:{}", server.address().port());
+    echoes_every_length(&client, &name);
+    assert_eq!(client.resolve(&name).unwrap(), [server.address()]);
+}
+
+#[test]
+fn bad_calls_get_clear_errors_and_harm_no_other() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let good = client.call(server.address(), "echo", payload(3_000_000));
+    for peer in ["no-port", "no-such-host.invalid:7400", "[::1]:7400", "127.0.0.1:0"] {
+        let error = client.call(peer, "echo", "").wait().unwrap_err();
+        assert!(matches!(error.failure, Failure::NotExecuted(Refusal::Unresolved(_))), "{error}");
+        assert!(error.to_string().contains(peer), "{error}");
+    }
+    let oversized = client.call(server.address(), "echo", vec![0; MAX_MESSAGE_BYTES + 1]).wait().unwrap_err();
+    assert_eq!(oversized.failure, Failure::NotExecuted(Refusal::TooLarge));
+    let unknown = client.call(server.address(), "absent", payload(3_000_000)).wait().unwrap_err();
+    assert_eq!(
+        (unknown.peer, unknown.failure),
+        (Some(server.address()), Failure::NotExecuted(Refusal::UnknownMethod))
+    );
+    assert!(good.wait().is_ok());
+}
+
+#[test]
+fn a_response_can_go_into_the_callers_own_buffer() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let mut buffer = vec![0; 5_000_000];
+    let place = buffer.as_ptr();
+    for length in LENGTHS {
+        let filled;
+        (buffer, filled) =
+            client.call_into(server.address(), "echo", payload(length), buffer).wait().unwrap();
+        assert!(buffer[..filled] == payload(length) && buffer.as_ptr() == place);
+    }
+    let error = client.call_into(server.address(), "echo", payload(11), [0; 10]).wait().unwrap_err();
+    assert_eq!(error.failure, Failure::Executed(Fault::ResponseTooLarge));
+}
+
+#[test]
+fn a_one_way_message_is_delivered_without_waiting_for_its_handler() {
+    let (sender, received) = mpsc::sync_channel(0);
+    let handler =
+        Handler::blocking(move |request| Ok(sender.send(request.into_body()).map(|()| "ignored".into())?));
+    let (server, client) = (bind(builder().handle("note", handler)), bind(builder()));
+    client.send(server.address(), "note", "waited for").wait().unwrap();
+    assert_eq!(received.recv().unwrap(), "waited for");
+    client.send(server.address(), "note", "dropped");
+    assert_eq!(received.recv().unwrap(), "dropped");
+}

@@ -1,0 +1,108 @@
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+
+use lanebreak::{Doubt, Failure, Fault, Method, Refusal};
+
+use crate::*;
+
+fn every_kind(reply: fn(Bytes) -> Result<Bytes, lanebreak::HandlerError>) -> [Handler; 4] {
+    [
+        Handler::inline(move |request| reply(request.into_body())),
+        Handler::blocking(move |request| reply(request.into_body())),
+        Handler::tokio(move |request| async move { reply(request.into_body()) }),
+        Handler::deferred(move |request, responder| responder.respond(reply(request.into_body()))),
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_kind_of_handler_can_answer_fail_and_panic_without_harm() {
+    let client = bind(builder());
+    for handler in every_kind(|body| match body[0] {
+        0 => Ok(body),
+        1 => Err("no such shard".into()),
+        _ => panic!("as the test intends"),
+    }) {
+        let server = bind(builder().handle_others(handler));
+        for length in [10, 100_000] {
+            let call = async |byte| {
+                client
+                    .call(server.address(), Method(9), vec![byte; length])
+                    .await
+                    .map_err(|error| error.failure)
+            };
+            assert_eq!(call(2).await, Err(Failure::Executed(Fault::Panicked)));
+            assert_eq!(call(1).await, Err(Failure::Executed(Fault::Handler("no such shard".into()))));
+            assert_eq!(call(0).await, Ok(vec![0; length].into()));
+        }
+    }
+}
+
+#[test]
+fn slow_blocking_handlers_delay_no_other_call_and_see_their_cancellation() {
+    let running = Arc::new(AtomicUsize::new(0));
+    let count = running.clone();
+    let slow = Handler::blocking(move |request| {
+        count.fetch_add(1, SeqCst);
+        eventually("the cancellation", || request.is_cancelled());
+        count.fetch_sub(1, SeqCst);
+        Ok(Bytes::new())
+    });
+    let server =
+        bind(builder().handle("slow", slow).handle("quick", Handler::blocking(|_| Ok("done".into()))));
+    let client = bind(builder());
+    let step = client.step((0..20).map(|_| (server.address(), "slow", "")));
+    eventually("all of them run at once", || running.load(SeqCst) == 20);
+    assert_eq!(client.call(server.address(), "quick", "").wait().unwrap(), "done");
+    drop(step);
+    eventually("all of them stop", || running.load(SeqCst) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancelling_a_call_drops_its_task_and_says_that_it_ran() {
+    let (started, mut has_started) = tokio::sync::mpsc::unbounded_channel();
+    let handler = Handler::tokio(move |_| {
+        started.send(()).unwrap();
+        std::future::pending()
+    });
+    let (server, client) = (bind(builder().handle("hang", handler)), bind(builder()));
+    let call = client.call(server.address(), "hang", "");
+    has_started.recv().await;
+    call.cancel();
+    assert_eq!(call.await.unwrap_err().failure, Failure::Executed(Fault::Interrupted));
+}
+
+#[test]
+fn a_full_queue_refuses_and_a_request_that_outwaits_its_caller_never_starts() {
+    // Nothing drives this runtime, so its tasks wait.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (ran, has_run) = mpsc::channel();
+    let handler = runtime.block_on(async {
+        Handler::tokio(move |_| std::future::ready(ran.send(()).map(|()| Bytes::new()).map_err(Into::into)))
+    });
+    let (server, client) = (bind(builder().handle("work", handler).handler_queue(3)), bind(builder()));
+    let results = client
+        .with_timeout(Duration::from_millis(800))
+        .step((0..5).map(|_| (server.address(), "work", "")))
+        .wait();
+    let failures: Vec<_> = results.into_iter().map(|result| result.unwrap_err().failure).collect();
+    assert!(
+        failures[..3].iter().all(|failure| *failure == Failure::Unknown(Doubt::TimedOut)),
+        "{failures:?}"
+    );
+    assert!(
+        failures[3..]
+            .iter()
+            .all(|failure| matches!(failure, Failure::NotExecuted(Refusal::Overloaded { .. })))
+    );
+
+    eventually("the server hears", || server.stats().unfinished_calls == 0);
+    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
+    assert!(has_run.try_recv().is_err());
+}
+
+#[test]
+fn a_handler_can_be_added_to_a_running_endpoint() {
+    let (server, client) = (bind(builder()), bind(builder()));
+    server.handle("who", Handler::inline(|request| Ok(request.peer().to_string().into())));
+    assert_eq!(client.call(server.address(), "who", "").wait().unwrap(), client.address().to_string());
+}

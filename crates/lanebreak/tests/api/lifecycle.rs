@@ -1,0 +1,88 @@
+use std::sync::mpsc;
+
+use lanebreak::{BindError, Doubt, Failure, Refusal, Responder};
+
+use crate::*;
+
+/// A server whose `hold` calls are answered by whoever takes their responders.
+fn holding_server() -> (Endpoint, mpsc::Receiver<Responder>) {
+    let (sender, responders) = mpsc::channel();
+    (
+        bind(
+            echo_builder()
+                .handle("hold", Handler::deferred(move |_, responder| sender.send(responder).unwrap())),
+        ),
+        responders,
+    )
+}
+
+#[test]
+fn bad_settings_and_taken_ports_get_clear_errors() {
+    for bad in
+        [builder().mtu(100), builder().lane_threads(0), builder().dscp([64; 8]), builder().link_gbps(-1.0)]
+    {
+        assert!(matches!(bad.bind("127.0.0.1:0"), Err(BindError::Setting(_))));
+    }
+    assert!(matches!(builder().bind("nonsense"), Err(BindError::Address(_))));
+    assert!(matches!(lanebreak::read_keys("/no/such/file"), Err(BindError::KeyFile { .. })));
+    let taken = bind(builder());
+    let error = builder().bind(taken.address()).unwrap_err();
+    assert!(error.to_string().contains(&taken.address().to_string()), "{error}");
+    if std::env::var_os(lanebreak::KEY_FILE_VARIABLE).is_none() {
+        assert!(matches!(Endpoint::builder().bind("127.0.0.1:0"), Err(BindError::NoKey)));
+    }
+}
+
+#[test]
+fn closing_an_endpoint_ends_its_calls_and_refuses_new_ones() {
+    let ((server, responders), client) = (holding_server(), bind(builder()));
+    let call = client.call(server.address(), "hold", "");
+    let responder = responders.recv().unwrap();
+    client.close();
+    assert_eq!(call.wait().unwrap_err().failure, Failure::Unknown(Doubt::Closed));
+    assert_eq!(
+        client.call(server.address(), "echo", "").wait().unwrap_err().failure,
+        Failure::NotExecuted(Refusal::Closed)
+    );
+    eventually("the handler is told", || responder.is_cancelled());
+}
+
+#[test]
+fn a_restart_ends_the_calls_it_cut_off_as_unknown_and_the_next_succeeds() {
+    let ((server, responders), client) = (holding_server(), bind(builder()));
+    let address = server.address();
+    let call = client.call(address, "hold", "");
+    let _responder = responders.recv().unwrap();
+    drop(server);
+    let _server = echo_builder().bind(address).unwrap();
+    assert_eq!(call.wait().unwrap_err().failure, Failure::Unknown(Doubt::SessionLost));
+    assert_eq!(client.call(address, "echo", "again").wait().unwrap(), "again");
+}
+
+#[test]
+fn a_draining_server_finishes_what_it_has_begun() {
+    let ((server, responders), client) = (holding_server(), bind(builder()));
+    let begun = client.call(server.address(), "hold", "");
+    let responder = responders.recv().unwrap();
+    let mut drains = server.drain().into_calls();
+    assert_eq!(
+        client.call(server.address(), "echo", "").wait().unwrap_err().failure,
+        Failure::NotExecuted(Refusal::Draining)
+    );
+    assert!(drains[0].try_result().is_none());
+    responder.respond(Ok(payload(2_000_000)));
+    drains.remove(0).wait().unwrap();
+    drop(server);
+    assert!(begun.wait() == Ok(payload(2_000_000)));
+}
+
+#[test]
+fn a_wrong_key_is_named_in_the_error() {
+    let (server, client) = (bind(echo_builder()), bind(builder().keys(Key::generate())));
+    let error = client
+        .with_timeout(Duration::from_millis(500))
+        .call(server.address(), "echo", "")
+        .wait()
+        .unwrap_err();
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::KeyMismatch));
+}

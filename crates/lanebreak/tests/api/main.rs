@@ -1,0 +1,34 @@
+//! The public API, between real endpoints on loopback.
+
+mod calls;
+mod handlers;
+mod lifecycle;
+
+use std::time::{Duration, Instant};
+
+use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
+
+fn builder() -> Builder {
+    Endpoint::builder().keys(Key::from([7; 32]))
+}
+
+fn echo_builder() -> Builder {
+    builder().handle("echo", Handler::inline(|request| Ok(request.into_body())))
+}
+
+fn bind(builder: Builder) -> Endpoint {
+    builder.bind("127.0.0.1:0").unwrap()
+}
+
+fn payload(length: usize) -> Bytes {
+    (0..length).map(|i| (i.wrapping_mul(0x9e37_79b9) >> 13) as u8 ^ length as u8).collect()
+}
+
+/// Waits for something that another thread is about to do.
+fn eventually(what: &str, happened: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !happened() {
+        assert!(began.elapsed() < Duration::from_secs(10), "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

@@ -1,0 +1,48 @@
+//! What an endpoint must not spend. A file of its own, because these look at the whole process.
+
+use std::alloc::System;
+use std::time::Duration;
+
+use lanebreak::{Bytes, Endpoint, Handler, Key};
+use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+
+#[global_allocator]
+static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+/// The time that all of this process's threads have spent running.
+fn cpu_time() -> Duration {
+    let threads = std::fs::read_dir("/proc/self/task").unwrap();
+    let stats =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("schedstat")).ok());
+    stats.map(|stat| Duration::from_nanos(stat.split(' ').next().unwrap().parse().unwrap())).sum()
+}
+
+#[test]
+fn steady_short_calls_allocate_nothing_and_an_idle_endpoint_sleeps() {
+    let builder = || Endpoint::builder().keys(Key::from([7; 32]));
+    let server = builder()
+        .handle("inline", Handler::inline(|request| Ok(request.into_body())))
+        .handle(
+            "deferred",
+            Handler::deferred(|request, responder| responder.respond(Ok(request.into_body()))),
+        )
+        .bind("127.0.0.1:0")
+        .unwrap();
+    let client = builder().bind("127.0.0.1:0").unwrap();
+    let calls = |count| {
+        for i in 0..count {
+            let request = Bytes::from_static(&[5; 2_048]).slice(..[100, 512, 2_048][i % 3]);
+            client.call(server.address(), ["inline", "deferred"][i % 2], request).wait().unwrap();
+        }
+    };
+    calls(2_000);
+    let region = Region::new(ALLOCATOR);
+    calls(10_000);
+    // A hiccup may still grow a queue or a pool now and then. One allocation a call would make 10,000.
+    let allocations = region.change().allocations + region.change().reallocations;
+    assert!(allocations < 50, "{allocations}");
+
+    let before = cpu_time();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(cpu_time() - before < Duration::from_millis(10), "{:?}", cpu_time() - before);
+}
