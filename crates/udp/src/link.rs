@@ -35,13 +35,19 @@ pub fn link_of(local: IpAddr) -> Option<Link> {
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok()?;
     // SAFETY: a request holds only integers and raw pointers.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-    request.ifr_name.iter_mut().zip(name).for_each(|(to, from)| *to = from as _);
+    request.ifr_name.iter_mut().zip(&name).for_each(|(to, from)| *to = *from as _);
     // SAFETY: the call fills in `request`, after which `ifru_mtu` is its meaningful variant.
     let mtu = unsafe {
         check(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request)).ok()?;
         request.ifr_ifru.ifru_mtu
     };
-    Some(Link { mtu: mtu as usize, bits_per_second: speed(&socket, request) })
+    let bits_per_second = speed(&socket, request).filter(|_| is_hardware(&name));
+    Some(Link { mtu: mtu as usize, bits_per_second })
+}
+
+/// A veth or TUN device claims 10 Gbit/s whatever lies behind it, and pacing to that would be a limit.
+fn is_hardware(name: &[u8]) -> bool {
+    std::path::Path::new("/sys/class/net").join(&*String::from_utf8_lossy(name)).join("device").exists()
 }
 
 fn speed(socket: &socket2::Socket, mut request: libc::ifreq) -> Option<u64> {
