@@ -28,18 +28,27 @@ impl Arguments {
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
-        let options = Options {
-            transport: self.transport.to_string(),
-            seed: self.scenario.seed,
-            warm: self.scenario.warm,
-            no_priorities: self.scenario.no_priorities,
-            tun: self.tun || self.transport.needs_tun(),
-            sleeping_hosts: self.sleeping_hosts,
-        };
+        let usual = self.scenario.lab_options(self.transport);
+        let options = Options { tun: usual.tun || self.tun, sleeping_hosts: self.sleeping_hosts, ..usual };
         let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
         drop(machine);
         let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
         print!("{report}");
         Ok(report.exit_code().into())
+    }
+}
+
+impl ScenarioArguments {
+    /// How the lab runs this transport, unless it is told more.
+    pub fn lab_options(&self, transport: TransportName) -> Options {
+        Options {
+            transport: transport.to_string(),
+            host_environment: transport.environment(),
+            seed: self.seed,
+            warm: self.warm,
+            no_priorities: self.no_priorities,
+            tun: transport.needs_tun(),
+            sleeping_hosts: false,
+        }
     }
 }

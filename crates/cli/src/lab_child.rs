@@ -4,13 +4,17 @@ use std::fmt;
 use std::process::ExitCode;
 
 use clap::ValueEnum;
-use lanebreak_lab::{Child, Part};
+use lanebreak_lab::{Child, Classic, Lanebreak, Part};
 use lanebreak_peers::{Grpc, Quic, Tcp, TcpDscp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum TransportName {
-    /// Kernel TCP, with separate connections for short calls and bulk
+    /// Lanebreak, with keys on
     #[default]
+    Lanebreak,
+    /// An imitation of Homa: the same engine with Homa's default settings
+    Classic,
+    /// Kernel TCP, with separate connections for short calls and bulk
     Tcp,
     /// The same, with short calls in the top priority
     TcpDscp,
@@ -25,6 +29,10 @@ impl TransportName {
     pub fn needs_tun(self) -> bool {
         matches!(self, Self::Tcp | Self::TcpDscp | Self::Grpc)
     }
+
+    pub fn environment(self) -> &'static [(&'static str, &'static str)] {
+        if matches!(self, Self::Lanebreak | Self::Classic) { &[] } else { lanebreak_peers::ENVIRONMENT }
+    }
 }
 
 impl fmt::Display for TransportName {
@@ -35,15 +43,17 @@ impl fmt::Display for TransportName {
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    child: Child,
+    plan: String,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let never = match self.child.enter()? {
+        let never = match Child::enter(&self.plan)? {
             Part::Switch(switch) => switch.run()?,
             Part::Host(host) => {
                 match TransportName::from_str(&host.transport, false).map_err(anyhow::Error::msg)? {
+                    TransportName::Lanebreak => host.run::<Lanebreak>()?,
+                    TransportName::Classic => host.run::<Classic>()?,
                     TransportName::Tcp => host.run::<Tcp>()?,
                     TransportName::TcpDscp => host.run::<TcpDscp>()?,
                     TransportName::Grpc => host.run::<Grpc>()?,

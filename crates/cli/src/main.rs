@@ -1,6 +1,7 @@
 //! The `lanebreak` command. Each subcommand is one file, with its `Arguments` and a `run`.
 
 mod check;
+mod compare;
 mod interrupt;
 mod lab;
 mod lab_child;
@@ -20,6 +21,8 @@ enum Command {
     Lab(lab::Arguments),
     /// Judge a finished run again
     Check(check::Arguments),
+    /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
+    Compare(compare::Arguments),
     #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
     LabChild(lab_child::Arguments),
 }
@@ -28,6 +31,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Lab(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),
+        Command::Compare(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),
     };
     result.unwrap_or_else(|error| {

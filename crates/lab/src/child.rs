@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::io;
 use std::process::{self, Command};
-use std::str::FromStr;
 
 use lanebreak_switch::{Config, Role};
 use serde::{Deserialize, Serialize};
@@ -30,33 +29,27 @@ pub enum Part {
 }
 
 impl Child {
-    /// The program must pass the argument of this subcommand to [`Child::from_str`], and play the part.
+    /// The program must pass the argument of this subcommand to [`Child::enter`], and play the part.
     pub const SUBCOMMAND: &str = "lab-child";
 
-    pub(crate) fn spawn(part: Part, shared: &File) -> io::Result<Process> {
+    pub(crate) fn spawn(part: Part, shared: &File, environment: &[(&str, &str)]) -> io::Result<Process> {
         let plan = serde_json::to_string(&Self { lab_pid: process::id(), part })?;
         let mut command = Command::new(std::env::current_exe()?);
-        Process::spawn(command.args([Self::SUBCOMMAND, &plan]).stdin(shared.try_clone()?))
+        command.args([Self::SUBCOMMAND, &plan]).envs(environment.iter().copied());
+        Process::spawn(command.stdin(shared.try_clone()?))
     }
 
     /// Ties this process's life to the lab's, and returns its part.
-    pub fn enter(self) -> io::Result<Part> {
-        die_with_parent(self.lab_pid)?;
+    pub fn enter(plan: &str) -> io::Result<Part> {
+        let Self { lab_pid, part } = serde_json::from_str(plan)?;
+        die_with_parent(lab_pid)?;
         // A thread that panicked alone would leave a host half alive, and its calls hanging.
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             report(panic);
             process::abort();
         }));
-        Ok(self.part)
-    }
-}
-
-impl FromStr for Child {
-    type Err = serde_json::Error;
-
-    fn from_str(plan: &str) -> Result<Self, Self::Err> {
-        serde_json::from_str(plan)
+        Ok(part)
     }
 }
 

@@ -20,4 +20,4 @@ pub use conductor::{Interrupted, Options, run};
 pub use host::{HostPlan, Server};
 pub use machine::Machine;
 pub use placement::{Seat, Waiting};
-pub use transport::{Call, Reply, Request, Transport};
+pub use transport::{Call, Classic, Lanebreak, Library, Reply, Request, Transport};

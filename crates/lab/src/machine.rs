@@ -67,12 +67,12 @@ impl Machine {
     /// Why timings taken here meet no target, if so.
     pub fn warning(&self) -> Option<String> {
         let cores = self.cores.len();
-        if self.claims.is_none() {
-            Some("Another lab is using this machine's cores, so every thread of this one sleeps.".into())
-        } else if cores < CORES_TO_POLL {
+        if cores < CORES_TO_POLL {
             Some(format!(
                 "This machine is too small: with {cores} cores, every thread sleeps between packets."
             ))
+        } else if self.claims.is_none() {
+            Some("Another lab is using this machine's cores, so every thread of this one sleeps.".into())
         } else if cores < CORES_FOR_FULL_SCALE {
             Some(format!(
                 "This machine is too small: it has {cores} cores of the {CORES_FOR_FULL_SCALE} wanted."

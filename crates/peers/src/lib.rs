@@ -15,3 +15,11 @@ mod tcp;
 pub use grpc::Grpc;
 pub use quic::Quic;
 pub use tcp::{Tcp, TcpDscp};
+
+/// For the environment of a peer's process. By default the allocator maps each long message afresh and unmaps it
+/// after use, and the page faults then cost more than the transport. Lanebreak pools its buffers; this has glibc
+/// keep what is freed, and use huge pages.
+pub const ENVIRONMENT: &[(&str, &str)] = &[(
+    "GLIBC_TUNABLES",
+    "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.trim_threshold=4294967296",
+)];

@@ -20,6 +20,7 @@ pub struct Cluster {
     pub hosts: Vec<HostProcess>,
     pub switches: Vec<Switch>,
     ledger_file: File,
+    host_environment: &'static [(&'static str, &'static str)],
     _ports: Reservation,
 }
 
@@ -57,13 +58,22 @@ impl Cluster {
             };
             HostProcess::new(plan, page)
         });
-        Ok(Self { ledger, hosts: hosts.collect(), switches, ledger_file, _ports: ports })
+        Ok(Self {
+            ledger,
+            hosts: hosts.collect(),
+            switches,
+            ledger_file,
+            host_environment: options.host_environment,
+            _ports: ports,
+        })
     }
 
     /// Starts the process of one host that lacks it, and says whether there was one.
     pub fn spawn_one_host(&mut self) -> io::Result<bool> {
         let host = self.hosts.iter_mut().find(|host| host.needs_process());
-        host.map(|host| host.spawn(&self.ledger_file)).transpose().map(|spawned| spawned.is_some())
+        host.map(|host| host.spawn(&self.ledger_file, self.host_environment))
+            .transpose()
+            .map(|spawned| spawned.is_some())
     }
 
     /// Whether every host that is up has finished this stage.

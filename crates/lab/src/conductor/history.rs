@@ -127,12 +127,14 @@ fn counters(workload: &Workload, ledger: &Ledger, switches: &[Statistics], event
         ("host_kernel_drops", host_drops),
         ("messages_killed_before_compared", pages().map(uncompared_messages).sum()),
     ]);
+    let mut details: BTreeMap<_, _> = details.map(|(name, count)| (name.to_owned(), count)).collect();
+    pages().flat_map(Page::counts).for_each(|(name, count)| *details.entry(name).or_default() += count);
     Counters {
         switch_drops: switches.iter().map(Statistics::switch_drops).sum(),
         kernel_drops: total(Counter::KernelDrops) + host_drops,
         peak_port_buffer_bytes: switches.iter().map(Statistics::peak_port_buffer_bytes).max().unwrap_or(0),
         longest_stall_ms: reports_stalls.then_some(logged_ms.max(unlogged_ms)),
-        details: details.map(|(name, count)| (name.to_owned(), count)).collect(),
+        details,
         ..Counters::default()
     }
 }

@@ -35,8 +35,8 @@ impl HostProcess {
         self.process.is_none()
     }
 
-    pub fn spawn(&mut self, ledger: &File) -> io::Result<()> {
-        self.process = Some(Child::spawn(Part::Host(self.plan.clone()), ledger)?);
+    pub fn spawn(&mut self, ledger: &File, environment: &[(&str, &str)]) -> io::Result<()> {
+        self.process = Some(Child::spawn(Part::Host(self.plan.clone()), ledger, environment)?);
         Ok(())
     }
 

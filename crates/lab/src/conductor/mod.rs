@@ -23,6 +23,8 @@ use cluster::Cluster;
 pub struct Options {
     /// The transport's name, which is passed on to the hosts and written in the report.
     pub transport: String,
+    /// Variables that the transport wants in each host's environment.
+    pub host_environment: &'static [(&'static str, &'static str)],
     /// Decides the payloads, and which packets the faults hit.
     pub seed: u64,
     /// Open the sessions before time zero.
@@ -69,6 +71,9 @@ fn conduct(
 ) -> anyhow::Result<History> {
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
+    if options.tun {
+        load.use_tun_ports();
+    }
     if options.sleeping_hosts {
         load.leave_out_hosts();
     }

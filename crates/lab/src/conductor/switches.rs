@@ -47,7 +47,7 @@ impl Switch {
 
         let panel_file = anonymous_file()?;
         let panel = Panel::create(&path_of(&panel_file), addresses.fabric(), rack)?;
-        let process = Child::spawn(Part::Switch(plan.clone()), &panel_file)?;
+        let process = Child::spawn(Part::Switch(plan.clone()), &panel_file, &[])?;
         Ok(Self { panel, panel_file, plan, process, killed: false, earlier_starts: 0 })
     }
 
@@ -64,7 +64,7 @@ impl Switch {
     pub fn revive(&mut self) -> io::Result<bool> {
         if self.killed && self.process.exit_status().is_some() {
             self.earlier_starts = self.panel.starts();
-            self.process = Child::spawn(Part::Switch(self.plan.clone()), &self.panel_file)?;
+            self.process = Child::spawn(Part::Switch(self.plan.clone()), &self.panel_file, &[])?;
             self.killed = false;
         }
         Ok(self.is_ready())

@@ -102,6 +102,7 @@ impl HostPlan {
                 sleep_for_ever()
             })?;
             publish_counters_until_stop(ledger, page, &transport);
+            page.write_counts(&transport.counts());
             checker.finish();
             page.status.finished.raise(Stage::Stop);
             sleep_for_ever()

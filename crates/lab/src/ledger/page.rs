@@ -9,7 +9,7 @@ use zerocopy::FromBytes;
 
 use super::level::Level;
 use super::memory::{Memory, part_bytes};
-use super::records::{CallSlot, ExecutionSlot, Integrity, RequestCopy, StallSlot};
+use super::records::{CallSlot, ExecutionSlot, Integrity, Parcel, RequestCopy, StallSlot};
 use super::script::Share;
 
 /// Sparse, so it costs only what is used.
@@ -28,6 +28,8 @@ pub struct Status {
     pub finished: Level,
     /// Packets that overflowed the sockets of all incarnations.
     pub kernel_drops: AtomicU64,
+    /// The last incarnation's other counts, as JSON, once it has stopped.
+    counts: Parcel<1024>,
     /// Not 0 if the transport tells of stalls at all.
     pub reports_stalls: AtomicU64,
     /// The longest of the stalls for which there was no room.
@@ -130,6 +132,17 @@ impl Page {
         if compared > first {
             self.cursors.compared.0.store(compared as u64, Release);
         }
+    }
+
+    pub fn write_counts(&self, counts: &[(&str, u64)]) {
+        self.status.counts.write(&serde_json::to_vec(counts).expect("names and numbers make JSON"));
+    }
+
+    /// None from a host that was down at the end.
+    pub fn counts(&self) -> Vec<(String, u64)> {
+        let mut json = Vec::new();
+        self.status.counts.read_into(&mut json);
+        serde_json::from_slice(&json).unwrap_or_default()
     }
 
     pub fn log_stall(&self, peer: Host, ended_ns: u64, length_ns: u64) {

@@ -118,17 +118,21 @@ impl ExecutionSlot {
 }
 
 /// The bytes of a short request, on their way from a host's express lane to the lab's checker.
+pub type RequestCopy = Parcel<{ Row::SHORT_BYTES as usize / 8 }>;
+
+/// A few bytes for another process.
 #[derive(FromBytes)]
 #[repr(C, align(64))]
-pub struct RequestCopy {
+pub struct Parcel<const WORDS: usize> {
     length: AtomicU64,
-    words: [AtomicU64; Self::BYTES / 8],
+    words: [AtomicU64; WORDS],
 }
 
-impl RequestCopy {
-    pub const BYTES: usize = Row::SHORT_BYTES as usize;
+impl<const WORDS: usize> Parcel<WORDS> {
+    pub const BYTES: usize = 8 * WORDS;
 
     pub fn write(&self, bytes: &[u8]) {
+        assert!(bytes.len() <= Self::BYTES);
         self.length.store(bytes.len() as u64, Relaxed);
         let (whole, rest) = bytes.as_chunks();
         let mut last = [0; 8];

@@ -12,8 +12,10 @@ const CALLS_TO_POLL: u64 = 100;
 const BUSY_BULK_GBPS: f64 = 2.0;
 const BUSY_BULK_SHARE: f64 = 0.2;
 /// A switch gets another express thread for each so many calls a second, and another bulk thread likewise.
-const CALLS_A_SWITCH_THREAD: f64 = 20_000.0;
+const CALLS_A_SWITCH_THREAD: f64 = 10_000.0;
 const GBPS_A_SWITCH_THREAD: f64 = 8.0;
+/// On TUN ports, the thread that delivers a packet also runs the receiving kernel's TCP.
+const GBPS_A_TUN_THREAD: f64 = 1.0;
 
 /// What passes through one host or switch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,8 +35,8 @@ impl Traffic {
 #[derive(Debug)]
 pub struct Load {
     seconds: f64,
-    /// The most threads that one lane of one switch may have.
-    most_switch_threads: usize,
+    cores: usize,
+    gbps_a_switch_thread: f64,
     total: Traffic,
     issued: Vec<Traffic>,
     hosts: Vec<Traffic>,
@@ -69,8 +71,12 @@ impl Load {
         let busiest_bits = hosts.iter().map(|host| host.bulk_bytes * 8).max().unwrap_or(0);
         let last_start_ns = workload.trace.last().map_or(0, |row| row.start_ns).max(100 * MS);
         let seconds = (last_start_ns as f64).max(busiest_bits as f64 / topology.link_gbps) / SECOND as f64;
-        let most_switch_threads = (cores / 8 / racks.len()).clamp(1, lanebreak_switch::Threads::MAX);
-        Self { seconds, most_switch_threads, total, issued, hosts, racks }
+        Self { seconds, cores, gbps_a_switch_thread: GBPS_A_SWITCH_THREAD, total, issued, hosts, racks }
+    }
+
+    /// Allows for what TUN ports cost the switches.
+    pub fn use_tun_ports(&mut self) {
+        self.gbps_a_switch_thread = GBPS_A_TUN_THREAD;
     }
 
     /// Has the hosts' threads ask for no seat, so that they sleep in the pool.
@@ -95,16 +101,17 @@ impl Load {
 
     /// How many express threads this rack's switch should have.
     pub fn switch_express_threads(&self, rack: usize) -> usize {
-        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD)
+        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD, self.cores / 8)
     }
 
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
-        self.switch_threads(self.gbps(&self.racks[rack]) / GBPS_A_SWITCH_THREAD)
+        self.switch_threads(self.gbps(&self.racks[rack]) / self.gbps_a_switch_thread, self.cores / 4)
     }
 
-    fn switch_threads(&self, wanted: f64) -> usize {
-        (1 + wanted as usize).min(self.most_switch_threads)
+    /// All racks together have `cores` for this lane.
+    fn switch_threads(&self, wanted: f64, cores: usize) -> usize {
+        (1 + wanted as usize).min(cores / self.racks.len()).clamp(1, lanebreak_switch::Threads::MAX)
     }
 
     /// The bulk threads that deserve a core, with their Gbit/s, busiest first.

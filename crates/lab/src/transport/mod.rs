@@ -1,10 +1,14 @@
 //! What a host needs of a transport. Everything else about a host is the same for all of them: the issuing,
 //! the timing, the handlers, the comparing and the cores.
 
+mod library;
+
 use std::net::SocketAddr;
 
 use bytes::Bytes;
 use lanebreak_workload::Outcome;
+
+pub use library::{Classic, Lanebreak, Library};
 
 use crate::host::{HostPlan, Server};
 
@@ -56,5 +60,10 @@ pub trait Transport: Sized + Sync {
     /// How many packets have overflowed this host's sockets.
     fn kernel_drops(&self) -> u64 {
         0
+    }
+
+    /// Whatever else the transport has counted, by name. The report has the sums over all hosts.
+    fn counts(&self) -> Vec<(&'static str, u64)> {
+        Vec::new()
     }
 }

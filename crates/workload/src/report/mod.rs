@@ -1,5 +1,6 @@
 //! The judgement of a run: as `report.json`, as a page, and as a few lines for the terminal.
 
+mod comparison;
 mod html;
 mod summary;
 #[cfg(test)]
@@ -9,6 +10,8 @@ use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+
+pub use comparison::Comparison;
 
 use crate::figures::Figures;
 use crate::promises::{self, Status, Verdict};

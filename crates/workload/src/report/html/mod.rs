@@ -2,6 +2,7 @@
 
 mod axis;
 mod chart;
+mod comparison;
 mod plots;
 mod tables;
 

@@ -1,0 +1,9 @@
+//! The lab from outside: the real command, real processes, and the files that they leave.
+//!
+//! The traces are small and their faults long, so that no test depends on how fast the machine is.
+
+mod commands;
+mod faults;
+mod processes;
+mod support;
+mod transports;

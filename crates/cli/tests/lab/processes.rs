@@ -1,0 +1,73 @@
+//! No process outlives the lab.
+
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use lanebreak_workload::{Action, Fault, SECOND, Workload};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::*;
+
+/// The state and the parent of a process, unless it is gone.
+fn status(pid: u32) -> Option<(char, u32)> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    Some((fields.next()?.chars().next()?, fields.next()?.parse().ok()?))
+}
+
+fn children(lab: &Child) -> Vec<u32> {
+    let pids =
+        fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| status(pid).is_some_and(|(_, parent)| parent == lab.id())).collect()
+}
+
+fn wait_until(what: &str, done: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !done() {
+        assert!(began.elapsed() < Duration::from_secs(30), "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// A lab in mid-run with one host stopped, and its four hosts and two switches.
+fn running_lab() -> (Folders, Child, Vec<u32>) {
+    let faults = vec![Fault::outage(0, Action::Pause, 3, 60 * SECOND)];
+    let folders = Folders::new(&Workload { faults, ..workload([call(60_000, 1, 0)]) });
+    let lab = folders.lab().stderr(Stdio::null()).spawn().unwrap();
+    let is_stopped = |&pid: &u32| status(pid).is_some_and(|(state, _)| state == 'T');
+    wait_until("a host is paused", || children(&lab).iter().any(is_stopped));
+    let children = children(&lab);
+    assert_eq!(children.len(), 6);
+    (folders, lab, children)
+}
+
+#[test]
+fn ctrl_c_ends_every_process_before_the_lab_exits() {
+    let (_folders, mut lab, children) = running_lab();
+    signal(lab.id(), Signal::INT);
+    assert_eq!(lab.wait().unwrap().code(), Some(130));
+    assert!(children.iter().all(|&pid| status(pid).is_none()));
+}
+
+#[test]
+fn killing_the_lab_ends_every_process_even_a_stopped_one() {
+    let (_folders, mut lab, children) = running_lab();
+    signal(lab.id(), Signal::KILL);
+    lab.wait().unwrap();
+    wait_until("all are dead", || {
+        children.iter().all(|&pid| status(pid).is_none_or(|(state, _)| state == 'Z'))
+    });
+}
+
+#[test]
+fn a_process_that_dies_unasked_fails_the_run() {
+    let (_folders, mut lab, children) = running_lab();
+    signal(children[0], Signal::KILL);
+    assert_eq!(lab.wait().unwrap().code(), Some(1));
+    assert!(children.iter().all(|&pid| status(pid).is_none()));
+}

@@ -1,0 +1,117 @@
+//! Lanebreak itself, with keys on, through the public API alone. It is told the link's rate and MTU, which it
+//! would otherwise read from the interface, and nothing of the trace.
+
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use lanebreak::{CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
+use lanebreak_workload::{Host, Outcome};
+
+use super::{Call, Reply, Request, Transport};
+use crate::{HostPlan, Seat, Server, Waiting};
+
+/// Lanebreak as it comes.
+pub type Lanebreak = Library<false>;
+/// The same engine with Homa's default settings: an imitation of Homa.
+pub type Classic = Library<true>;
+
+/// See [`Lanebreak`] and [`Classic`].
+pub struct Library<const CLASSIC: bool>(Endpoint);
+
+impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
+    type Call = LibraryCall;
+
+    const REPORTS_STALLS: bool = true;
+
+    fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+        let (fabric, seats, addresses) = (plan.addresses.fabric(), plan.clone(), plan.addresses.clone());
+        let builder = Endpoint::builder()
+            .keys(Key::from(plan.secret))
+            .mtu(fabric.mtu as usize)
+            .link_gbps(fabric.link_bits_per_second as f64 / 1e9)
+            .polling(Lane::Express, polling(&plan.express))
+            .polling(Lane::Bulk, polling(&plan.bulk))
+            .on_thread_start(move |role| match role {
+                Role::Express(_) => seats.express.take(),
+                Role::Bulk(_) => seats.bulk.take(),
+                Role::Worker => seats.pool.take(),
+            })
+            .on_stall(move |Stall { peer, length }| {
+                let peer = addresses.host_at(peer).expect("only hosts have the key");
+                server.note_stall(Host(peer as u32), length);
+            })
+            .handle_others(handler(server));
+        let builder = if CLASSIC { builder.tuning(Tuning::classic()) } else { builder };
+        Ok(Self(builder.bind(plan.address())?))
+    }
+
+    fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
+        Ok(peers.iter().try_for_each(|&peer| self.0.connect(peer).wait())?)
+    }
+
+    fn call(&self, Request { row, address, body, .. }: Request) -> LibraryCall {
+        LibraryCall(self.0.call(address, Method(row as u64), body))
+    }
+
+    fn step(&self, requests: Vec<Request>) -> Vec<LibraryCall> {
+        let calls = requests
+            .into_iter()
+            .map(|Request { row, address, body, .. }| (address, Method(row as u64), body));
+        self.0.step(calls).into_calls().into_iter().map(LibraryCall).collect()
+    }
+
+    fn kernel_drops(&self) -> u64 {
+        self.0.stats().kernel_drops
+    }
+
+    fn counts(&self) -> Vec<(&'static str, u64)> {
+        let stats = self.0.stats();
+        let protocol = stats.counters.iter().map(|(name, _, count)| (name, count));
+        protocol.chain([("failed_sends", stats.failed_sends)]).collect()
+    }
+}
+
+fn polling(seat: &Seat) -> Polling {
+    match seat.waiting {
+        Waiting::Polls => Polling::Forever,
+        Waiting::Yields => Polling::Yielding,
+        Waiting::Sleeps => Polling::Briefly,
+    }
+}
+
+fn handler(server: &'static Server) -> Handler {
+    let row = |request: &lanebreak::Request| request.method().0 as usize;
+    if server.answers_at_once() {
+        return Handler::inline(move |request| Ok(server.answer(row(&request), request.into_body())));
+    }
+    Handler::deferred(move |request, responder| {
+        server.answer_in_time(row(&request), request.into_body(), |response| responder.respond(Ok(response)));
+    })
+}
+
+/// A call of [`Library`].
+pub struct LibraryCall(lanebreak::Call);
+
+impl Call for LibraryCall {
+    fn try_reply(&mut self) -> Option<Reply> {
+        self.0.try_result().map(reply)
+    }
+}
+
+impl Future for LibraryCall {
+    type Output = Reply;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
+        Pin::new(&mut self.0).poll(context).map(reply)
+    }
+}
+
+fn reply(result: Result<Bytes, CallError>) -> Reply {
+    result.map_err(|error| match error.outcome() {
+        lanebreak::Outcome::NotExecuted => Outcome::NotExecuted,
+        lanebreak::Outcome::Executed => Outcome::Executed,
+        lanebreak::Outcome::Unknown => Outcome::Unknown,
+    })
+}
