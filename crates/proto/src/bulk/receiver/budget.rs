@@ -18,6 +18,8 @@ const MIN_PACKETS: usize = 4;
 const TARGET_DELAY: Duration = Duration::from_micros(300);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
+/// Loss alone does not slow a lane below this, or a bad link with a long round trip would carry next to nothing.
+const LOSS_FLOOR_GBPS: f64 = 0.1;
 /// The weight of each round in the averages of marks and loss.
 const GAIN: f64 = 0.125;
 /// After this many rounds with no sign of congestion, growth turns from additive to multiplicative.
@@ -163,7 +165,9 @@ impl Budget {
 
         let by_marks = if round.marked > 0 { 1.0 - self.marked_part / 2.0 } else { 1.0 };
         let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
-        let by_loss = if round.lost > 0 && self.lost_part > TOLERATED_LOSS { 0.7 } else { 1.0 };
+        let is_lossy = round.lost > 0 && self.lost_part > TOLERATED_LOSS;
+        let by_loss =
+            if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
         let cut = by_marks.min(by_delay).min(by_loss);
         if cut < 1.0 {
             self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);

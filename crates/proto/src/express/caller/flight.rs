@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::news::PROBES_PER_ANSWER;
 use super::patience::Lesson;
 use super::session::{CALL_OVERHEAD_BYTES, Session};
 use super::{CallHandle, Caller, Stage, Timer};
@@ -249,6 +250,14 @@ impl<T> Caller<T> {
         Ok(())
     }
 
+    /// The server is answering, so some of the calls that held their probes back may send them.
+    fn release_probes(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
+        for _ in 0..PROBES_PER_ANSWER {
+            let Some(handle) = self.sessions.get_mut(&id).and_then(Session::release_probe) else { return };
+            self.probe(now, handle, shared);
+        }
+    }
+
     fn handle_frame(
         &mut self,
         now: Time,
@@ -281,6 +290,7 @@ impl<T> Caller<T> {
                 self.launch_waiting(now, peer, shared);
             }
         }
+        self.release_probes(now, id, shared);
         Ok(())
     }
 

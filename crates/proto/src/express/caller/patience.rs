@@ -35,7 +35,7 @@ impl Patience {
     /// The wait before the next probe, after `probes` that have not brought the answer.
     pub fn before_probe(&mut self, rtt: Rtt, probes: u32) -> Duration {
         let first = rtt.upper().max(rtt.smoothed() * 2).max(Duration::from_nanos(self.floor_ns));
-        self.fixed.unwrap_or_else(|| self.back_off(first, probes))
+        self.back_off(self.fixed.unwrap_or(first), probes)
     }
 
     /// The wait before the next probe of a call that the server has, and has had for `waited`.

@@ -108,6 +108,11 @@ impl Session {
         Some(self.open[self.position(seq)?].1)
     }
 
+    /// A call whose probe was held back.
+    pub fn release_probe(&mut self) -> Option<CallHandle> {
+        self.news.release().and_then(|seq| self.find(seq))
+    }
+
     pub fn calls(&self) -> impl ExactSizeIterator<Item = CallHandle> {
         self.open.iter().map(|&(_, call)| call)
     }
@@ -115,6 +120,7 @@ impl Session {
     /// The next request's floor tells the server of this, unless one slow call holds the floor down (rule O6).
     pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
         self.position(seq).and_then(|position| self.open.remove(position));
+        self.news.forget(seq);
         self.ended_since_ack += 1;
         let ended_above_floor = self.next.0 - self.floor().0 - self.open.len() as u64;
         if self.ended_since_ack.min(ended_above_floor) >= ACK_AFTER_CALLS {

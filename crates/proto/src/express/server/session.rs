@@ -28,6 +28,8 @@ const MAX_HELD_BYTES: usize = 1 << 30;
 const MAX_SESSION_BYTES: usize = MAX_HELD_BYTES / 4;
 /// Probes that waited in the socket together get one copy of the response between them.
 const RESEND_GAP: Duration = Duration::from_micros(50);
+/// Copies also keep this part of the response's age apart, so that on a slow path they cannot pile up without end.
+const RESEND_SLOWING: u32 = 4;
 /// How long after a slow call's answer its caller is told that there has been one (rule R4).
 const NOTICE_AFTER: Duration = Duration::from_micros(150);
 
@@ -250,8 +252,9 @@ impl Session {
                 self.calls[at].told_working = true;
                 Says::Working
             }
-            Some((at, Stage::Responded { sent_at, .. })) => {
-                if gap != Gap::NONE && turn.now >= *sent_at + RESEND_GAP {
+            Some((at, Stage::Responded { response, sent_at, .. })) => {
+                let pause = RESEND_GAP.max((*sent_at - response.ready_at()) / RESEND_SLOWING);
+                if gap != Gap::NONE && turn.now >= *sent_at + pause {
                     self.send_response(at, Some(gap), turn);
                 }
                 return;
