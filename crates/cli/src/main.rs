@@ -6,6 +6,8 @@ mod interrupt;
 mod lab;
 mod lab_child;
 mod scenario;
+mod sim;
+mod swarm;
 
 use std::process::ExitCode;
 
@@ -19,6 +21,10 @@ use lanebreak_workload::FileError;
 enum Command {
     /// Run a scenario on real processes and a software rack, check the promises, and report
     Lab(lab::Arguments),
+    /// Run a scenario in virtual time, check the promises, and report
+    Sim(sim::Arguments),
+    /// Simulate many small networks that seeds invent, with every kind of fault
+    Swarm(swarm::Arguments),
     /// Judge a finished run again
     Check(check::Arguments),
     /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
@@ -30,6 +36,8 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Lab(arguments) => arguments.run(),
+        Command::Sim(arguments) => arguments.run(),
+        Command::Swarm(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),
         Command::Compare(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),

@@ -73,8 +73,8 @@ impl<'a> Script<'a> {
             mtu: topology.mtu as usize,
             link: Some(Rate::from_gbps(topology.link_gbps)),
             socket_bytes: SOCKET_BYTES,
+            memory_bytes: Config::default().memory_bytes / topology.lane_threads as usize,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
-            ..Config::default()
         };
         let mut key = [0; 32];
         fastrand::Rng::with_seed(options.seed).fill(&mut key);

@@ -141,6 +141,9 @@ impl Group {
     /// The P99 under the heaviest load, and how it compares.
     pub fn in_words(&self) -> String {
         let Some((load, heaviest)) = self.loads().last() else { return "none".into() };
+        if heaviest.p99_us.0.is_infinite() {
+            return format!("{load} P99 is an error, as {} of {} failed", heaviest.errors, heaviest.count);
+        }
         let mut words = format!("{load} P99 {}", heaviest.p99_us);
         if let Some((ratio, lone)) = self.p99_over_lone_median.zip(self.lone.as_ref()) {
             words += &format!(", {ratio:.1}x the lone median ({})", lone.p50_us);

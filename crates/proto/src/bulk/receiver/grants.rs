@@ -14,7 +14,7 @@ use crate::units::{Priority, Rate, Time};
 const NUDGE_PART: f64 = 0.125;
 const NUDGE_CYCLE: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
-const MIN_NUDGES_PER_CYCLE: usize = 16;
+const MIN_CYCLE_BYTES: usize = 24_000;
 const NUDGE_BURST_PACKETS: u32 = 8;
 /// With no scheduled data for this long, short calls may be filling the link.
 const SHUT_AFTER: Duration = Duration::from_millis(10);
@@ -103,7 +103,7 @@ impl Receiver {
     fn send_nudges(&mut self, now: Time, shared: &mut Shared) {
         while let Some(&key) = self.nudges.front() {
             let needed =
-                Rate::of(self.messages.len().max(MIN_NUDGES_PER_CYCLE) * shared.config.mtu, NUDGE_CYCLE);
+                Rate::of((self.messages.len() * shared.config.mtu).max(MIN_CYCLE_BYTES), NUDGE_CYCLE);
             let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).max(needed));
             let packet = rate.time_for(shared.config.mtu);
             // Nudges that were charged while the rate seemed far lower must not hold up these.

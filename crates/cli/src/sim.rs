@@ -1,0 +1,55 @@
+//! `lanebreak sim`: runs a scenario in virtual time, checks the promises, and reports.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use indicatif::ProgressBar;
+use lanebreak_sim::Options;
+use lanebreak_workload::FileError;
+
+use crate::scenario::ScenarioArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    scenario: ScenarioArguments,
+    /// What carries the calls
+    #[arg(long, value_name = "T", value_enum, default_value = "lanebreak")]
+    transport: Transport,
+    /// Use checksums in place of keys, and compare long messages by length alone, as large runs always do
+    #[arg(long)]
+    stand_ins: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Transport {
+    Lanebreak,
+    /// An imitation: this engine with Homa's default settings
+    Classic,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let workload = self.scenario.load(1.0)?;
+        let dir = self.scenario.make_out_dir()?;
+        let options = Options {
+            seed: self.scenario.seed,
+            warm: self.scenario.warm,
+            no_priorities: self.scenario.no_priorities,
+            classic: self.transport == Transport::Classic,
+            stand_ins: self.stand_ins,
+        };
+        let bar = ProgressBar::new(workload.trace.len() as u64);
+        let history = lanebreak_sim::simulate(&workload, options, |ended| bar.set_position(ended as u64));
+        bar.finish_and_clear();
+        let history = history.map_err(|error| FileError {
+            path: Path::new(&self.scenario.scenario).join("topology.json"),
+            line: None,
+            problem: error.to_string(),
+        })?;
+        let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
+        eprintln!("Wrote {}", dir.join("report.html").display());
+        print!("{report}");
+        Ok(report.exit_code().into())
+    }
+}
