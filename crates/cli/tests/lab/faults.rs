@@ -1,6 +1,6 @@
 //! Each fault action really happens, and is written down as it did.
 
-use lanebreak_workload::Outcome::{CallerDown, Ok, Unknown};
+use lanebreak_workload::Outcome::{CallerDown, NotExecuted, Ok, Unknown};
 use lanebreak_workload::{Action, Fault, History, MS, Row, SECOND, Target, Workload};
 
 use crate::support::*;
@@ -70,9 +70,15 @@ fn a_call_waits_out_a_pause_a_cut_or_a_dead_switch() {
 }
 
 #[test]
-fn a_call_into_a_long_cut_ends_unknown() {
+fn a_call_that_cannot_leave_for_a_long_cut_is_not_executed() {
     let history = run_with(&[outage(0, Action::Isolate, 0, 3000)], [call(700, 1, 0)]);
-    assert_eq!((outcomes(&history), history.executions.len()), (vec![Unknown], 0));
+    assert_eq!((outcomes(&history), history.executions.len()), (vec![NotExecuted], 0));
+}
+
+#[test]
+fn a_call_whose_response_meets_a_long_cut_ends_unknown() {
+    let history = run_with(&[outage(1000, Action::Isolate, 0, 2000)], [slow(call(0, 1, 0))]);
+    assert_eq!((outcomes(&history), history.executions.len()), (vec![Unknown], 1));
 }
 
 #[test]

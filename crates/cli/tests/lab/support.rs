@@ -76,7 +76,8 @@ pub fn expect_exit(command: &mut Command, code: i32) -> String {
 pub fn run(workload: &Workload, flags: &[&str]) -> History {
     let folders = Folders::new(workload);
     expect_exit(folders.lab().args(flags), 0);
-    History::read(&folders.out(), workload).unwrap()
+    let counters = lanebreak_workload::check(&folders.out()).unwrap().facts.counters;
+    History { counters, ..History::read(&folders.out(), workload).unwrap() }
 }
 
 pub fn outcomes(history: &History) -> Vec<Outcome> {
