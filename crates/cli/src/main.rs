@@ -1,8 +1,10 @@
 //! The `lanebreak` command. Each subcommand is one file, with its `Arguments` and a `run`.
 
+mod bench;
 mod check;
 mod compare;
 mod interrupt;
+mod keys;
 mod lab;
 mod lab_child;
 mod scenario;
@@ -27,6 +29,10 @@ enum Command {
     Swarm(swarm::Arguments),
     /// Judge a finished run again
     Check(check::Arguments),
+    /// Measure round trip, call rate and bulk rate with no switch, each beside a bare socket's
+    Bench(bench::Arguments),
+    /// Print a new cluster key. Put it in a file on every host, and name that in LANEBREAK_KEY_FILE
+    Keygen(keys::Arguments),
     /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
     Compare(compare::Arguments),
     #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
@@ -39,6 +45,8 @@ fn main() -> ExitCode {
         Command::Sim(arguments) => arguments.run(),
         Command::Swarm(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),
+        Command::Bench(arguments) => arguments.run(),
+        Command::Keygen(arguments) => arguments.run(),
         Command::Compare(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),
     };

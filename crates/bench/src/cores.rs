@@ -1,0 +1,58 @@
+//! Which core each busy thread gets. The far end counts down from the last, and the near end up from the first,
+//! so that on one machine they do not meet. With few cores, threads go where the kernel puts them.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
+
+const CORES_TO_PIN: usize = 16;
+
+/// Read before any thread is pinned, since new threads inherit their maker's mask.
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    sched_getaffinity(None)
+        .map_or(Vec::new(), |mask| (0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect())
+});
+
+#[derive(Clone, Copy, Debug)]
+pub enum Seat {
+    Near(usize),
+    Far(usize),
+    Anywhere,
+}
+
+pub fn count() -> usize {
+    CORES.len()
+}
+
+/// Whether there are cores for threads that never sleep or yield.
+pub fn are_plenty() -> bool {
+    count() >= CORES_TO_PIN
+}
+
+impl Seat {
+    /// Moves the calling thread here.
+    pub fn take(self) {
+        let cores = match self {
+            Self::Near(index) if are_plenty() => &CORES[(index + 1) % count()..][..1],
+            Self::Far(index) if are_plenty() => &CORES[count() - 1 - index..][..1],
+            _ => &CORES[..],
+        };
+        let mut mask = CpuSet::new();
+        cores.iter().for_each(|&core| mask.set(core));
+        // An unpinned thread is only noisier.
+        let _ = sched_setaffinity(None, &mask);
+    }
+}
+
+/// Between two polls that found nothing.
+pub fn pause() {
+    if are_plenty() { std::hint::spin_loop() } else { std::thread::yield_now() }
+}
+
+/// How long this process's threads have run.
+pub fn cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

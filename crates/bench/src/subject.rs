@@ -1,0 +1,159 @@
+//! What the far end can be: a bare socket, as fast as we know how to make one, or an endpoint.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread::{self, JoinHandle};
+
+use lanebreak::{Builder, Bytes, Endpoint, Handler, Keys, Lane, Method, Polling, Role};
+use lanebreak_udp::{Inbox, Options, Socket};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+
+use crate::cores::{self, Seat};
+
+pub const ECHO: Method = Method::named("echo");
+/// Takes a message that should be a [`pattern`](crate::pattern), and answers before comparing it.
+pub const SINK: Method = Method::named("sink");
+
+/// How an endpoint is run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Style {
+    /// This lane polls for ever on cores of its own, and handlers run inline.
+    PollingExpress,
+    PollingBulk,
+    /// The default settings, with inline handlers.
+    Sleeping,
+    /// The default settings, with `async` handlers.
+    Tokio,
+}
+
+impl Style {
+    pub fn builder(self, keys: Keys, seat: impl Fn(usize) -> Seat + Send + Sync + 'static) -> Builder {
+        let polling = if cores::are_plenty() { Polling::Forever } else { Polling::Yielding };
+        let builder = Endpoint::builder().keys(keys).on_thread_start(move |role| match (self, role) {
+            (Self::PollingExpress, Role::Express(index)) | (Self::PollingBulk, Role::Bulk(index)) => {
+                seat(index).take()
+            }
+            _ => Seat::Anywhere.take(),
+        });
+        match self {
+            Self::PollingExpress => builder.polling(Lane::Express, polling),
+            Self::PollingBulk => builder.polling(Lane::Bulk, polling),
+            Self::Sleeping | Self::Tokio => builder,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Subject {
+    /// Echoes one packet at a time: the fastest round trip.
+    BareEcho,
+    /// Echoes what one `recvmmsg` brings: the highest rate.
+    BareBatchEcho,
+    /// Counts what arrives, with GRO.
+    BareSink,
+    Endpoint {
+        style: Style,
+        threads: usize,
+    },
+}
+
+#[derive(Default)]
+struct Tally {
+    stop: AtomicBool,
+    bytes: AtomicU64,
+    wrong_messages: AtomicU64,
+}
+
+/// A subject that is up. It is taken down when this is dropped.
+pub struct Running {
+    pub port: u16,
+    tally: Arc<Tally>,
+    bare: Option<JoinHandle<()>>,
+    _endpoint: Option<(Endpoint, Option<Runtime>)>,
+}
+
+impl Subject {
+    pub fn start(self, ip: IpAddr, keys: Keys) -> anyhow::Result<Running> {
+        let (address, tally) = (SocketAddr::new(ip, 0), Arc::<Tally>::default());
+        if let Self::Endpoint { style, threads } = self {
+            let (endpoint, runtime) =
+                start_endpoint(style.builder(keys, Seat::Far).lane_threads(threads), style, address, &tally)?;
+            return Ok(Running {
+                port: endpoint.address().port(),
+                tally,
+                bare: None,
+                _endpoint: Some((endpoint, runtime)),
+            });
+        }
+        let socket = Socket::bind(address, &Options::default())?;
+        let (port, counted) = (socket.local_addr().port(), tally.clone());
+        let plain = UdpSocket::from(socket.as_fd().try_clone_to_owned()?);
+        let bare = thread::spawn(move || self.serve_bare(&socket, &plain, &counted));
+        Ok(Running { port, tally, bare: Some(bare), _endpoint: None })
+    }
+
+    fn serve_bare(self, socket: &Socket, plain: &UdpSocket, tally: &Tally) {
+        Seat::Far(0).take();
+        let (mut inbox, mut packet) =
+            (Inbox::new(if matches!(self, Self::BareSink) { 4 } else { 16 }), [0; 2_048]);
+        while !tally.stop.load(Relaxed) {
+            if let Self::BareEcho = self {
+                match plain.recv_from(&mut packet) {
+                    Ok((bytes, from)) => _ = plain.send_to(&packet[..bytes], from),
+                    Err(_) => cores::pause(),
+                }
+                continue;
+            }
+            if socket.receive(&mut inbox).unwrap_or(0) == 0 {
+                cores::pause();
+            }
+            for batch in inbox.iter_mut() {
+                match self {
+                    Self::BareSink => _ = tally.bytes.fetch_add(batch.bytes.len() as u64, Relaxed),
+                    _ => _ = plain.send_to(batch.bytes, batch.from),
+                }
+            }
+        }
+    }
+}
+
+fn start_endpoint(
+    builder: Builder,
+    style: Style,
+    address: SocketAddr,
+    tally: &Arc<Tally>,
+) -> anyhow::Result<(Endpoint, Option<Runtime>)> {
+    let runtime = (style == Style::Tokio).then(Runtime::new).transpose()?;
+    let echo = match &runtime {
+        Some(runtime) => {
+            runtime.block_on(async { Handler::tokio(|request| async { Ok(request.into_body()) }) })
+        }
+        None => Handler::inline(|request| Ok(request.into_body())),
+    };
+    let (tally, expected) =
+        (tally.clone(), (style == Style::PollingBulk).then(|| crate::pattern(crate::bulk::MESSAGE_BYTES)));
+    let sink = Handler::deferred(move |request, responder| {
+        responder.respond(Ok(Bytes::new()));
+        tally.bytes.fetch_add(request.body().len() as u64, Relaxed);
+        tally.wrong_messages.fetch_add(u64::from(expected.as_deref() != Some(request.body())), Relaxed);
+    });
+    Ok((builder.handle(ECHO, echo).handle(SINK, sink).bind(address)?, runtime))
+}
+
+impl Running {
+    /// Bytes, and messages that were wrong.
+    pub fn received(&self) -> (u64, u64) {
+        (self.tally.bytes.load(Relaxed), self.tally.wrong_messages.load(Relaxed))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.tally.stop.store(true, Relaxed);
+        self.bare.take().map(JoinHandle::join);
+    }
+}
