@@ -4,16 +4,21 @@
 //! first, and one that finds them taken lets all its threads sleep. A claim is the name of an abstract Unix
 //! socket: it needs no file and no privilege, and ends with its process.
 
-use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
+use rustix::param::clock_ticks_per_second;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 /// With fewer cores than this, no thread gets one to itself.
 const CORES_TO_POLL: usize = 8;
 /// With fewer cores than this, the built-in scenarios are scaled down.
 const CORES_FOR_FULL_SCALE: usize = 24;
+
+/// How long the lab watches the cores for other work before it starts its own.
+const WATCH_FOR: Duration = Duration::from_millis(200);
 
 /// A name that no other process holds for as long as this lives.
 #[derive(Debug)]
@@ -62,6 +67,24 @@ impl Machine {
             cores if cores < CORES_FOR_FULL_SCALE => cores as f64 / 32.0,
             _ => 1.0,
         }
+    }
+
+    /// Watches for a moment, and returns how many cores' worth of time other programs took on these cores.
+    pub fn cores_in_other_use(&self) -> io::Result<f64> {
+        let (began, before) = (Instant::now(), self.busy_ticks()?);
+        thread::sleep(WATCH_FOR);
+        let busy_seconds = (self.busy_ticks()? - before) as f64 / clock_ticks_per_second() as f64;
+        Ok(busy_seconds / began.elapsed().as_secs_f64())
+    }
+
+    /// The user, nice and system time of these cores since boot.
+    fn busy_ticks(&self) -> io::Result<u64> {
+        let busy = |line: &str| {
+            let mut fields = line.strip_prefix("cpu")?.split(' ');
+            let ours = self.cores.contains(&fields.next()?.parse().ok()?);
+            ours.then(|| fields.take(3).filter_map(|ticks| ticks.parse::<u64>().ok()).sum::<u64>())
+        };
+        Ok(fs::read_to_string("/proc/stat")?.lines().filter_map(busy).sum())
     }
 
     /// Why timings taken here meet no target, if so.
