@@ -119,3 +119,13 @@ fn a_long_message_moves_even_when_only_the_top_priority_gets_through() {
     assert!(network.longest_stall < 100 * MS, "{:?}", network.longest_stall);
     network.assert_nothing_is_left();
 }
+
+/// Rule A5.
+#[test]
+fn the_heads_of_many_waiting_messages_do_not_keep_them_all_out_of_memory() {
+    let mut network = Network::with(2, Config { memory_bytes: 1_000_000, ..Config::default() });
+    let shard = payload(200_000);
+    let calls: Vec<_> = (0..500).map(|_| network.call(1, 0, SINK, shard.clone())).collect();
+    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
+    network.assert_nothing_is_left();
+}

@@ -72,7 +72,9 @@ impl Receiver {
             let [all, own] =
                 [self.total.held_bytes, path.held_bytes].map(|held| held - message.booked.held_bytes);
             // What is only staged must not keep a message out for good, so the first always fits.
-            if (all + length > limit && all > limit / 8) || (own + length > limit / 2 && own > limit / 8) {
+            if (all + length > limit && self.total.buffers > 0)
+                || (own + length > limit / 2 && path.buffers > 0)
+            {
                 message.short_of_memory = true;
                 self.short_of_memory.push(key);
                 shared.counters.memory_waits += 1;

@@ -40,6 +40,8 @@ pub(super) struct Inbound {
 pub(super) struct Booked {
     pub credit_bytes: usize,
     pub held_bytes: usize,
+    /// How many full buffers that includes.
+    pub buffers: usize,
     pub remaining_bytes: usize,
     pub rank: Option<Rank>,
 }
@@ -75,6 +77,7 @@ impl Inbound {
         Booked {
             credit_bytes: self.ledger.credit() * self.identity.layout.chunk_bytes,
             held_bytes: self.storage.held_bytes(),
+            buffers: matches!(self.storage, Storage::Reserved(..)).into(),
             remaining_bytes: self.remaining_bytes(),
             rank: wants_credit.then(|| self.urgency.rank(self.remaining_bytes(), self.identity.deadline)),
         }

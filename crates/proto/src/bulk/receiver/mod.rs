@@ -250,6 +250,9 @@ impl Receiver {
         for held_bytes in [&mut self.total.held_bytes, &mut path.held_bytes] {
             *held_bytes = *held_bytes + new.held_bytes - old.held_bytes;
         }
+        for buffers in [&mut self.total.buffers, &mut path.buffers] {
+            *buffers = *buffers + new.buffers - old.buffers;
+        }
         self.total.remaining_bytes = self.total.remaining_bytes + new.remaining_bytes - old.remaining_bytes;
         self.wanting = self.wanting + usize::from(new.rank.is_some()) - usize::from(old.rank.is_some());
         relist(&mut path.wanting, old.rank.map(|rank| (rank, key)), new.rank.map(|rank| (rank, key)));

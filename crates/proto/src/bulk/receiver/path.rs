@@ -18,6 +18,7 @@ pub(super) struct Path {
     pub listed: Option<(Rank, InboundKey)>,
     pub credit_bytes: usize,
     pub held_bytes: usize,
+    pub buffers: usize,
     /// The round trip when nothing is queued.
     pub base_rtt: Option<Duration>,
     /// When it last announced a message or delivered scheduled data.
@@ -37,6 +38,7 @@ impl Path {
             listed: None,
             credit_bytes: 0,
             held_bytes: 0,
+            buffers: 0,
             base_rtt: None,
             heard_at: now,
             share: 1.0,
