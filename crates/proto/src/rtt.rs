@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A longer sample tells of a pause, not of the path.
+pub(crate) const MAX_RTT: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
     smoothed_ns: u32,
@@ -29,7 +32,6 @@ impl Rtt {
     }
 }
 
-/// A longer sample tells of a pause, not of the path.
 fn nanos(sample: Duration) -> u32 {
-    sample.as_nanos().min(50_000_000) as u32
+    sample.min(MAX_RTT).as_nanos() as u32
 }

@@ -129,3 +129,21 @@ fn the_heads_of_many_waiting_messages_do_not_keep_them_all_out_of_memory() {
     assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     network.assert_nothing_is_left();
 }
+
+/// Rule G7.
+#[test]
+fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {
+    let mut network = Network::new(2);
+    let paused = network.call(1, 0, SINK, payload(10_000));
+    network.run_until(network.now + MS, |network| network.hosts[1].bulk.counters().packets_sent > 0);
+    network.now = network.now + 1_500 * MS;
+    assert!(network.finish(paused).is_ok());
+
+    network.script =
+        Box::new(|packet| if packet.bytes[0] == wire::kind::GRANT { Vec::new() } else { on_time() });
+    let (began, next) = (network.now, network.call(1, 0, SINK, payload(10_000)));
+    network.run(200 * US);
+    network.script = Box::new(|_| on_time());
+    assert!(network.finish(next).is_ok());
+    assert!(network.now - began < 100 * MS, "{:?}", network.now - began);
+}

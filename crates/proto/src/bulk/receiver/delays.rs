@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::rtt::Rtt;
+use crate::rtt::{MAX_RTT, Rtt};
 use crate::units::{Priority, Time};
 
 /// The least wait for a silent sender, beyond its path's round trip. Waiting too little costs few duplicates,
@@ -42,7 +42,7 @@ impl Delays {
 
     /// Takes a grant's round trip, of which the sender took `held`. Returns the path's new base round trip.
     pub fn on_answer(&mut self, total: Duration, held: Duration, base: Option<Duration>) -> Duration {
-        let rtt = total.saturating_sub(held).max(Duration::from_micros(1));
+        let rtt = total.saturating_sub(held).clamp(Duration::from_micros(1), MAX_RTT);
         self.least = self.least.min(rtt);
         // A path first seen through our own queue must not take that queue for distance, or the queue would grow.
         let base =
