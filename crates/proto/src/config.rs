@@ -11,7 +11,7 @@ pub(crate) const MIN_MTU: usize = 576;
 /// The largest jumbo frame in common use.
 pub(crate) const MAX_MTU: usize = 9_216;
 /// The most of a message that may ever be sent without a grant.
-const MAX_HEAD_BYTES: usize = 40_000;
+pub(crate) const MAX_HEAD_BYTES: usize = 40_000;
 
 /// Facts about the host. Both lanes of an endpoint get the same.
 #[derive(Clone, Debug)]

@@ -30,7 +30,8 @@ mod timers;
 mod units;
 mod wire;
 
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(fuzzing, allow(unused, reason = "the fuzzers use only a part of it"))]
 mod tests;
 
 pub use bulk::{Buffer, Bulk, Heap, Load, Memory};
@@ -40,6 +41,8 @@ pub use crypto::{Key, Keys, ParseKeyError};
 pub use express::{Answer, CallHandle, Event, Express, NewCall, Request, RequestId};
 pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
 pub use handoff::{ToBulk, ToExpress};
+#[cfg(fuzzing)]
+pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};
 pub use wire::{Transmit, VERSION};
 

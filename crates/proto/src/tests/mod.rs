@@ -1,7 +1,9 @@
 //! Tests that join whole endpoints on a virtual clock. Each ends by checking that nothing is left.
 
 mod calls;
+pub mod hostile;
 mod long_messages;
+mod members;
 mod network;
 mod one_packet;
 mod sessions;

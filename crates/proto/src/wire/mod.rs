@@ -12,7 +12,7 @@ use std::time::Duration;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::config::MIN_MTU;
+use crate::config::{MAX_HEAD_BYTES, MIN_MTU};
 use crate::counters::Counters;
 use crate::crypto::Trailer;
 use crate::units::Priority;
@@ -137,7 +137,8 @@ pub(crate) struct Terms {
 impl Terms {
     pub fn validate(&self) -> Result<(), Dropped> {
         let usable = usize::from(self.packet_bytes.get()) >= MIN_MTU - IPV6_AND_UDP_BYTES;
-        if usable { Ok(()) } else { Err(Dropped::Malformed) }
+        let head_bytes = usize::from(self.short_bytes.get().max(self.prefix_bytes.get()));
+        if usable && head_bytes <= MAX_HEAD_BYTES { Ok(()) } else { Err(Dropped::Malformed) }
     }
 
     /// How much of a message travels without a grant: all of a short one, the prefix of a long one.

@@ -1,0 +1,156 @@
+//! A peer of host 0 that holds the cluster key and follows no rules: it seals whatever it is told to.
+
+use zerocopy::IntoBytes;
+
+use crate::config::Config;
+use crate::crypto::{Keys, Purpose, Secret, TRAILER_BYTES};
+use crate::handoff::{Leg, MessageId};
+use crate::tests::network::{Network, Packet, US, address, key};
+use crate::units::{Priority, Seq, SessionId, Tag};
+use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
+use crate::wire::frame::Frame;
+use crate::wire::handshake::{Hello, Preamble, Welcome};
+use crate::wire::{Sealed, SessionHeader, Terms, VERSION, kind};
+use crate::{MAX_BATCH_BYTES, bulk_address};
+
+/// Where the member is. No host of the network is.
+pub const MEMBER: usize = 9;
+/// For a packet to arrive and its answer to be sent.
+const MOMENT: std::time::Duration = US;
+
+pub fn usual_terms() -> Terms {
+    Config::default().terms_for(address(0))
+}
+
+/// The member's end of one session.
+pub struct Member {
+    pub id: SessionId,
+    pub terms: Terms,
+    pub next_number: u64,
+    is_caller: bool,
+    secret: Secret,
+}
+
+impl Member {
+    /// Asks host 0 for a session.
+    pub fn greet(network: &mut Network, nonce: u8, terms: Terms) -> Option<Self> {
+        let (keys, nonce) = (Keys::from(key(1)), [nonce; 16]);
+        let hello = Hello {
+            preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce },
+            key: keys.first().id.0.into(),
+            sent_at: 0.into(),
+            previous: 0.into(),
+            terms,
+            padding: [0; 12],
+        };
+        send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
+        network.run(MOMENT);
+        let welcome = *Sealed::<Welcome>::parse(latest(network, kind::WELCOME).next()?).ok()?.header;
+        (welcome.preamble.nonce == nonce).then(|| Self::new(&welcome, terms, true))
+    }
+
+    /// Answers the latest hello of host 0 with a session of this name.
+    pub fn welcome(network: &mut Network, id: SessionId, terms: Terms) -> Option<Self> {
+        network.run(MOMENT);
+        let hello = *Sealed::<Hello>::parse(latest(network, kind::HELLO).next()?).ok()?.header;
+        let welcome = Welcome {
+            preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
+            sent_at: hello.sent_at,
+            session: id.0.into(),
+            incarnation: [7; 16],
+            terms,
+        };
+        send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
+        Some(Self::new(&welcome, terms, false))
+    }
+
+    fn new(welcome: &Welcome, terms: Terms, is_caller: bool) -> Self {
+        let id = SessionId(welcome.session.get());
+        let secret = Keys::from(key(1)).first().secret(&welcome.preamble.nonce, &welcome.incarnation, id.0);
+        Self { id, terms, next_number: 0, is_caller, secret }
+    }
+
+    pub fn is_caller(&self) -> bool {
+        self.is_caller
+    }
+
+    /// Sends a frame, in as many packets as its data needs.
+    pub fn say(&mut self, network: &mut Network, mut frame: Frame, mut data: &[u8]) {
+        let mut body = [0; 1_400];
+        loop {
+            let (written, taken) = frame.write(data, &mut body);
+            self.say_raw(network, &body[..written]);
+            frame.skip(taken);
+            data = &data[taken..];
+            if data.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub fn say_raw(&mut self, network: &mut Network, body: &[u8]) {
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let (kind, purpose) = match self.is_caller {
+            true => (kind::FROM_CALLER, Purpose::FromCaller(number >> 24)),
+            false => (kind::FROM_SERVER, Purpose::FromServer(number >> 24)),
+        };
+        let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
+        let mut packet = [header.as_bytes(), body, &[0; TRAILER_BYTES]].concat();
+        self.secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
+        send(network, packet);
+    }
+
+    /// The message of call `seq` that the member sends, or that it receives.
+    pub fn message(&self, seq: Seq, we_send_it: bool) -> MessageId {
+        let leg = if we_send_it == self.is_caller { Leg::Request } else { Leg::Response };
+        MessageId { session: self.id, seq, leg }
+    }
+
+    pub fn tag(&self, message: MessageId) -> Tag {
+        self.secret.tag(message)
+    }
+
+    pub fn grant(&self, network: &mut Network, seq: Seq, grant: &Grant) {
+        let (message, mut packet) = (self.message(seq, false), [0; 64]);
+        let length =
+            grant.seal(self.tag(message), &self.secret.cipher(Purpose::Grants(message)), &mut packet);
+        send(network, packet[..length].to_vec());
+    }
+
+    /// Sends any bulk packet, under the key that its kind calls for.
+    pub fn send_bulk(&self, network: &mut Network, message: MessageId, header: Header, body: &[u8]) {
+        let from_receiver = matches!(header.kind, kind::GRANT | kind::DONE);
+        let purpose = if from_receiver { Purpose::Grants(message) } else { Purpose::Data(message) };
+        let mut packet = vec![0; BARE_BYTES + body.len()];
+        header.seal(&self.secret.cipher(purpose), body, &mut packet);
+        send(network, packet);
+    }
+
+    /// The grants that host 0 has made for a message, latest first.
+    pub fn grants(
+        &self,
+        network: &Network,
+        message: MessageId,
+        layout: Layout,
+    ) -> impl Iterator<Item = Grant> {
+        let (tag, cipher) = (self.tag(message), self.secret.cipher(Purpose::Grants(message)));
+        latest(network, kind::GRANT)
+            .filter_map(|bytes| bulk::Packet::parse(bytes).ok())
+            .filter(move |packet| packet.header.tag() == tag)
+            .filter_map(move |packet| Grant::open(&packet, &cipher, layout).ok())
+    }
+}
+
+/// The packets of one kind that have been sent to the member, latest first.
+pub fn latest(network: &Network, kind: u8) -> impl Iterator<Item = &[u8]> {
+    let ours = network.sent.iter().rev().filter(|packet| packet.to.ip() == address(MEMBER).ip());
+    ours.map(|packet| &packet.bytes[..]).filter(move |bytes| bytes[0] == kind)
+}
+
+/// Sends to the lane of host 0 that the packet's kind belongs in.
+pub fn send(network: &mut Network, bytes: Vec<u8>) {
+    assert!(bytes.len() <= MAX_BATCH_BYTES);
+    let to = if bytes[0] < kind::GRANT { address(0) } else { bulk_address(address(0)) };
+    network.inject(Packet { from: address(MEMBER), to, priority: Priority::TOP, bytes }, network.now);
+}

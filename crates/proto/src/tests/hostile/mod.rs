@@ -1,0 +1,46 @@
+//! Attacks, each directed by a string of bytes: the targets of `fuzz/`, which the tests run too.
+//!
+//! Each panics if the attack did harm. In the two on a live endpoint, host 0 is the victim and host 1 is its honest
+//! peer, and their calls to each other must all succeed.
+
+mod input;
+pub(super) mod member;
+mod parser;
+mod stranger;
+mod traitor;
+
+#[cfg(test)]
+mod replay;
+
+pub use self::parser::attack_parser;
+pub use self::stranger::attack_without_key;
+pub use self::traitor::attack_with_key;
+
+use self::input::Input;
+use super::network::{ECHO, MS, Network, US, payload};
+
+/// The most things that one input may do, so that every run is short.
+const MAX_STEPS: usize = 200;
+
+/// The calls between the victim and its honest peer, each with its length.
+#[derive(Default)]
+struct HonestCalls(Vec<(usize, usize)>);
+
+impl HonestCalls {
+    fn start(&mut self, network: &mut Network, input: &mut Input<'_>) {
+        let (from, length) = (input.below(2), input.pick(&[0, 100, 3_000, 9_000, 40_000]));
+        self.0.push((network.call(from, 1 - from, ECHO, payload(length)), length));
+    }
+
+    fn assert_all_succeed(&self, network: &mut Network) {
+        for &(call, length) in &self.0 {
+            let result = network.finish(call);
+            assert!(result == Ok(payload(length)), "an honest call ended in {:?}", result.err());
+        }
+    }
+}
+
+/// Lets time pass: from nothing to long enough for sessions to be forgotten.
+fn wait(network: &mut Network, input: &mut Input<'_>) {
+    network.run(input.pick(&[US, 12 * US, 30 * US, 200 * US, MS, 12 * MS, 40 * MS, 800 * MS, 61_000 * MS]));
+}

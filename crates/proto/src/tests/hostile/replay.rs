@@ -1,0 +1,34 @@
+//! Runs the attacks without a fuzzer: on the inputs that are kept in `fuzz/kept`, and on some random ones.
+
+use std::path::Path;
+use std::{fs, panic};
+
+fn withstands(target: &str, attack: fn(&[u8])) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/kept").join(target);
+    for file in fs::read_dir(folder).expect("the kept inputs are there").map(|entry| entry.unwrap().path()) {
+        let bytes = fs::read(&file).unwrap();
+        assert!(panic::catch_unwind(|| attack(&bytes)).is_ok(), "{}", file.display());
+    }
+    for seed in 0..300 {
+        let mut bytes = vec![0; seed * 3];
+        fastrand::Rng::with_seed(seed as u64).fill(&mut bytes);
+        assert!(panic::catch_unwind(|| attack(&bytes)).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_parser_withstands_any_bytes() {
+    withstands("parser", super::attack_parser);
+}
+
+/// Rules K6, K7, S4 and S6.
+#[test]
+fn an_endpoint_withstands_a_stranger() {
+    withstands("stranger", super::attack_without_key);
+}
+
+/// Rules W5 and O2.
+#[test]
+fn an_endpoint_withstands_a_member_that_follows_no_rules() {
+    withstands("traitor", super::attack_with_key);
+}

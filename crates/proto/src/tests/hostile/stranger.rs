@@ -1,0 +1,60 @@
+//! An attacker with no key, who sees every packet and sends anything to either lane, from any address.
+
+use std::time::Duration;
+
+use super::input::Input;
+use super::{HonestCalls, MAX_STEPS, wait};
+use crate::bulk_address;
+use crate::tests::network::{MS, Network, Packet, address, host_at};
+use crate::units::Priority;
+use crate::wire::kind;
+
+/// Hosts from this one on do not exist, so what is sent to them goes to the stranger.
+const STRANGER: usize = 2;
+
+/// The stranger runs no handler, ends no call, leaves nothing behind, and gets back no more than it sent.
+pub fn attack_without_key(bytes: &[u8]) {
+    let (mut network, mut honest, input) = (Network::new(2), HonestCalls::default(), &mut Input(bytes));
+    let mut sent_bytes = 0;
+    for _ in 0..MAX_STEPS {
+        match input.below(4) {
+            _ if input.is_spent() => break,
+            0 => honest.start(&mut network, input),
+            1 => wait(&mut network, input),
+            _ => {
+                let packet = forge(&network, input);
+                // To outrun a hello is as good as to drop it, which nothing can defend against.
+                let delay = if packet.bytes.first() == Some(&kind::HELLO) { MS } else { Duration::ZERO };
+                sent_bytes += if host_at(packet.from) >= STRANGER { packet.bytes.len() } else { 0 };
+                network.inject(packet, network.now + delay);
+            }
+        }
+    }
+    honest.assert_all_succeed(&mut network);
+    network.run(100 * MS);
+    assert_eq!(network.executed.len(), honest.0.len());
+    let answers = network.sent.iter().filter(|packet| host_at(packet.to) >= STRANGER);
+    assert!(answers.map(|packet| packet.bytes.len()).sum::<usize>() <= sent_bytes, "amplified");
+    network.assert_nothing_is_left();
+}
+
+/// A packet that was seen, or none, changed in up to three ways.
+fn forge(network: &Network, input: &mut Input<'_>) -> Packet {
+    let seen = network.sent.iter().rev().nth(input.number(10) as usize).cloned();
+    let blank =
+        Packet { from: address(STRANGER), to: address(0), priority: Priority::TOP, bytes: Vec::new() };
+    let mut packet = seen.unwrap_or(blank);
+    for _ in 0..input.below(4) {
+        let at = usize::from(input.byte()).min(packet.bytes.len());
+        match input.below(7) {
+            0 => packet.from = address(at % 5),
+            1 => packet.to = address(at % 2),
+            2 => packet.to = bulk_address(address(at % 2)),
+            3 => packet.bytes.truncate(at),
+            4 => packet.bytes.resize(input.number(14) as usize, 0),
+            5 => packet.bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= input.byte()),
+            _ => _ = packet.bytes.splice(at.., input.bytes().iter().copied()),
+        }
+    }
+    packet
+}

@@ -1,0 +1,225 @@
+//! An attacker with the key, as the victim's caller and as its server, who seals any frames, grants and data.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::input::Input;
+use super::member::{self, MEMBER, Member, usual_terms};
+use super::{HonestCalls, MAX_STEPS, wait};
+use crate::handoff::MessageId;
+use crate::tests::network::{ECHO, HOLD, MS, Network};
+use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId};
+use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
+use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::wire::{Terms, kind};
+use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
+
+/// Room for two of the longest messages, so that the limits are reached and one peer may not take it all.
+const MEMORY_BYTES: usize = 600_000_000;
+/// What messages that wait their turn may keep beside that, and what the express lane may hold.
+const SLACK_BYTES: usize = 20_000_000;
+const LENGTHS: [usize; 8] = [0, 100, 1_500, 8_192, 8_193, 20_000, 65_535, 400_000];
+static ZEROS: [u8; 400_000] = [0; _];
+
+/// Nothing panics, no call runs twice, honest calls succeed, memory stays bounded and is all given back.
+pub fn attack_with_key(bytes: &[u8]) {
+    let config =
+        Config { link: Some(Rate::from_gbps(10.0)), memory_bytes: MEMORY_BYTES, ..Config::default() };
+    let mut attack = Attack {
+        network: Network::with(2, config),
+        input: Input(bytes),
+        honest: HonestCalls::default(),
+        sessions: Vec::new(),
+        victims_calls: Vec::new(),
+        announced: BTreeMap::new(),
+    };
+    for _ in 0..MAX_STEPS {
+        if attack.input.is_spent() {
+            break;
+        }
+        attack.step();
+        let victim = &attack.network.hosts[0];
+        assert!(victim.bulk.held_bytes() <= MEMORY_BYTES + SLACK_BYTES);
+        assert!(victim.express.held_bytes() <= SLACK_BYTES);
+    }
+    attack.honest.start(&mut attack.network, &mut Input(&[0, 4]));
+    attack.honest.start(&mut attack.network, &mut Input(&[1, 4]));
+    attack.network.run(MS);
+    attack.honest.assert_all_succeed(&mut attack.network);
+    attack.victims_calls.iter().for_each(|&(call, _)| _ = attack.network.finish(call));
+    attack.network.assert_nothing_is_left();
+}
+
+struct Attack<'a> {
+    network: Network,
+    input: Input<'a>,
+    honest: HonestCalls,
+    sessions: Vec<Member>,
+    /// To the attacker. They may end in any way, but must end.
+    victims_calls: Vec<(usize, CallHandle)>,
+    /// The length of each message that the attacker has begun to send.
+    announced: BTreeMap<MessageId, usize>,
+}
+
+impl Attack<'_> {
+    fn step(&mut self) {
+        let Self { network, input, sessions, .. } = self;
+        match input.below(16) {
+            0 => self.honest.start(network, input),
+            1 | 2 => wait(network, input),
+            3 => sessions.extend(Member::greet(network, input.byte(), terms(input))),
+            4 => sessions.extend(Member::welcome(network, SessionId(input.number(64) ^ 4), terms(input))),
+            5 => self.make_victim_call(),
+            6 => self.make_victim_act(),
+            choice if !sessions.is_empty() => {
+                let (at, seq) = (sessions.len() - 1 - input.below(sessions.len()), Seq(input.number(63)));
+                match choice {
+                    7 | 8 => self.send_head(at, seq),
+                    9 => sessions[at].say(network, Frame { seq, says: remark(input) }, &[]),
+                    10 => self.misuse_session(at),
+                    11 | 12 => sessions[at].grant(network, seq, &grant(input)),
+                    13 | 14 => self.serve_grants(at, seq),
+                    _ => self.send_any_bulk(at, seq),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn make_victim_call(&mut self) {
+        let body = Bytes::from_static(&ZEROS[..self.input.pick(&LENGTHS)]);
+        let into = self.input.flag().then(|| Box::new(vec![0_u8; self.input.pick(&LENGTHS)]) as _);
+        let timeout = self.input.pick(&[MAX_TIMEOUT, 5 * MS, Duration::ZERO]);
+        let call = NewCall { into, timeout, ..self.network.new_call(MEMBER, ECHO, body) };
+        self.victims_calls.push(self.network.start(0, call));
+    }
+
+    /// The victim's application cancels a call, or answers a request that it was holding.
+    fn make_victim_act(&mut self) {
+        let Self { network, input, .. } = self;
+        let (victim, back) = (&mut network.hosts[0].express, input.below(4));
+        let answer = match input.below(4) {
+            0 => Answer::Response(Bytes::from_static(&ZEROS[..input.pick(&LENGTHS)])),
+            1 => Answer::Error("no".repeat(1_000)),
+            2 => Answer::Verdict(Verdict::Interrupted),
+            _ => {
+                let call = self.victims_calls.iter().rev().nth(back);
+                return call.into_iter().for_each(|&(_, handle)| victim.cancel(network.now, handle));
+            }
+        };
+        let held = network.executed.iter().rev().filter(|(_, request)| request.method == HOLD).nth(back);
+        held.into_iter()
+            .zip([answer])
+            .for_each(|((_, held), answer)| victim.answer(network.now, held.id, answer));
+    }
+
+    /// Sends a request or a response: its whole head, or any piece.
+    fn send_head(&mut self, at: usize, seq: Seq) {
+        let (session, input) = (&mut self.sessions[at], &mut self.input);
+        let length = if input.flag() { input.number(29) as usize } else { input.pick(&LENGTHS) };
+        let (offset, bytes) = match input.flag() {
+            true => (input.number(16) as usize, input.number(11) as usize),
+            false => (0, usual_terms().head_bytes(length)),
+        };
+        let piece = Piece { length, offset, age: input.micros(), again: input.flag() };
+        let says = match session.is_caller() {
+            true => Says::Request {
+                floor: Seq(seq.0 * u64::from(input.flag())),
+                method: input.pick(&[ECHO, HOLD]),
+                time_left: if input.flag() { input.micros() } else { MAX_TIMEOUT },
+                one_way: false,
+                piece,
+            },
+            false => Says::Response { held: input.micros(), failed: input.flag(), piece },
+        };
+        self.announced.entry(session.message(seq, true)).or_insert(length);
+        session.say(&mut self.network, Frame { seq, says }, &ZEROS[..bytes]);
+    }
+
+    fn misuse_session(&mut self, at: usize) {
+        let (session, input) = (&mut self.sessions[at], &mut self.input);
+        match input.below(4) {
+            0 => session.next_number = input.number(64),
+            1 => member::send(&mut self.network, [&[kind::RESET][..], &session.id.0.to_be_bytes()].concat()),
+            _ => session.say_raw(&mut self.network, input.bytes()),
+        }
+    }
+
+    /// Sends the chunks that the latest grants ask for, leaving some out and lying about the rest.
+    fn serve_grants(&mut self, at: usize, seq: Seq) {
+        let (session, input) = (&self.sessions[at], &mut self.input);
+        let message = session.message(seq, true);
+        let (Some(&length), Ok(())) = (self.announced.get(&message), session.terms.validate()) else {
+            return;
+        };
+        let packet_bytes = session.terms.packet_bytes.min(usual_terms().packet_bytes).get().into();
+        let (head_bytes, chunk_bytes) = (usual_terms().head_bytes(length), chunk_bytes_in(packet_bytes));
+        let layout = Layout { length, head_bytes, chunk_bytes };
+        let grants =
+            session.grants(&self.network, message, layout).skip(input.below(3)).take(1 + input.below(6));
+        for mut grant in grants.collect::<Vec<_>>().into_iter().rev() {
+            let lie = input.byte();
+            grant.chunks.bits &= !input.number(64);
+            grant.number.0 ^= if lie & 1 == 0 { 0 } else { input.number(32) as u32 };
+            grant.priority = if lie & 2 == 0 { grant.priority } else { Priority::from_low_bits(lie >> 5) };
+            grant.nudge ^= lie & 4 != 0;
+            let held = input.micros();
+            while let Some(chunk) = grant.chunks.pop_first() {
+                let header = Header::data(session.tag(message), &grant, chunk, held, lie & 8 != 0);
+                session.send_bulk(&mut self.network, message, header, &ZEROS[..layout.bytes(chunk).len()]);
+            }
+        }
+    }
+
+    fn send_any_bulk(&mut self, at: usize, seq: Seq) {
+        let (session, input) = (&self.sessions[at], &mut self.input);
+        let kind = input.pick(&[kind::BUSY, kind::READY, kind::DATA, kind::DONE, kind::GRANT]);
+        let message = session.message(seq, kind >= kind::DATA);
+        let mut header = Header::bare(kind, session.tag(message), GrantNumber(input.number(32) as u32));
+        let mut body = &[][..];
+        if input.flag() {
+            header.as_mut_bytes()[14..].iter_mut().for_each(|byte| *byte = input.byte());
+            body = input.bytes();
+        }
+        session.send_bulk(&mut self.network, message, header, body);
+    }
+}
+
+fn terms(input: &mut Input<'_>) -> Terms {
+    let mut fields = usual_terms().as_bytes().to_vec();
+    for _ in 0..input.below(3) {
+        fields[2 * input.below(6)..][..2].copy_from_slice(&(input.number(16) as u16).to_be_bytes());
+    }
+    Terms::read_from_bytes(&fields).expect("the length is unchanged")
+}
+
+/// Any frame that has no data, whichever end should say it.
+fn remark(input: &mut Input<'_>) -> Says {
+    let gap =
+        if input.flag() { Gap::new(input.number(16) as usize..input.number(16) as usize) } else { Gap::ALL };
+    let verdict = Says::Verdict(input.pick(&[Verdict::Cancelled, Verdict::Forgotten, Verdict::Panicked]));
+    let ack = Says::Ack { end: Seq(input.number(63)) };
+    input.pick(&[
+        Says::Probe(gap),
+        Says::Cancel,
+        ack,
+        Says::Missing(gap),
+        Says::Working,
+        Says::Answered,
+        verdict,
+    ])
+}
+
+fn grant(input: &mut Input<'_>) -> Grant {
+    Grant {
+        number: GrantNumber(input.number(32) as u32),
+        chunks: Chunks { first: Chunk(input.number(32) as u32), bits: input.number(64) },
+        priority: Priority::from_low_bits(input.byte()),
+        nudge: input.flag(),
+        void_below: GrantNumber(input.number(32) as u32),
+        patience: input.micros(),
+    }
+}
