@@ -34,6 +34,8 @@ const PACE_PART: f64 = 0.995;
 const MAX_YIELD_BURSTS: u32 = 16;
 /// A receiver that has not been heard for this long is taken to want nothing.
 const RECEIVER_SILENT_AFTER: Duration = Duration::from_millis(300);
+/// All receivers wait out the gap that one of them asks for, so it has a limit.
+const MAX_READY_GAP: Duration = Duration::from_millis(5);
 /// How many plans in a row must show an overload. More than a receiver takes, so that both do not refuse at once.
 const OVERLOADED_PLANS: u32 = 15;
 /// How many of the worst messages are looked at in a turn, for credit to give back.
@@ -88,7 +90,7 @@ impl Sender {
         let key = *self.by_tag.get(&packet.header.tag()).ok_or(Dropped::Stray)?;
         let message = &mut self.messages[key];
         let held = message.accept(now, packet)?;
-        self.ready_gap = held.grant.patience / 2;
+        self.ready_gap = (held.grant.patience / 2).min(MAX_READY_GAP);
         if held.grant.nudge {
             self.nudges.push_back((key, held));
         } else if !message.parked {
