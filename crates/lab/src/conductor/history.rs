@@ -16,6 +16,8 @@ use crate::ledger::{Integrity, Ledger, Page};
 
 /// The machine fell behind if more than 1% of calls were issued, or of batches relayed, later than this.
 const BEHIND_NS: u64 = MS;
+/// The same for a trace with no short call, in which most threads sleep and many may have to wake at once.
+const BULK_BEHIND_NS: u64 = 10 * MS;
 
 const DETAILS: [(&str, Counter); 8] = [
     ("switch_packets", Counter::Forwarded),
@@ -49,6 +51,7 @@ pub fn gather(workload: &Workload, cluster: Cluster, events: Vec<Event>) -> Hist
     let lag = |lane: fn(&Statistics) -> LaneLag| {
         switches.iter().map(lane).map(|lag| lag.reading.p99_ns.max(lag.sending.p99_ns)).max().unwrap_or(0)
     };
+    let behind_ns = if workload.trace.iter().any(Row::is_short) { BEHIND_NS } else { BULK_BEHIND_NS };
     for (name, what, p99_ns) in [
         ("issue", "calls were issued", issue_lag_p99_ns(workload, &history.calls, &outages)),
         ("switch_express", "a switch's express batches were relayed", lag(|switch| switch.express_lag)),
@@ -56,7 +59,7 @@ pub fn gather(workload: &Workload, cluster: Cluster, events: Vec<Event>) -> Hist
     ] {
         history.counters.details.insert(format!("{name}_lag_p99_ns"), p99_ns);
         let warning = || format!("This machine fell behind: 1% of {what} {} us late or more.", p99_ns / US);
-        history.setup.warnings.extend((p99_ns > BEHIND_NS).then(warning));
+        history.setup.warnings.extend((p99_ns > behind_ns).then(warning));
     }
     history
 }
