@@ -82,6 +82,12 @@ impl Delays {
         self.arrived_at[..=priority.level()].iter().copied().max().unwrap_or_default()
     }
 
+    /// Whether granted data has arrived at a higher level than `priority` since then.
+    pub fn was_passed(&self, priority: Priority, since: Time) -> bool {
+        let scheduled = &self.arrived_at[..=Priority::TOP_SCHEDULED.level()];
+        scheduled.iter().skip(priority.level() + 1).any(|&at| at > since)
+    }
+
     /// Whether higher levels have kept the port busy for the past `wait`, so that silence at this one means nothing.
     pub fn is_starved(&self, now: Time, priority: Priority, wait: Duration) -> bool {
         let above = self.arrived_at[priority.level()..].iter().skip(1).any(|&at| now < at + wait / 8);

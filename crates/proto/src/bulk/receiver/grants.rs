@@ -83,8 +83,8 @@ impl Receiver {
             }
             message.storage.reserve(length, &mut *shared.memory);
         }
-        let granted =
-            message.grant(now, Ask { count, priority: message.priority(), nudge: false, patience }, shared);
+        let priority = if self.lower_levels_clogged { Priority::TOP_SCHEDULED } else { message.priority() };
+        let granted = message.grant(now, Ask { count, priority, nudge: false, patience }, shared);
         if let Some((rate, _)) = pace {
             self.grant_pacer.charge(now, granted, rate);
         }

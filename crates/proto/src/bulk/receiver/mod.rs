@@ -61,6 +61,9 @@ pub(super) struct Receiver {
     doubt_at: Time,
     /// When a nudge last tried the scheduled levels while they seemed shut.
     tried_scheduled_at: Time,
+    /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
+    /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
+    lower_levels_clogged: bool,
     budget: Budget,
     delays: Delays,
     admission: Admission,
@@ -86,6 +89,7 @@ impl Receiver {
             wanting: 0,
             doubt_at: Time(0),
             tried_scheduled_at: Time(0),
+            lower_levels_clogged: false,
             budget: Budget::new(config),
             delays: Delays::new(config.tuning.fixed_resend),
             admission: Admission::default(),
@@ -107,6 +111,7 @@ impl Receiver {
         if into.is_none() && identity.layout.length > shared.config.memory_bytes {
             return shared.report(identity.id, Report::TooLarge);
         }
+        self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound_bytes > 0;
         let (id, tag) = (identity.id, identity.tag);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now));
         path.messages += 1;
