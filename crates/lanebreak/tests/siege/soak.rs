@@ -33,7 +33,7 @@ fn memory_stays_flat_while_peers_come_and_go() {
             for _ in 0..STEPS_PER_CHANGE {
                 let (peer, long) =
                     (&peers[steps % PEERS], long.slice(..[20_000, 300_000, long.len()][steps % 3]));
-                let (from, to) = if steps / PEERS % 2 == 0 { (peer, &hub) } else { (&hub, peer) };
+                let (from, to) = if (steps / PEERS).is_multiple_of(2) { (peer, &hub) } else { (&hub, peer) };
                 let failed = step(from, to.address(), &long);
                 failed.iter().take(1).for_each(|error| eprintln!("{} calls failed: {error}", failed.len()));
                 errors += failed.len();
