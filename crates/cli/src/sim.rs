@@ -19,6 +19,12 @@ pub struct Arguments {
     /// Use checksums in place of keys, and compare long messages by length alone, as large runs always do
     #[arg(long)]
     stand_ins: bool,
+    /// Do not tell the endpoints their link's rate
+    #[arg(long)]
+    no_link_rate: bool,
+    /// Have no port mark packets, so that only delay and loss tell of congestion
+    #[arg(long)]
+    no_ecn: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -36,6 +42,8 @@ impl Arguments {
             seed: self.scenario.seed,
             warm: self.scenario.warm,
             no_priorities: self.scenario.no_priorities,
+            no_link_rate: self.no_link_rate,
+            no_ecn: self.no_ecn,
             classic: self.transport == Transport::Classic,
             stand_ins: self.stand_ins,
         };

@@ -29,6 +29,10 @@ pub struct Options {
     pub warm: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
+    /// Do not tell the endpoints their link's rate.
+    pub no_link_rate: bool,
+    /// Have no port mark packets, whatever the topology's threshold.
+    pub no_ecn: bool,
     /// Use Homa's default settings.
     pub classic: bool,
     /// Use checksums in place of keys, and do not keep or compare the bytes of long messages. Packets keep their

@@ -71,7 +71,7 @@ impl<'a> Script<'a> {
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
         let config = Config {
             mtu: topology.mtu as usize,
-            link: Some(Rate::from_gbps(topology.link_gbps)),
+            link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
             socket_bytes: SOCKET_BYTES,
             memory_bytes: Config::default().memory_bytes / topology.lane_threads as usize,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
@@ -95,14 +95,14 @@ impl<'a> Script<'a> {
 
     /// How the run is described in its report.
     pub fn setup(&self) -> Setup {
-        let Options { seed, warm, no_priorities, classic, stand_ins } = self.options;
-        let mut notes =
-            vec!["Simulated. A host's memory is the most that it held in messages at once.".to_owned()];
-        if stand_ins {
-            notes.push(
-                "Stand-ins: checksums in place of keys, and long messages compared by length alone.".into(),
-            );
-        }
+        let Options { seed, warm, no_priorities, no_link_rate, no_ecn, classic, stand_ins } = self.options;
+        let notes = [
+            (true, "Simulated. A host's memory is the most that it held in messages at once."),
+            (stand_ins, "Stand-ins: checksums in place of keys, and long messages compared by length alone."),
+            (no_link_rate, "The endpoints were not told their link's rate."),
+            (no_ecn, "No port marked packets."),
+        ];
+        let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.into()).collect();
         let transport = if classic { "classic" } else { "lanebreak" }.into();
         Setup { runner: "sim".into(), transport, seed, warm, no_priorities, warnings: Vec::new(), notes }
     }

@@ -224,7 +224,7 @@ fn fabric(script: &Script) -> Fabric {
         port_buffer_bytes: topology.port_buffer_bytes,
         uplink_buffer_bytes: topology.uplink_buffer_bytes,
         host_queue_bytes: topology.host_queue_bytes,
-        ecn_threshold_bytes: topology.ecn_threshold_bytes,
+        ecn_threshold_bytes: if script.options.no_ecn { u64::MAX } else { topology.ecn_threshold_bytes },
         mtu: topology.mtu as u32,
         delay_ns: topology.delay_ns.unwrap_or(DEFAULT_DELAY_NS),
         priorities: !script.options.no_priorities,

@@ -24,10 +24,10 @@ pub(super) fn starve(builder: &mut Builder) {
 }
 
 /// More than the link can carry before the deadline.
-pub(super) fn overload(builder: &mut Builder) {
+pub(super) fn overload(builder: &mut Builder, direction: Direction) {
     lone_calls(builder);
     let flood = builder.phase(Load::Flood, 2 * SECOND);
-    builder.wave(flood.start, Direction::Push, shard_senders(), 64 * MB);
+    builder.wave(flood.start, direction, shard_senders(), 64 * MB);
     short_calls(builder, 10_000.0, flood);
 }
 
@@ -85,4 +85,52 @@ pub(super) fn uplink(builder: &mut Builder) {
         }
     }
     short_calls(builder, 10_000.0, flood.start..flood.start + 800 * MS);
+}
+
+/// Eight endpoints behind one port, each with an incast. The port is the uplink of a rack of eight, made as fast
+/// and as deep as a host's, so that each endpoint believes that the whole link is its own.
+pub(super) fn neighbours(builder: &mut Builder) {
+    const ENDPOINTS: u32 = 8;
+    let topology = Topology::new(9, ENDPOINTS, 10.0, 10.0);
+    builder.workload.topology = Topology { uplink_buffer_bytes: topology.port_buffer_bytes, ..topology };
+    lone_calls(builder);
+    let flood = builder.phase(Load::Flood, SECOND);
+    for receiver in (0..ENDPOINTS).map(Host) {
+        for sender in (ENDPOINTS..).take(50).map(Host) {
+            builder.shard(flood.start, Direction::Push, sender, receiver, 2 * MB);
+        }
+    }
+    short_calls(builder, 10_000.0, flood.start..flood.start + 600 * MS);
+}
+
+/// One sender and fifty receivers, each of which would let it fill its link. Its answers to short calls share that.
+pub(super) fn scatter(builder: &mut Builder) {
+    lone_calls(builder);
+    let flood = builder.phase(Load::Flood, SECOND);
+    shard_senders().for_each(|host| builder.shard(flood.start, Direction::Push, RECEIVER, host, 16 * MB));
+    short_calls(builder, 10_000.0, flood.start..flood.start + 650 * MS);
+}
+
+/// Each of 32 hosts sends to each of the others at once, so that senders and receivers have to pair up.
+pub(super) fn shuffle(builder: &mut Builder) {
+    let hosts = || (0..16).chain(40..56).map(Host);
+    lone_calls(builder);
+    let flood = builder.phase(Load::Flood, SECOND);
+    for from in hosts() {
+        for to in hosts().filter(|&to| to != from) {
+            builder.shard(flood.start, Direction::Push, from, to, 4 * MB);
+        }
+    }
+    short_calls(builder, 10_000.0, flood.start..flood.start + 100 * MS);
+}
+
+/// Thousands of messages of middling size that all wait for one link, and all have to keep moving.
+pub(super) fn backlog(builder: &mut Builder) {
+    lone_calls(builder);
+    let flood = builder.phase(Load::Flood, 2 * SECOND);
+    for _ in 0..5_000 {
+        let (sender, bytes) = (builder.other_than(RECEIVER), builder.rng.u32(150_000..350_000));
+        builder.shard(flood.start, Direction::Push, sender, RECEIVER, bytes);
+    }
+    short_calls(builder, 10_000.0, flood.start..flood.start + SECOND);
 }
