@@ -202,6 +202,7 @@ impl Builder {
             Some(keys) => keys,
             None => read_keys(std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?)?,
         };
+        crate::diagnosis::add_routes(&mut self.routes);
         Endpoint::start(address, self.settings, &keys, &self.routes)
     }
 

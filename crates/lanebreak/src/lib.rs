@@ -24,6 +24,7 @@
 mod builder;
 mod call;
 mod clock;
+mod diagnosis;
 mod endpoint;
 mod error;
 mod lane;
@@ -34,6 +35,7 @@ mod serve;
 mod slot;
 mod stats;
 mod step;
+pub mod transfer;
 mod wait;
 mod workers;
 

@@ -26,13 +26,18 @@ pub(crate) fn block_on<T>(polling: Polling, mut poll: impl FnMut(Option<&mut Con
         if polling == Polling::Forever { std::hint::spin_loop() } else { thread::yield_now() }
     }
 
-    let new_waker = || Waker::from(Arc::new(Unpark(thread::current())));
-    thread_local!(static WAKER: std::cell::OnceCell<Waker> = const { std::cell::OnceCell::new() });
-    let waker = WAKER.try_with(|waker| waker.get_or_init(new_waker).clone()).unwrap_or_else(|_| new_waker());
+    let waker = waker();
     loop {
         match poll(Some(&mut Context::from_waker(&waker))) {
             Poll::Ready(output) => return output,
             Poll::Pending => thread::park(),
         }
     }
+}
+
+/// Unparks this thread.
+pub(crate) fn waker() -> Waker {
+    let new_waker = || Waker::from(Arc::new(Unpark(thread::current())));
+    thread_local!(static WAKER: std::cell::OnceCell<Waker> = const { std::cell::OnceCell::new() });
+    WAKER.try_with(|waker| waker.get_or_init(new_waker).clone()).unwrap_or_else(|_| new_waker())
 }

@@ -1,0 +1,125 @@
+//! A store on disk. No name can reach outside it, by `..` or by a symbolic link.
+//!
+//! A draft is a hidden file beside its object, locked while it is open, and renamed into place once it is on disk.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
+
+use super::{Draft, Source, Store};
+
+const DRAFT_PREFIX: &str = ".lanebreak-draft-";
+
+/// The files under one folder. Names are relative paths, and a push makes the folders that it needs.
+#[derive(Debug)]
+pub struct Folder {
+    root: Dir,
+    writable: bool,
+}
+
+impl Folder {
+    /// Opens a folder that exists.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self { root: Dir::open_ambient_dir(path, cap_std::ambient_authority())?, writable: true })
+    }
+
+    /// The same folder, but it refuses pushes.
+    #[must_use]
+    pub fn read_only(self) -> Self {
+        Self { writable: false, ..self }
+    }
+}
+
+impl Store for Folder {
+    fn source(&self, name: &str) -> io::Result<Source> {
+        // Opening a named pipe would otherwise wait for a writer.
+        let mut options = OpenOptions::new();
+        options.read(true).custom_flags(libc::O_NONBLOCK);
+        Source::of(self.root.open_with(checked(name)?, &options)?.into_std())
+    }
+
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        if !self.writable {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its folder is served read-only"));
+        }
+        let (parent, file_name) = split(checked(name)?)?;
+        self.root.create_dir_all(parent)?;
+        FileDraft::open(self.root.open_dir(parent)?, file_name, length)
+    }
+}
+
+/// One spelling for each path, and none for a draft.
+fn checked(name: &str) -> io::Result<&Path> {
+    if name.split('/').any(|part| matches!(part, "" | "." | "..") || part.starts_with(DRAFT_PREFIX)) {
+        let reason = "give a plain path inside the served folder, such as models/weights.bin";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
+    }
+    Ok(Path::new(name))
+}
+
+fn split(path: &Path) -> io::Result<(&Path, &OsStr)> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    Ok((parent, path.file_name().ok_or(io::ErrorKind::IsADirectory)?))
+}
+
+/// A draft for a path of this end's own choosing.
+pub(super) fn draft_at(path: &Path, length: u64) -> io::Result<Box<dyn Draft>> {
+    let (parent, file_name) = split(path)?;
+    FileDraft::open(Folder::open(parent)?.root, file_name, length)
+}
+
+struct FileDraft {
+    folder: Dir,
+    file: File,
+    hidden_name: String,
+    name: OsString,
+    held: u64,
+}
+
+impl FileDraft {
+    fn open(folder: Dir, name: &OsStr, length: u64) -> io::Result<Box<dyn Draft>> {
+        if folder.is_dir(name) {
+            return Err(io::ErrorKind::IsADirectory.into());
+        }
+        // A hash, since the name itself may already be as long as a name can be.
+        let hidden_name = format!("{DRAFT_PREFIX}{}", &blake3::hash(name.as_encoded_bytes()).to_hex()[..32]);
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).custom_flags(libc::O_NOFOLLOW);
+        let file = folder.open_with(&hidden_name, &options)?.into_std();
+        file.try_lock()?;
+        // Whoever had the lock until now may have made this file the object.
+        let metadata = file.metadata()?;
+        if !folder.symlink_metadata(&hidden_name).is_ok_and(|named| named.ino() == metadata.ino()) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let held = metadata.len().min(length);
+        file.set_len(held)?;
+        Ok(Box::new(Self { folder, file, hidden_name, name: name.into(), held }))
+    }
+}
+
+impl Draft for FileDraft {
+    fn held(&self) -> u64 {
+        self.held
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(into, offset)
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(piece, offset)?;
+        self.held = self.held.max(offset + piece.len() as u64);
+        Ok(())
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        self.file.sync_all()?;
+        self.folder.rename(&self.hidden_name, &self.folder, &self.name)?;
+        self.folder.open(".")?.sync_all()
+    }
+}

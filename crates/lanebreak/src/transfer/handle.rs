@@ -1,0 +1,187 @@
+//! The application's hold on a transfer. The work runs on a thread of its own, since it reads and writes files.
+
+use std::fmt;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
+
+use atomic_waker::AtomicWaker;
+
+use super::TransferError;
+use super::link::Link;
+use crate::{Endpoint, Peer, Polling, wait};
+
+/// How far a transfer has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Progress {
+    /// The object's length, once it is known.
+    pub total_bytes: Option<u64>,
+    /// How much of it the destination is known to hold. After a restart this counts up from zero again.
+    pub done_bytes: u64,
+    /// How much of that it held already, and so was not sent.
+    pub resumed_bytes: u64,
+}
+
+/// A transfer under way. It is a future, on any executor, and can also be waited for without one.
+///
+/// It goes on whether or not it is polled. Dropping it cancels it.
+#[must_use = "dropping a transfer cancels it"]
+pub struct Transfer<T> {
+    job: Arc<Job<T>>,
+    failed: bool,
+}
+
+type Work<T> = Box<dyn FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send>;
+
+struct Job<T> {
+    endpoint: Endpoint,
+    peer: String,
+    name: String,
+    work: Mutex<Work<T>>,
+    controls: Controls,
+    result: Mutex<Option<Result<T, TransferError>>>,
+    waiter: AtomicWaker,
+}
+
+/// What the application and the transfer's thread share while it runs.
+#[derive(Default)]
+pub(super) struct Controls {
+    progress: Mutex<Progress>,
+    pub cancelled: AtomicBool,
+    /// The transfer's thread.
+    pub worker: AtomicWaker,
+}
+
+impl Controls {
+    pub fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl<T: Send + 'static> Transfer<T> {
+    pub(super) fn start(
+        endpoint: &Endpoint,
+        peer: Peer<'_>,
+        name: &str,
+        work: impl FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send + 'static,
+    ) -> Self {
+        let job = Arc::new(Job {
+            endpoint: endpoint.clone(),
+            peer: match peer {
+                Peer::Address(address) => address.to_string(),
+                Peer::Name(name) => name.into(),
+            },
+            name: name.into(),
+            work: Mutex::new(Box::new(work)),
+            controls: Controls::default(),
+            result: Mutex::default(),
+            waiter: AtomicWaker::new(),
+        });
+        job.spawn();
+        Self { job, failed: false }
+    }
+
+    /// After an error has been taken, goes on from where it stopped; otherwise does nothing.
+    ///
+    /// Starting the same transfer afresh does as well, except for a pull into memory, whose draft is in here.
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.failed) {
+            self.job.controls.cancelled.store(false, SeqCst);
+            self.job.spawn();
+        }
+    }
+}
+
+impl<T> Transfer<T> {
+    /// Blocks this thread until the transfer ends. The result is given only once.
+    pub fn wait(&mut self) -> Result<T, TransferError> {
+        wait::block_on(Polling::Briefly, |context| self.poll_result(context))
+    }
+
+    /// The result, once, if the transfer has ended.
+    pub fn try_result(&mut self) -> Option<Result<T, TransferError>> {
+        let result = self.job.result().take()?;
+        self.failed = result.is_err();
+        Some(result)
+    }
+
+    /// How far it has got.
+    pub fn progress(&self) -> Progress {
+        *self.job.controls.progress()
+    }
+
+    /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.
+    pub fn cancel(&self) {
+        self.job.controls.cancelled.store(true, SeqCst);
+        self.job.controls.worker.wake();
+    }
+
+    fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, TransferError>> {
+        if let Some(context) = context {
+            self.job.waiter.register(context.waker());
+        }
+        self.try_result().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl<T: Send + 'static> Job<T> {
+    fn spawn(self: &Arc<Self>) {
+        let (job, span) = (self.clone(), tracing::info_span!("transfer", peer = self.peer, name = self.name));
+        let run = move || {
+            let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run())));
+            job.end(result.unwrap_or_else(|_| Err(io::Error::other("the transfer panicked").into())));
+        };
+        if let Err(error) = std::thread::Builder::new().name("lb-transfer".into()).spawn(run) {
+            self.end(Err(error.into()));
+        }
+    }
+
+    fn run(&self) -> Result<T, TransferError> {
+        let mut link = Link::new(&self.endpoint, &self.peer, &self.name, &self.controls)?;
+        let result = self.work.lock().unwrap_or_else(PoisonError::into_inner)(&mut link);
+        let Progress { done_bytes, resumed_bytes, .. } = *self.controls.progress();
+        tracing::debug!(
+            done_bytes,
+            resumed_bytes,
+            error = result.as_ref().err().map(tracing::field::display),
+            "ended"
+        );
+        result
+    }
+
+    fn end(&self, result: Result<T, TransferError>) {
+        *self.result() = Some(result);
+        self.waiter.wake();
+    }
+}
+
+impl<T> Job<T> {
+    fn result(&self) -> MutexGuard<'_, Option<Result<T, TransferError>>> {
+        self.result.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl<T> Future for Transfer<T> {
+    type Output = Result<T, TransferError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.get_mut().poll_result(Some(context))
+    }
+}
+
+impl<T> Drop for Transfer<T> {
+    fn drop(&mut self) {
+        self.cancel();
+    }
+}
+
+impl<T> fmt::Debug for Transfer<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Transfer").field("name", &self.job.name).field("progress", &self.progress()).finish()
+    }
+}

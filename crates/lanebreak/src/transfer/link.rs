@@ -1,0 +1,208 @@
+//! A transfer's dealings with its peer: which failures to wait out, and whether the peer is still there.
+//!
+//! A piece that times out proves nothing, since the link may only be busy. So whenever the peer has been quiet for a
+//! moment it is pinged, in the express lane, and only a ping that goes unanswered ends the transfer.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Poll, Waker};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::TransferError;
+use super::error::{Objection, Setback};
+use super::handle::Controls;
+use super::message::{Header, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
+use crate::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
+
+/// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
+const PING_AFTER: Duration = Duration::from_millis(100);
+const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
+/// How long to wait when the peer gives no hint.
+pub(super) const PAUSE: Duration = Duration::from_millis(50);
+/// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
+const MAX_ATTEMPTS: usize = 16;
+
+/// What became of a call, if the transfer can go on.
+pub(super) enum Reply {
+    Answer(Bytes),
+    /// The peer has no room now.
+    Later(Duration),
+    /// It ran out of time, or fell into a restart.
+    Lost,
+}
+
+pub(super) struct Link<'a> {
+    endpoint: Endpoint,
+    pub peer: SocketAddr,
+    name: &'a str,
+    pub controls: &'a Controls,
+    waker: Waker,
+    heard_at: Instant,
+    ping: Option<Call>,
+}
+
+impl<'a> Link<'a> {
+    /// Belongs to the thread that makes it.
+    pub fn new(
+        endpoint: &Endpoint,
+        peer: &str,
+        name: &'a str,
+        controls: &'a Controls,
+    ) -> Result<Self, TransferError> {
+        if name.len() > MAX_NAME_BYTES {
+            let reason = format!("an object's name may have at most {MAX_NAME_BYTES} bytes");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, reason).into());
+        }
+        let peer = endpoint.resolve(peer).map_err(TransferError::Call)?[0];
+        let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::wait::waker());
+        Ok(Self { endpoint, peer, name, controls, waker, heard_at: Instant::now(), ping: None })
+    }
+
+    /// Repeats `attempt` while its ticket goes stale.
+    pub fn persist<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut Self) -> Result<T, Setback>,
+    ) -> Result<T, TransferError> {
+        for _ in 0..MAX_ATTEMPTS {
+            match attempt(self) {
+                Ok(output) => return Ok(output),
+                Err(Setback::Failed(error)) => return Err(error),
+                Err(Setback::Stale) => {
+                    tracing::debug!("the peer restarted or the object changed; comparing again")
+                }
+            }
+        }
+        Err(TransferError::Changed)
+    }
+
+    pub fn header(&self, verb: Verb, ticket: Ticket, range: Range<u64>) -> Vec<u8> {
+        Header { verb, ticket, range, name: self.name }.encode()
+    }
+
+    pub fn call(&self, request: impl Into<Bytes>) -> Call {
+        self.endpoint.call(self.peer, METHOD, request)
+    }
+
+    /// Asks until there is an answer.
+    pub fn ask(&mut self, request: &[u8]) -> Result<Bytes, Setback> {
+        loop {
+            match self.finish(self.call(request.to_vec()))? {
+                Reply::Answer(answer) => return Ok(answer),
+                Reply::Later(pause) => self.pause(pause)?,
+                Reply::Lost => {}
+            }
+        }
+    }
+
+    pub fn ask_for_offer(&mut self, verb: Verb, length: u64) -> Result<Offer, Setback> {
+        let answer = self.ask(&self.header(verb, Ticket::default(), 0..length))?;
+        Offer::parse(&answer).ok_or_else(|| self.garbled())
+    }
+
+    pub fn finish(&mut self, mut call: Call) -> Result<Reply, Setback> {
+        let result = self.wait(None, |context| Pin::new(&mut call).poll(context))?;
+        self.judge(result)
+    }
+
+    pub fn pause(&mut self, length: Duration) -> Result<(), Setback> {
+        let until = Instant::now() + length;
+        self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
+    }
+
+    pub fn garbled(&self) -> Setback {
+        self.refused("its answer is malformed; run the same version at both ends".into())
+    }
+
+    /// Sleeps until `poll` is ready, while it minds the peer and the application.
+    fn wait<T>(
+        &mut self,
+        wake_at: Option<Instant>,
+        mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>,
+    ) -> Result<T, Setback> {
+        loop {
+            self.controls.worker.register(&self.waker);
+            if self.controls.cancelled.load(SeqCst) {
+                return Err(TransferError::Cancelled.into());
+            }
+            self.check_ping()?;
+            if let Poll::Ready(output) = poll(&mut Context::from_waker(&self.waker)) {
+                return Ok(output);
+            }
+            let ping_at = self.ping.is_none().then_some(self.heard_at + PING_AFTER);
+            match wake_at.into_iter().chain(ping_at).min() {
+                Some(at) => thread::park_timeout(at.saturating_duration_since(Instant::now())),
+                None => thread::park(),
+            }
+        }
+    }
+
+    fn check_ping(&mut self) -> Result<(), TransferError> {
+        if self.ping.is_none() && self.heard_at.elapsed() >= PING_AFTER {
+            self.ping = Some(self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, ""));
+        }
+        let context = &mut Context::from_waker(&self.waker);
+        let Some(Poll::Ready(result)) = self.ping.as_mut().map(|ping| Pin::new(ping).poll(context)) else {
+            return Ok(());
+        };
+        match result.map_err(|error| error.failure) {
+            Err(
+                Failure::Unknown(Doubt::TimedOut)
+                | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
+            ) => Err(TransferError::Silent { peer: self.peer }),
+            Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch)) => {
+                Err(TransferError::Call(CallError { peer: Some(self.peer), failure }))
+            }
+            _ => {
+                self.heard();
+                Ok(())
+            }
+        }
+    }
+
+    fn heard(&mut self) {
+        (self.heard_at, self.ping) = (Instant::now(), None);
+    }
+
+    fn judge(&mut self, result: Result<Bytes, CallError>) -> Result<Reply, Setback> {
+        let reply = match result {
+            Ok(answer) => Reply::Answer(answer),
+            Err(error) => match &error.failure {
+                // Neither of these need have come from the peer.
+                Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
+                    return Ok(Reply::Later(*retry_after));
+                }
+                Failure::Executed(Fault::ResponseRefused) => return Ok(Reply::Later(PAUSE)),
+                Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
+                | Failure::Executed(Fault::Interrupted | Fault::ResponseTooLarge)
+                | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
+                Failure::Executed(Fault::Handler(text)) => self.objection(Objection::parse(text))?,
+                Failure::NotExecuted(Refusal::UnknownMethod) => {
+                    return Err(self.refused("it serves no objects; run `lanebreak serve` there".into()));
+                }
+                _ => return Err(TransferError::Call(error).into()),
+            },
+        };
+        self.heard();
+        Ok(reply)
+    }
+
+    fn objection(&self, objection: Objection) -> Result<Reply, Setback> {
+        Err(match objection {
+            Objection::Busy => return Ok(Reply::Later(PAUSE)),
+            Objection::Stale => Setback::Stale,
+            Objection::NotFound => TransferError::NotFound { peer: self.peer, name: self.name.into() }.into(),
+            Objection::Superseded => TransferError::Superseded.into(),
+            Objection::Other(reason) => self.refused(reason),
+        })
+    }
+
+    fn refused(&self, reason: String) -> Setback {
+        TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
+    }
+}

@@ -1,0 +1,101 @@
+//! The requests that a transfer is made of. Each may run twice, or late, without harm.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+
+pub(super) const METHOD: &str = "lanebreak.transfer";
+/// The most that one call moves or compares.
+pub(super) const MAX_PIECE_BYTES: u64 = 2 << 20;
+pub(super) const MAX_NAME_BYTES: usize = 4_096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verb {
+    /// Begins a pull. The response is an [`Offer`] of the object.
+    Find,
+    /// The response is a piece of the object.
+    Read,
+    /// The response is the hash of a piece of the object.
+    HashObject,
+    /// Begins a push of an object that ends where the range does. The response is an [`Offer`] of the draft.
+    Begin,
+    /// A piece of the draft follows the header.
+    Write,
+    /// The response is the hash of a piece of the draft.
+    HashDraft,
+    /// Makes the draft the object.
+    Commit,
+}
+
+impl Verb {
+    const ALL: [Self; 7] =
+        [Self::Find, Self::Read, Self::HashObject, Self::Begin, Self::Write, Self::HashDraft, Self::Commit];
+}
+
+/// Names one version of an object, or one push's hold on a draft.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Ticket(pub u64);
+
+impl Ticket {
+    pub fn random() -> Self {
+        Self(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()))
+    }
+}
+
+/// How every request begins.
+#[derive(Debug)]
+pub(super) struct Header<'a> {
+    pub verb: Verb,
+    pub ticket: Ticket,
+    pub range: Range<u64>,
+    pub name: &'a str,
+}
+
+impl<'a> Header<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![self.verb as u8];
+        [self.ticket.0, self.range.start, self.range.end].into_iter().for_each(|word| bytes.put_u64_le(word));
+        bytes.put_u16_le(self.name.len() as u16);
+        bytes.put_slice(self.name.as_bytes());
+        bytes
+    }
+
+    /// With what follows it.
+    pub fn parse(mut bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let verb = *Verb::ALL.get(usize::from(bytes.try_get_u8().ok()?))?;
+        let ticket = Ticket(bytes.try_get_u64_le().ok()?);
+        let range = bytes.try_get_u64_le().ok()?..bytes.try_get_u64_le().ok()?;
+        let name_bytes = bytes.try_get_u16_le().ok()?.into();
+        let (name, data) = bytes.split_at_checked(name_bytes)?;
+        let length = range.end.checked_sub(range.start)?;
+        let valid = name_bytes <= MAX_NAME_BYTES
+            && (verb == Verb::Begin || length <= MAX_PIECE_BYTES)
+            && data.len() as u64 == if verb == Verb::Write { length } else { 0 };
+        valid.then_some((Self { verb, ticket, range, name: str::from_utf8(name).ok()? }, data))
+    }
+}
+
+/// How many bytes the server has, and the ticket by which to ask about them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub ticket: Ticket,
+    pub bytes: u64,
+}
+
+impl Offer {
+    pub fn encode(self) -> Bytes {
+        [self.ticket.0, self.bytes].into_iter().flat_map(u64::to_le_bytes).collect()
+    }
+
+    pub fn parse(mut bytes: &[u8]) -> Option<Self> {
+        Some(Self { ticket: Ticket(bytes.try_get_u64_le().ok()?), bytes: bytes.try_get_u64_le().ok()? })
+    }
+}
+
+pub(super) fn hash(piece: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(blake3::hash(piece).as_bytes())
+}
+
+pub(super) fn length_of(piece: &Range<u64>) -> usize {
+    (piece.end - piece.start) as usize
+}

@@ -1,0 +1,133 @@
+//! One pass over an object, in either direction. When it ends, each byte of the draft has been compared with the
+//! source or moved from it, under one ticket. It holds no more than a few pieces at once.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::error::Setback;
+use super::link::{Link, Reply};
+use super::pace::Pace;
+use super::{Progress, TransferError};
+use crate::Call;
+
+/// Enough for one piece to be on the link while others are at each end's disk.
+const PIECES_AT_ONCE: usize = 4;
+/// A peer that answers pings, but neither takes a piece nor refuses one for this long, never will.
+const STALLED_AFTER: Duration = Duration::from_secs(30);
+
+/// What differs between a push and a pull.
+pub(super) trait Direction {
+    /// The request for the hash of the peer's copy.
+    fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8>;
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback>;
+    fn move_request(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Bytes, Setback>;
+    fn moved(&mut self, link: &Link<'_>, piece: &Range<u64>, answer: &[u8]) -> Result<(), Setback>;
+}
+
+#[derive(Clone, Copy)]
+enum Task {
+    Compare,
+    Move,
+}
+
+struct Flight {
+    task: Task,
+    piece: Range<u64>,
+    call: Call,
+    began: Instant,
+}
+
+struct Pass<'a, 'b, D> {
+    link: &'a mut Link<'b>,
+    direction: D,
+    to_do: VecDeque<(Task, Range<u64>)>,
+    flights: VecDeque<Flight>,
+    pace: Pace,
+    answered_at: Instant,
+    /// When the peer has said that it will have room.
+    resume_at: Instant,
+}
+
+/// Brings a draft that holds `held` doubtful bytes into line with a source of `length`.
+pub(super) fn run(
+    link: &mut Link<'_>,
+    direction: impl Direction,
+    length: u64,
+    held: u64,
+) -> Result<(), Setback> {
+    *link.controls.progress() = Progress { total_bytes: Some(length), ..Progress::default() };
+    let (held, now) = (held.min(length), Instant::now());
+    let mut to_do = VecDeque::from([(Task::Compare, 0..held), (Task::Move, held..length)]);
+    to_do.retain(|(_, range)| !range.is_empty());
+    let flights = VecDeque::new();
+    let mut pass =
+        Pass { link, direction, to_do, flights, pace: Pace::new(), answered_at: now, resume_at: now };
+    while !(pass.to_do.is_empty() && pass.flights.is_empty()) {
+        pass.launch()?;
+        match pass.flights.pop_front() {
+            Some(flight) => pass.land(flight)?,
+            None => pass.link.pause(pass.resume_at.saturating_duration_since(Instant::now()))?,
+        }
+    }
+    Ok(())
+}
+
+impl<D: Direction> Pass<'_, '_, D> {
+    fn launch(&mut self) -> Result<(), Setback> {
+        while self.flights.len() < PIECES_AT_ONCE
+            && Instant::now() >= self.resume_at
+            && let Some((task, range)) = self.to_do.pop_front()
+        {
+            let piece = range.start..range.end.min(range.start.saturating_add(self.pace.piece_bytes));
+            if piece.end < range.end {
+                self.to_do.push_front((task, piece.end..range.end));
+            }
+            let call = match task {
+                Task::Compare => self.link.call(self.direction.hash_request(self.link, piece.clone())),
+                Task::Move => self.link.call(self.direction.move_request(self.link, piece.clone())?),
+            };
+            self.flights.push_back(Flight { task, piece, call, began: Instant::now() });
+        }
+        Ok(())
+    }
+
+    fn land(&mut self, Flight { task, piece, call, began }: Flight) -> Result<(), Setback> {
+        let bytes = piece.end - piece.start;
+        match self.link.finish(call)? {
+            Reply::Answer(answer) => {
+                self.answered_at = Instant::now();
+                self.pace.moved(bytes, began.elapsed());
+                return self.accept(task, piece, &answer);
+            }
+            Reply::Later(pause) => {
+                (self.answered_at, self.resume_at) = (Instant::now(), Instant::now() + pause)
+            }
+            Reply::Lost if self.answered_at.elapsed() > STALLED_AFTER => {
+                return Err(TransferError::Stalled { peer: self.link.peer }.into());
+            }
+            Reply::Lost => {}
+        }
+        self.pace.failed(bytes);
+        self.to_do.push_front((task, piece));
+        Ok(())
+    }
+
+    fn accept(&mut self, task: Task, piece: Range<u64>, answer: &[u8]) -> Result<(), Setback> {
+        let bytes = piece.end - piece.start;
+        match task {
+            Task::Move => self.direction.moved(self.link, &piece, answer)?,
+            Task::Compare if self.direction.own_hash(&piece)? == answer => {
+                self.link.controls.progress().resumed_bytes += bytes;
+            }
+            Task::Compare => {
+                self.to_do.push_front((Task::Move, piece));
+                return Ok(());
+            }
+        }
+        self.link.controls.progress().done_bytes += bytes;
+        Ok(())
+    }
+}

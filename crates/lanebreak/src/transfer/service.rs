@@ -1,0 +1,184 @@
+//! The serving end. A pull leaves nothing here. A push holds a ticket, and only the latest ticket for a name can
+//! touch its draft, so neither a late call nor a rival push can spoil an object.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::error::Objection;
+use super::message::{Header, Offer, Ticket, Verb, hash};
+use super::{Draft, Store};
+use crate::{Handler, Request};
+
+/// Further pushes wait their turn. Each draft in a folder takes two file descriptors.
+const MAX_OPEN_DRAFTS: usize = 256;
+/// A push that has not been heard from for this long is forgotten. A draft on disk stays there.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) fn handler(store: impl Store) -> Handler {
+    let uploads = Uploads { by_name: HashMap::new(), swept_at: Instant::now() };
+    let service = Service { store: Box::new(store), uploads: Mutex::new(uploads), places: Arc::new(()) };
+    Handler::blocking(move |request| Ok(service.answer(&request)?))
+}
+
+struct Service {
+    store: Box<dyn Store>,
+    uploads: Mutex<Uploads>,
+    /// Each open draft holds a clone.
+    places: Arc<()>,
+}
+
+struct Uploads {
+    /// With when each was last asked for.
+    by_name: HashMap<String, (Arc<Mutex<Upload>>, Instant)>,
+    swept_at: Instant,
+}
+
+#[derive(Default)]
+struct Upload {
+    ticket: Ticket,
+    state: State,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Closed,
+    Open {
+        draft: Box<dyn Draft>,
+        length: u64,
+        _place: Arc<()>,
+    },
+    /// Kept so that a commit whose response was lost can be asked for again.
+    Committed(Result<(), String>),
+}
+
+impl Service {
+    fn answer(&self, request: &Request) -> Result<Bytes, Objection> {
+        let (header, data) = Header::parse(request.body()).ok_or_else(malformed)?;
+        match header.verb {
+            Verb::Find => {
+                let source = self.store.source(header.name)?;
+                Ok(Offer { ticket: source.version, bytes: source.length }.encode())
+            }
+            Verb::Read => self.read(&header),
+            Verb::HashObject => Ok(hash(&self.read(&header)?)),
+            Verb::Begin => self.begin(&header, request),
+            Verb::Write => self.as_holder(&header, |state| {
+                state.draft_for(&header)?.write_at(header.range.start, data)?;
+                Ok(Bytes::new())
+            }),
+            Verb::HashDraft => {
+                self.as_holder(&header, |state| Ok(state.draft_for(&header)?.hash(&header.range)?))
+            }
+            Verb::Commit => self.as_holder(&header, State::commit),
+        }
+    }
+
+    fn read(&self, header: &Header<'_>) -> Result<Bytes, Objection> {
+        let source = self.store.source(header.name)?;
+        if source.version != header.ticket {
+            return Err(Objection::Stale);
+        }
+        if header.range.end > source.length {
+            return Err(malformed());
+        }
+        Ok(source.read(&header.range)?)
+    }
+
+    fn begin(&self, header: &Header<'_>, request: &Request) -> Result<Bytes, Objection> {
+        let (upload, length) = (self.upload(header.name), header.range.end);
+        let mut upload = lock(&upload);
+        // After a long wait for the lock the caller has asked again, and this must not supersede that.
+        if request.is_cancelled() {
+            return Err(Objection::Busy);
+        }
+        upload.ticket = Ticket::random();
+        if let State::Open { draft, length: old_length, .. } = &upload.state
+            && *old_length == length
+        {
+            return Ok(Offer { ticket: upload.ticket, bytes: draft.held() }.encode());
+        }
+        upload.state = State::Closed;
+        let place = self.places.clone();
+        if Arc::strong_count(&place) > MAX_OPEN_DRAFTS + 1 {
+            return Err(Objection::Busy);
+        }
+        let draft = self.store.draft(header.name, length)?;
+        let offer = Offer { ticket: upload.ticket, bytes: draft.held() };
+        upload.state = State::Open { draft, length, _place: place };
+        Ok(offer.encode())
+    }
+
+    /// Runs `work` if the request's ticket is the latest for its name.
+    fn as_holder(
+        &self,
+        header: &Header<'_>,
+        work: impl FnOnce(&mut State) -> Result<Bytes, Objection>,
+    ) -> Result<Bytes, Objection> {
+        let upload = self.upload(header.name);
+        let mut upload = lock(&upload);
+        match upload.state {
+            State::Closed => Err(Objection::Stale),
+            _ if upload.ticket != header.ticket => Err(Objection::Superseded),
+            _ => work(&mut upload.state),
+        }
+    }
+
+    fn upload(&self, name: &str) -> Arc<Mutex<Upload>> {
+        let (mut uploads, now) = (lock(&self.uploads), Instant::now());
+        let forgotten = uploads.sweep(now);
+        let (upload, asked_at) = uploads.by_name.entry(name.into()).or_insert_with(|| (Arc::default(), now));
+        *asked_at = now;
+        let upload = upload.clone();
+        drop((uploads, forgotten));
+        upload
+    }
+}
+
+impl Uploads {
+    /// Returns what it took out, since freeing a draft takes a while.
+    fn sweep(&mut self, now: Instant) -> Vec<Arc<Mutex<Upload>>> {
+        if now < self.swept_at + SWEEP_EVERY {
+            return Vec::new();
+        }
+        self.swept_at = now;
+        self.by_name
+            .extract_if(|_, (upload, asked_at)| {
+                now > *asked_at + FORGET_AFTER && Arc::strong_count(upload) == 1
+            })
+            .map(|(_, (upload, _))| upload)
+            .collect()
+    }
+}
+
+impl State {
+    fn draft_for(&mut self, header: &Header<'_>) -> Result<&mut dyn Draft, Objection> {
+        match self {
+            Self::Open { draft, length, .. } if header.range.end <= *length => Ok(&mut **draft),
+            Self::Open { .. } => Err(malformed()),
+            _ => Err(Objection::Stale),
+        }
+    }
+
+    fn commit(&mut self) -> Result<Bytes, Objection> {
+        let result = match std::mem::take(self) {
+            Self::Open { draft, .. } => draft.commit().map_err(|error| error.to_string()),
+            Self::Committed(result) => result,
+            Self::Closed => return Err(Objection::Stale),
+        };
+        *self = Self::Committed(result.clone());
+        result.map(|()| Bytes::new()).map_err(Objection::Other)
+    }
+}
+
+fn malformed() -> Objection {
+    Objection::Other("the request is malformed; run the same version at both ends".into())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

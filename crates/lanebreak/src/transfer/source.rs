@@ -1,0 +1,93 @@
+//! One version of an object, to read from. A read gives bytes of that version or fails.
+
+use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+
+use super::message::{Ticket, length_of};
+
+/// A file's times move in ticks of up to this length, so a write may hide in the tick of the one before it.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+/// What a transfer sends: a [file](Self::file), or bytes in memory. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Source {
+    contents: Contents,
+    pub(super) length: u64,
+    pub(super) version: Ticket,
+}
+
+#[derive(Clone, Debug)]
+enum Contents {
+    Memory(Bytes),
+    File(Arc<File>),
+}
+
+impl Source {
+    /// The file as it is now. If it is written to while it is being sent, the transfer fails.
+    pub fn file(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::of(File::open(path)?)
+    }
+
+    pub(super) fn of(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "only a regular file can be sent"));
+        }
+        let changed =
+            UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        // A tick begins a little before the clock that we read says so.
+        std::thread::sleep(
+            changed.elapsed().map_or(Duration::ZERO, |age| (2 * CLOCK_TICK).saturating_sub(age)),
+        );
+        Ok(Self {
+            length: metadata.len(),
+            version: version(&metadata),
+            contents: Contents::File(Arc::new(file)),
+        })
+    }
+
+    /// The piece must lie within the length.
+    pub(super) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
+        match &self.contents {
+            Contents::Memory(bytes) => Ok(bytes.slice(piece.start as usize..piece.end as usize)),
+            Contents::File(_) => self.append(piece, Vec::new()),
+        }
+    }
+
+    /// `start`, followed by the piece.
+    pub(super) fn append(&self, piece: &Range<u64>, mut start: Vec<u8>) -> io::Result<Bytes> {
+        match &self.contents {
+            Contents::Memory(_) => start.extend_from_slice(&self.read(piece)?),
+            Contents::File(file) => {
+                let at = start.len();
+                start.resize(at + length_of(piece), 0);
+                let read = file.read_exact_at(&mut start[at..], piece.start);
+                if version(&file.metadata()?) != self.version {
+                    return Err(io::ErrorKind::StaleNetworkFileHandle.into());
+                }
+                read?;
+            }
+        }
+        Ok(start.into())
+    }
+}
+
+impl<B: Into<Bytes>> From<B> for Source {
+    fn from(bytes: B) -> Self {
+        let bytes = bytes.into();
+        Self { length: bytes.len() as u64, version: Ticket::random(), contents: Contents::Memory(bytes) }
+    }
+}
+
+fn version(file: &std::fs::Metadata) -> Ticket {
+    let facts = (file.ino(), file.len(), file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec());
+    Ticket(BuildHasherDefault::<DefaultHasher>::new().hash_one(facts))
+}

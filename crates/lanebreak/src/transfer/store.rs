@@ -1,0 +1,85 @@
+//! Where a server keeps its objects.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Source;
+use super::message::{hash, length_of};
+
+/// Objects by name. [`Folder`](super::Folder) and [`Shelf`](super::Shelf) are the usual ones.
+///
+/// Names come from peers. The methods run on worker threads and may block. An error of the kind `WouldBlock` makes
+/// the transfer wait and ask again; any other ends it.
+pub trait Store: Send + Sync + 'static {
+    /// The object as it is now. It is asked for again for every piece.
+    fn source(&self, name: &str) -> io::Result<Source>;
+
+    /// Room for a new object of `length` bytes, holding whatever an earlier attempt left.
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>>;
+}
+
+/// An object that is arriving, in any order, and that nobody can see yet.
+pub trait Draft: Send {
+    /// How many bytes from the start may have been written. They may be wrong: they will be compared.
+    fn held(&self) -> u64;
+
+    /// Reads from within what is held.
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Writes within the object's length.
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()>;
+
+    /// Makes the object visible, all at once.
+    fn commit(self: Box<Self>) -> io::Result<()>;
+}
+
+impl dyn Draft + '_ {
+    pub(super) fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length_of(piece)];
+        self.read_at(piece.start, &mut bytes)?;
+        Ok(hash(&bytes))
+    }
+}
+
+/// A draft in a buffer. Whoever owns it takes the buffer out, so it has nothing to commit.
+pub(super) struct InMemory<B> {
+    pub buffer: B,
+    held: u64,
+}
+
+impl<B> InMemory<B> {
+    pub fn new(buffer: B) -> Self {
+        Self { buffer, held: 0 }
+    }
+}
+
+impl<B: AsMut<[u8]> + Send> Draft for InMemory<B> {
+    fn held(&self) -> u64 {
+        self.held
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        into.copy_from_slice(&self.buffer.as_mut()[offset as usize..][..into.len()]);
+        Ok(())
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.buffer.as_mut()[offset as usize..][..piece.len()].copy_from_slice(piece);
+        self.held = self.held.max(offset + piece.len() as u64);
+        Ok(())
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Memory that costs nothing until it is written, and whose lack is an error.
+pub(super) fn allocate(length: u64) -> io::Result<InMemory<memmap2::MmapMut>> {
+    let map = memmap2::MmapMut::map_anon(length.try_into().map_err(|_| io::ErrorKind::OutOfMemory)?)?;
+    // Without huge pages it is only slower.
+    let _ = map.advise(memmap2::Advice::HugePage);
+    Ok(InMemory::new(map))
+}

@@ -1,0 +1,36 @@
+use crate::*;
+
+#[test]
+fn more_transfers_than_the_link_can_carry_in_two_seconds_all_finish() {
+    // 40 MB at 100 Mbit/s, of which the first pieces alone are more than two seconds' worth.
+    let (shelf, client) = (shelf(), bind(builder().link_gbps(0.1)));
+    let server = serve(shelf.clone());
+    let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(MB / 2, nth));
+    for (nth, mut push) in (0..80).map(push).collect::<Vec<_>>().into_iter().enumerate() {
+        push.wait().unwrap();
+        assert!(shelf.get(&nth.to_string()).unwrap() == object(MB / 2, nth as u64));
+    }
+    assert!(client.stats().counters.calls_not_executed > 0, "there was no overload");
+}
+
+#[test]
+fn a_server_with_little_memory_and_a_short_queue_makes_transfers_wait() {
+    let (shelf, client) = (shelf(), bind(builder()));
+    let server = bind(builder().serve(shelf.clone()).memory_bytes(MB).handler_queue(2));
+    let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(5 * MB, nth));
+    for (nth, mut push) in (0..8).map(push).collect::<Vec<_>>().into_iter().enumerate() {
+        push.wait().unwrap();
+        assert!(shelf.get(&nth.to_string()).unwrap() == object(5 * MB, nth as u64));
+    }
+}
+
+#[test]
+fn more_pushes_than_there_may_be_drafts_all_finish() {
+    let (shelf, client) = (shelf(), bind(builder()));
+    let server = serve(shelf.clone());
+    let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(200_000, nth));
+    for (nth, mut push) in (0..400).map(push).collect::<Vec<_>>().into_iter().enumerate() {
+        push.wait().unwrap();
+        assert!(shelf.get(&nth.to_string()).unwrap() == object(200_000, nth as u64));
+    }
+}

@@ -1,0 +1,51 @@
+//! Transfers, between real endpoints on loopback.
+
+mod folders;
+mod gate;
+mod load;
+mod moving;
+mod restarts;
+
+use std::time::{Duration, Instant};
+
+use lanebreak::transfer::{Folder, Shelf, Source, Store, TransferError};
+use lanebreak::{Builder, Bytes, Endpoint, Key};
+use tempfile::TempDir;
+
+use self::gate::Gate;
+
+const MB: usize = 1_000_000;
+
+fn builder() -> Builder {
+    Endpoint::builder().keys(Key::from([7; 32]))
+}
+
+fn bind(builder: Builder) -> Endpoint {
+    builder.bind("127.0.0.1:0").unwrap()
+}
+
+fn serve(store: impl Store) -> Endpoint {
+    bind(builder().serve(store))
+}
+
+fn shelf() -> Shelf {
+    Shelf::new(1 << 30)
+}
+
+fn folder(directory: &TempDir) -> Folder {
+    Folder::open(directory).unwrap()
+}
+
+fn object(length: usize, seed: u64) -> Bytes {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes.into()
+}
+
+fn eventually(what: &str, happened: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !happened() {
+        assert!(began.elapsed() < Duration::from_secs(20), "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}

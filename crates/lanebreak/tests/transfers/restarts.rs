@@ -1,0 +1,105 @@
+use std::fs;
+
+use crate::*;
+
+const LENGTH: usize = 40 * MB;
+
+/// Ends a server at its gate, with no word to anyone.
+fn crash(server: Endpoint, gate: &Gate) -> std::net::SocketAddr {
+    gate.wait_until_reached();
+    server.close();
+    gate.demolish();
+    server.address()
+}
+
+#[test]
+fn a_push_rides_out_a_quick_restart_of_its_server() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::new(), bind(builder()));
+    let server = serve(gate.before(folder(&there)));
+    let mut push = client.push(server.address(), "a", object(LENGTH, 1));
+    let _server = builder().serve(folder(&there)).bind(crash(server, &gate)).unwrap();
+    push.wait().unwrap();
+    assert!(push.progress().resumed_bytes > 0);
+    assert!(fs::read(there.path().join("a")).unwrap() == object(LENGTH, 1));
+}
+
+#[test]
+fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new_server() {
+    let (gate, client) = (Gate::new(), bind(builder()));
+    let [old, new] = [shelf(), shelf()];
+    [&old, &new].into_iter().for_each(|shelf| shelf.insert("a", object(LENGTH, 1)));
+    let server = serve(gate.before(old));
+    let mut pull = client.pull(server.address(), "a");
+    let (address, silent_since) = (crash(server, &gate), Instant::now());
+    assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
+    assert!(silent_since.elapsed() < Duration::from_secs(2), "{:?}", silent_since.elapsed());
+
+    let (_server, done_bytes) = (builder().serve(new).bind(address).unwrap(), pull.progress().done_bytes);
+    pull.resume();
+    assert!(pull.wait().unwrap() == object(LENGTH, 1));
+    assert!(done_bytes > 0 && pull.progress().resumed_bytes == done_bytes);
+}
+
+#[test]
+fn a_peer_that_is_slow_but_there_is_waited_for() {
+    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
+    let server = serve(gate.before(shelf.clone()));
+    let mut push = client.push(server.address(), "a", object(LENGTH, 1));
+    gate.wait_until_reached();
+    std::thread::sleep(Duration::from_millis(2_500));
+    gate.open();
+    push.wait().unwrap();
+    assert!(shelf.get("a").unwrap() == object(LENGTH, 1));
+}
+
+/// The first version is cut off. Then a new client brings each of these, which shares that much with it.
+fn successors() -> [(Bytes, bool); 4] {
+    let mut one_bit_off = object(LENGTH, 1).to_vec();
+    one_bit_off[200_000] ^= 1;
+    [
+        (object(LENGTH, 1), true),
+        (one_bit_off.into(), true),
+        (object(LENGTH, 2), false),
+        (object(1_000, 3), false),
+    ]
+}
+
+#[test]
+fn a_restarted_client_resumes_a_push_with_only_the_bytes_that_are_still_right() {
+    for (successor, shares_bytes) in successors() {
+        let (there, gate, client) = (TempDir::new().unwrap(), Gate::new(), bind(builder()));
+        let server = serve(gate.before(folder(&there)));
+        let mut first = client.push(server.address(), "a", object(LENGTH, 1));
+        gate.wait_until_reached();
+        client.close();
+        first.wait().unwrap_err();
+        gate.open();
+        assert!(!there.path().join("a").exists());
+
+        let mut second = bind(builder()).push(server.address(), "a", successor.clone());
+        second.wait().unwrap();
+        assert_eq!(second.progress().resumed_bytes > 0, shares_bytes);
+        assert!(fs::read(there.path().join("a")).unwrap() == successor);
+    }
+}
+
+#[test]
+fn a_restarted_client_resumes_a_pull_with_only_the_bytes_that_are_still_right() {
+    for (successor, shares_bytes) in successors() {
+        let (here, shelf, gate, client) = (TempDir::new().unwrap(), shelf(), Gate::new(), bind(builder()));
+        let (server, path) = (serve(gate.before(shelf.clone())), here.path().join("a"));
+        shelf.insert("a", object(LENGTH, 1));
+        let mut first = client.pull_to_file(server.address(), "a", &path);
+        gate.wait_until_reached();
+        client.close();
+        first.wait().unwrap_err();
+        gate.open();
+        assert!(!path.exists());
+
+        shelf.insert("a", successor.clone());
+        let mut second = bind(builder()).pull_to_file(server.address(), "a", &path);
+        second.wait().unwrap();
+        assert_eq!(second.progress().resumed_bytes > 0, shares_bytes);
+        assert!(fs::read(&path).unwrap() == successor);
+    }
+}
