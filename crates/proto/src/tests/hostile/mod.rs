@@ -16,26 +16,34 @@ pub use self::parser::attack_parser;
 pub use self::stranger::attack_without_key;
 pub use self::traitor::attack_with_key;
 
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+
 use self::input::Input;
 use super::network::{ECHO, MS, Network, US, payload};
 
 /// The most things that one input may do, so that every run is short.
 const MAX_STEPS: usize = 200;
 
-/// The calls between the victim and its honest peer, each with its length.
+/// Each honest request starts at a different place in this.
+static POOL: LazyLock<Bytes> = LazyLock::new(|| payload(50_000));
+
+/// The calls between the victim and its honest peer, each with its request.
 #[derive(Default)]
-struct HonestCalls(Vec<(usize, usize)>);
+struct HonestCalls(Vec<(usize, Bytes)>);
 
 impl HonestCalls {
     fn start(&mut self, network: &mut Network, input: &mut Input<'_>) {
         let (from, length) = (input.below(2), input.pick(&[0, 100, 3_000, 9_000, 40_000]));
-        self.0.push((network.call(from, 1 - from, ECHO, payload(length)), length));
+        let request = POOL.slice(self.0.len()..).slice(..length);
+        self.0.push((network.call(from, 1 - from, ECHO, request.clone()), request));
     }
 
     fn assert_all_succeed(&self, network: &mut Network) {
-        for &(call, length) in &self.0 {
-            let result = network.finish(call);
-            assert!(result == Ok(payload(length)), "an honest call ended in {:?}", result.err());
+        for (call, request) in &self.0 {
+            let result = network.finish(*call);
+            assert!(result.as_ref() == Ok(request), "an honest call ended in {:?}", result.err());
         }
     }
 }
