@@ -1,0 +1,67 @@
+//! A model check of sessions and at-most-once: rules S1 to S6 and O1 to O6, in every order of events.
+//!
+//! The model is written from the rules, one function for each of the code's. It leaves out what only decides when
+//! things happen (timers, probes, the replay window), and lets them happen at any time instead.
+
+mod caller;
+mod server;
+mod world;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use self::world::{Flaw, Limits};
+
+const TWO_CALLS: Limits = Limits { calls: 2, hellos: 2, sessions: 2, disasters: 1, flaw: None };
+const ONE_CALL: Limits = Limits { calls: 1, hellos: 3, sessions: 3, disasters: 3, flaw: None };
+
+fn explore(limits: Limits) -> impl Checker<Limits> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    limits.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+}
+
+/// Also checks that each kind of ending is reached, so that the promises are not kept by doing nothing.
+fn assert_no_counterexample(limits: Limits) {
+    let checker = explore(limits);
+    println!("{limits:?}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
+    checker.assert_properties();
+}
+
+#[test]
+fn two_calls_keep_the_promises_through_a_restart_or_a_forgotten_session() {
+    assert_no_counterexample(TWO_CALLS);
+}
+
+#[test]
+fn one_call_keeps_the_promises_through_any_three_of_those() {
+    assert_no_counterexample(ONE_CALL);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn two_calls_keep_the_promises_in_a_larger_world() {
+    assert_no_counterexample(Limits { hellos: 3, sessions: 3, disasters: 2, ..TWO_CALLS });
+}
+
+#[test]
+fn without_any_one_of_the_rules_a_promise_is_broken() {
+    use Flaw::*;
+    use world::{NOT_EXECUTED_IS_FOR_EVER, ONCE, OWN_RESPONSE};
+    for (flaw, limits, promise) in [
+        (NonceRepeatsAfterRestart, TWO_CALLS, OWN_RESPONSE),
+        (NameRepeatsAfterRestart, ONE_CALL, ONCE),
+        (ReplayedHelloRevivesSession, ONE_CALL, ONCE),
+        (RequestOpensSession, ONE_CALL, ONCE),
+        (CallMovesToNewSession, ONE_CALL, ONCE),
+        (RefusalLeavesNoMark, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
+        (MarkGoesWithEntry, ONE_CALL, ONCE),
+        (FloorIsNoMark, TWO_CALLS, ONCE),
+        (EarlyCancelLeavesNoMark, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
+        (CancelDoesNotAskHandler, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
+        (LostSessionMeansNotExecuted, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
+        (ForgottenMeansNotExecuted, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
+    ] {
+        let checker = explore(Limits { flaw: Some((flaw, promise)), ..limits });
+        let path = checker.discovery(promise).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+        println!("{flaw:?} breaks \"{promise}\": {:?}\n", path.into_actions());
+    }
+}

@@ -1,0 +1,183 @@
+//! The model of `express::server`, and of the application behind it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::world::{Ending, Flaw, Outside, Packet, SessionId};
+
+/// A request that the application holds. It may still run after the session has let go of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Job {
+    session: SessionId,
+    seq: u8,
+    pub call: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// In either lane.
+    Arriving {
+        call: u8,
+    },
+    Running,
+    Answered(Ending),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Session {
+    confirmed: bool,
+    marks: BTreeSet<u8>,
+    entries: BTreeMap<u8, Stage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Server {
+    pub jobs: BTreeSet<Job>,
+    /// In all incarnations.
+    pub opened: u8,
+    incarnation: u8,
+    count: u8,
+    sessions: BTreeMap<SessionId, Session>,
+}
+
+impl Server {
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.keys().copied()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (SessionId, u8)> {
+        self.sessions.iter().flat_map(|(&id, session)| session.entries.keys().map(move |&seq| (id, seq)))
+    }
+
+    pub fn handle_hello(&mut self, nonce: u8, previous: Option<SessionId>, outside: &mut Outside) {
+        let live = previous.filter(|id| self.sessions.contains_key(id));
+        let unconfirmed = self.sessions().find(|id| id.nonce == nonce && !self.sessions[id].confirmed);
+        let session = live.or(unconfirmed).unwrap_or_else(|| {
+            self.opened += 1;
+            self.count += u8::from(!outside.has(Flaw::ReplayedHelloRevivesSession));
+            let id = SessionId { incarnation: self.incarnation, count: self.count, nonce };
+            self.sessions.entry(id).or_default();
+            id
+        });
+        outside.send(Packet::Welcome { nonce, session });
+    }
+
+    pub fn handle_frame(&mut self, frame: Packet, outside: &mut Outside) {
+        let (Packet::Request { session: id, seq, .. }
+        | Packet::Cancel { session: id, seq }
+        | Packet::Ack { session: id, seq }) = frame
+        else {
+            return;
+        };
+        if outside.has(Flaw::RequestOpensSession) {
+            self.sessions.entry(id).or_default();
+        }
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.confirmed = true;
+        match frame {
+            Packet::Request { floor, call, .. } => session.request(seq, floor, call, outside),
+            Packet::Cancel { .. } => session.cancel(seq, outside),
+            _ => session.release(seq),
+        }
+        self.tell(id, seq, outside);
+        if outside.has(Flaw::EarlyCancelLeavesNoMark) {
+            self.sessions.entry(id).and_modify(Session::drop_unmarked);
+        }
+    }
+
+    pub fn dispatch(&mut self, session: SessionId, seq: u8) {
+        if let Some(stage @ &mut Stage::Arriving { call }) = self.stage(session, seq) {
+            *stage = Stage::Running;
+            self.jobs.insert(Job { session, seq, call });
+        }
+    }
+
+    pub fn refuse(&mut self, id: SessionId, seq: u8, outside: &mut Outside) {
+        if let Some(stage @ Stage::Arriving { .. }) = self.stage(id, seq) {
+            *stage = Stage::Answered(Ending::NotExecuted);
+            self.tell(id, seq, outside);
+            if outside.has(Flaw::RefusalLeavesNoMark) {
+                self.unmark(id, seq);
+            }
+        }
+    }
+
+    pub fn answer(&mut self, job: Job, ending: Ending, outside: &mut Outside) {
+        self.jobs.remove(&job);
+        if let Some(stage @ Stage::Running) = self.stage(job.session, job.seq) {
+            *stage = Stage::Answered(ending);
+            self.tell(job.session, job.seq, outside);
+        }
+    }
+
+    pub fn sweep(&mut self, id: SessionId, seq: u8, outside: &mut Outside) {
+        self.sessions.entry(id).and_modify(|session| session.release(seq));
+        self.tell(id, seq, outside);
+        if outside.has(Flaw::MarkGoesWithEntry) {
+            self.unmark(id, seq);
+        }
+    }
+
+    pub fn forget(&mut self, id: SessionId) {
+        self.sessions.remove(&id);
+    }
+
+    pub fn restart(&mut self, outside: &Outside) {
+        let incarnation = self.incarnation + u8::from(!outside.has(Flaw::NameRepeatsAfterRestart));
+        *self = Self { incarnation, opened: self.opened, ..Self::default() };
+    }
+
+    /// Says at every change what a probe would be told. Only what can end a call is modelled.
+    fn tell(&mut self, session: SessionId, seq: u8, outside: &mut Outside) {
+        let ending = match self.stage(session, seq).copied() {
+            Some(Stage::Answered(ending)) => ending,
+            None if self.sessions[&session].marks.contains(&seq) => Ending::Unknown,
+            _ => return,
+        };
+        outside.send(Packet::Answer { session, seq, ending });
+    }
+
+    fn stage(&mut self, id: SessionId, seq: u8) -> Option<&mut Stage> {
+        self.sessions.get_mut(&id)?.entries.get_mut(&seq)
+    }
+
+    fn unmark(&mut self, id: SessionId, seq: u8) {
+        self.sessions.entry(id).and_modify(|session| {
+            session.marks.remove(&seq);
+            session.drop_unmarked();
+        });
+    }
+}
+
+impl Session {
+    fn request(&mut self, seq: u8, floor: u8, call: u8, outside: &Outside) {
+        (0..floor).for_each(|ended| self.release(ended));
+        if outside.has(Flaw::FloorIsNoMark) {
+            self.marks.retain(|&marked| marked >= floor);
+        }
+        if self.marks.insert(seq) {
+            self.entries.insert(seq, Stage::Arriving { call });
+        }
+    }
+
+    fn cancel(&mut self, seq: u8, outside: &Outside) {
+        let stops_it = match self.entries.get(&seq) {
+            None if outside.has(Flaw::EarlyCancelLeavesNoMark) => !self.marks.contains(&seq),
+            None => self.marks.insert(seq),
+            Some(Stage::Arriving { .. }) => true,
+            Some(Stage::Running) => outside.has(Flaw::CancelDoesNotAskHandler),
+            Some(Stage::Answered(_)) => false,
+        };
+        if stops_it {
+            self.entries.insert(seq, Stage::Answered(Ending::NotExecuted));
+        }
+    }
+
+    fn release(&mut self, seq: u8) {
+        self.marks.insert(seq);
+        self.entries.remove(&seq);
+    }
+
+    fn drop_unmarked(&mut self) {
+        self.entries.retain(|seq, _| self.marks.contains(seq));
+    }
+}
