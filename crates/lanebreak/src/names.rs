@@ -181,9 +181,15 @@ impl Name {
     }
 
     fn expire(&self, now: Time) {
-        let late: Vec<_> = self.state().waiting.extract_if(.., |waiting| now >= waiting.deadline).collect();
-        late.into_iter()
-            .for_each(|waiting| waiting.ending.end(Err(unresolved(&self.text, "the lookup took too long"))));
+        let is_over = |waiting: &mut Waiting| now >= waiting.deadline || waiting.ending.slot().is_cancelled();
+        let over: Vec<_> = self.state().waiting.extract_if(.., is_over).collect();
+        for Waiting { ending, .. } in over {
+            let failure = match ending.slot().is_cancelled() {
+                true => Failure::NotExecuted(Refusal::Cancelled),
+                false => unresolved(&self.text, "the lookup took too long"),
+            };
+            ending.end(Err(failure));
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -113,3 +113,26 @@ fn a_one_way_message_is_delivered_without_waiting_for_its_handler() {
     client.send(server.address(), "note", "dropped");
     assert_eq!(received.recv().unwrap(), "dropped");
 }
+
+#[test]
+fn a_cancelled_call_lets_go_of_its_buffers_without_waiting_for_a_verdict() {
+    struct Counted(Vec<u8>, #[expect(dead_code, reason = "it counts owners")] std::sync::Arc<()>);
+    impl AsMut<[u8]> for Counted {
+        fn as_mut(&mut self) -> &mut [u8] {
+            &mut self.0
+        }
+    }
+    let (held, responder) = std::sync::mpsc::channel();
+    let server = bind(builder().handle_others(Handler::deferred(move |_, duty| held.send(duty).unwrap())));
+    let (client, owners) = (bind(builder()), std::sync::Arc::new(()));
+    let mut call = client.call_into(server.address(), "hold", "", Counted(vec![0; 10], owners.clone()));
+    let responder = responder.recv().unwrap();
+    call.cancel();
+    eventually("the buffer is dropped", || std::sync::Arc::strong_count(&owners) == 1);
+    assert!(call.try_result().is_none());
+    responder.respond(Ok("too late".into()));
+    assert_eq!(
+        call.wait().err().unwrap().failure,
+        lanebreak::Failure::Executed(lanebreak::Fault::Interrupted)
+    );
+}

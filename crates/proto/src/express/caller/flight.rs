@@ -34,6 +34,8 @@ pub(super) struct Flight {
     sending: bool,
     reply: Reply,
     into: Option<Box<dyn Buffer>>,
+    /// There was such a buffer, and the caller has taken it back.
+    into_withdrawn: bool,
     /// Since the server last showed progress.
     probes: u32,
     /// A probe is out, so one `Missing` may be answered.
@@ -80,6 +82,7 @@ impl Flight {
             request,
             reply: Reply::Silence,
             into: call.into,
+            into_withdrawn: false,
             probes: 0,
             asked: false,
             cancelled: None,
@@ -91,9 +94,7 @@ impl Flight {
     /// Cleans up after a call that has ended.
     pub fn land<T>(mut self, session: &mut Session, ok: bool, shared: &mut Shared<T>) {
         let receiving = matches!(self.reply, Reply::InBulk { .. });
-        if self.sending {
-            shared.order(Order::StopSending(session.channel.message_id(self.seq, Leg::Request)));
-        }
+        self.stop_sending(session, shared);
         if receiving && !ok {
             shared.order(Order::StopReceiving(session.channel.message_id(self.seq, Leg::Response)));
         }
@@ -103,6 +104,18 @@ impl Flight {
         }
         self.advance(Reply::Working, session);
         session.close(self.seq, &mut shared.outbox);
+    }
+
+    /// Lets go of the caller's memory without waiting for the server's verdict, which may never come.
+    pub fn let_go<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
+        self.stop_sending(session, shared);
+        self.into_withdrawn |= self.into.take().is_some();
+    }
+
+    fn stop_sending<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
+        if std::mem::take(&mut self.sending) {
+            shared.order(Order::StopSending(session.channel.message_id(self.seq, Leg::Request)));
+        }
     }
 
     fn send_request<T>(&self, now: Time, lacking: Option<Gap>, session: &Session, shared: &mut Shared<T>) {
@@ -201,6 +214,9 @@ impl Flight {
         shared.stalled(session.channel.peer, progress.waited);
         let Some(head) = progress.whole_head else { return Ok(None) };
 
+        if self.into_withdrawn && !failed {
+            return Ok(Some(Err(Failure::Executed(Fault::Interrupted))));
+        }
         let into = self.into.take().filter(|_| !failed);
         if into.as_ref().is_some_and(|buffer| buffer.capacity() < piece.length) {
             return Ok(Some(Err(Failure::Executed(Fault::ResponseTooLarge))));

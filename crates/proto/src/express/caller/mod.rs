@@ -165,8 +165,13 @@ impl<T> Caller<T> {
     }
 
     pub fn cancel(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
-        match self.calls.get(handle).map(|call| &call.stage) {
-            Some(Stage::Sent(_)) => self.cancel_flight(now, handle, Refusal::Cancelled, shared),
+        match self.calls.get_mut(handle).map(|call| &mut call.stage) {
+            Some(Stage::Sent(flight)) => {
+                if let Some(session) = self.sessions.get(&flight.session) {
+                    flight.let_go(session, shared);
+                }
+                self.cancel_flight(now, handle, Refusal::Cancelled, shared);
+            }
             Some(_) => self.end(now, handle, Err(Failure::NotExecuted(Refusal::Cancelled)), shared),
             None => {}
         }
