@@ -53,6 +53,11 @@ impl Endpoint {
         self.inner.lanes.address
     }
 
+    /// The link's rate, if it was given or the interface reports one.
+    pub fn link_gbps(&self) -> Option<f64> {
+        self.inner.lanes.settings.config.link.map(|rate| rate.gbps())
+    }
+
     /// The same endpoint, with calls that give up sooner than [`MAX_TIMEOUT`].
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {

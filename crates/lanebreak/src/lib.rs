@@ -50,6 +50,6 @@ pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError};
 pub use self::names::{Peer, ToPeer};
-pub use self::serve::{Handler, Request, Responder};
+pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;
 pub use self::step::Step;

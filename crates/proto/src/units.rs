@@ -46,6 +46,11 @@ impl Rate {
         Self::new(gbps * 1e9 / 8.0)
     }
 
+    /// In Gbit/s.
+    pub fn gbps(self) -> f64 {
+        self.0 * 8.0 / 1e9
+    }
+
     fn new(bytes_per_second: f64) -> Self {
         Self(bytes_per_second.clamp(1.0, 1e15).max(1.0))
     }

@@ -72,8 +72,9 @@ impl Drop for Place {
     }
 }
 
-/// A request on its way to its handler.
-struct Job {
+/// A request on its way to its handler. Until it is started it counts as waiting, and has not been executed.
+/// Dropping it tells its caller so.
+pub struct Job {
     request: Request,
     responder: Responder,
     one_way: bool,
@@ -82,7 +83,7 @@ struct Job {
 
 impl Job {
     /// What to run the handler with, unless it is too late to (rule D2).
-    fn start(self) -> Option<(Request, Responder)> {
+    pub fn start(self) -> Option<(Request, Responder)> {
         let Self { request, mut responder, one_way, place } = self;
         drop(place);
         let expired = Instant::now() >= request.deadline;
@@ -179,6 +180,7 @@ impl Dispatcher {
         };
         match kind {
             Kind::Tokio(runtime, handler) => drop(runtime.spawn(job.run_as_task(handler.clone()))),
+            Kind::Queued(enqueue) => drop(catch_unwind(AssertUnwindSafe(|| enqueue(job)))),
             _ if here => drop(catch_unwind(AssertUnwindSafe(|| job.run(kind)))),
             _ => {
                 let kind = kind.clone();

@@ -1,4 +1,4 @@
-//! The four ways to serve a method. They differ only in where the code runs.
+//! The ways to serve a method. They differ only in where the code runs.
 
 use std::fmt;
 use std::pin::Pin;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Request, Responder};
+use super::{Job, Request, Responder};
 use crate::HandlerError;
 
 pub(super) type Reply = Result<Bytes, HandlerError>;
@@ -20,6 +20,7 @@ pub struct Handler(pub(super) Kind);
 pub(super) enum Kind {
     Inline(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
     Deferred(Arc<dyn Fn(Request, Responder) + Send + Sync>),
+    Queued(Arc<dyn Fn(Job) + Send + Sync>),
     Blocking(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
     Tokio(tokio::runtime::Handle, Arc<dyn Fn(Request) -> Task + Send + Sync>),
 }
@@ -51,10 +52,16 @@ impl Handler {
         Self(Kind::Inline(Arc::new(handler)))
     }
 
-    /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for a queue, an event
-    /// loop or an executor of your own.
+    /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for work that is begun
+    /// at once and finished elsewhere.
     pub fn deferred(handler: impl Fn(Request, Responder) + Send + Sync + 'static) -> Self {
         Self(Kind::Deferred(Arc::new(handler)))
+    }
+
+    /// Gives each request, in the express lane, to a queue, event loop or executor of your own, which
+    /// [starts](Job::start) it when it has room. `enqueue` must never block.
+    pub fn queued(enqueue: impl Fn(Job) + Send + Sync + 'static) -> Self {
+        Self(Kind::Queued(Arc::new(enqueue)))
     }
 }
 
@@ -63,6 +70,7 @@ impl fmt::Debug for Handler {
         f.write_str(match self.0 {
             Kind::Inline(_) => "Handler::inline",
             Kind::Deferred(_) => "Handler::deferred",
+            Kind::Queued(_) => "Handler::queued",
             Kind::Blocking(_) => "Handler::blocking",
             Kind::Tokio(..) => "Handler::tokio",
         })

@@ -106,3 +106,18 @@ fn a_handler_can_be_added_to_a_running_endpoint() {
     server.handle("who", Handler::inline(|request| Ok(request.peer().to_string().into())));
     assert_eq!(client.call(server.address(), "who", "").wait().unwrap(), client.address().to_string());
 }
+
+#[test]
+fn a_request_in_a_queue_of_our_own_is_not_executed_until_it_is_started() {
+    let (queue, jobs) = mpsc::channel();
+    let server = bind(builder().handle("work", Handler::queued(move |job| queue.send(job).unwrap())));
+    let client = bind(builder());
+    let call = client.call(server.address(), "work", payload(100_000));
+    let (request, responder) = jobs.recv().unwrap().start().unwrap();
+    responder.respond(Ok(request.into_body()));
+    assert_eq!(call.wait().unwrap(), payload(100_000));
+
+    let call = client.call(server.address(), "work", "");
+    drop(jobs.recv());
+    assert_eq!(call.wait().unwrap_err().failure, Failure::NotExecuted(Refusal::Draining));
+}
