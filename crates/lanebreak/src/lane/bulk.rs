@@ -102,19 +102,11 @@ impl BulkLane {
 
     /// The bulk threads of one endpoint divide one budget and one link by how much each has to do.
     fn trade_loads(&mut self, shard: &Shard) {
-        let (own, (inbound, outbound, received)) = (self.bulk.load(), &*shard.load);
-        inbound.store(own.inbound_bytes, Relaxed);
-        outbound.store(own.outbound_bytes, Relaxed);
-        received.store(own.received_bytes, Relaxed);
-        let mut siblings = Load::default();
-        for (inbound, outbound, received) in
-            self.lanes.shards.iter().filter(|other| !std::ptr::eq(*other, shard)).map(|other| &*other.load)
-        {
-            siblings.inbound_bytes += inbound.load(Relaxed);
-            siblings.outbound_bytes += outbound.load(Relaxed);
-            siblings.received_bytes += received.load(Relaxed);
-        }
-        self.bulk.handle_siblings(siblings);
+        shard.load.iter().zip(self.bulk.load().to_words()).for_each(|(word, own)| word.store(own, Relaxed));
+        let others = self.lanes.shards.iter().filter(|other| !std::ptr::eq(*other, shard));
+        let siblings =
+            others.map(|other| Load::from_words(other.load.each_ref().map(|word| word.load(Relaxed))));
+        self.bulk.handle_siblings(siblings.sum());
     }
 
     /// Returns whether anything left.

@@ -11,13 +11,13 @@ mod wire;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Keys, NewCall, ToBulk};
+use lanebreak_proto::{Keys, Load, NewCall, ToBulk};
 
 use self::bulk::BulkLane;
 pub(crate) use self::express::Command;
@@ -49,7 +49,7 @@ pub(crate) struct Shard {
     /// All that the express thread has put on the link, for bulk to yield to.
     express_wire_bytes: CachePadded<AtomicU64>,
     /// The bulk thread's load, for its siblings.
-    load: CachePadded<(AtomicUsize, AtomicUsize, AtomicU64)>,
+    load: CachePadded<[AtomicU64; Load::WORDS]>,
     /// Of each thread. A lane only ever tries these locks.
     express_stats: Mutex<Stats>,
     bulk_stats: Mutex<Stats>,

@@ -5,6 +5,7 @@
 //! message under way, and neither decides a call's outcome.
 
 mod capacity;
+mod load;
 mod memory;
 mod pacer;
 mod plan;
@@ -25,23 +26,8 @@ use crate::wire::bulk::{Grant, Header, Layout, Packet};
 use crate::wire::{self, Dropped, MAX_BATCH_PACKETS, Transmit, kind};
 use crate::{MAX_BATCH_BYTES, Stall, bulk_address};
 
+pub use self::load::Load;
 pub use self::memory::{Buffer, Heap, Memory};
-
-/// How much a lane has to do. The bulk lanes of one endpoint share its link in proportion to this.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Load {
-    /// Yet to be received.
-    pub inbound_bytes: usize,
-    /// Yet to be sent.
-    pub outbound_bytes: usize,
-    /// Received so far.
-    pub received_bytes: u64,
-}
-
-/// A lane's part of the link, when it has `own` bytes to move and its siblings have `others`.
-fn share_of_link(own: usize, others: usize) -> f64 {
-    if others == 0 { 1.0 } else { (own as f64 / (own + others) as f64).max(0.125) }
-}
 
 /// What never changes about a long message, at either end.
 struct Identity {
@@ -236,8 +222,8 @@ impl Bulk {
     /// How much there is to do.
     pub fn load(&self) -> Load {
         Load {
-            inbound_bytes: self.receiver.backlog_bytes(),
-            outbound_bytes: self.sender.backlog_bytes(),
+            inbound: self.receiver.demand(),
+            outbound: self.sender.demand(),
             received_bytes: self.shared.counters.bulk_bytes_received,
         }
     }

@@ -117,6 +117,19 @@ impl<K: Copy + Ord> Plan<K> {
             .collect()
     }
 
+    /// The bytes that are due by some deadline, times the square of how near it is, at the deadline where that
+    /// is most. What could not make it even with the whole link, at `rate`, counts for nothing.
+    pub fn pressure(&self, rate: Rate) -> usize {
+        let fitting =
+            self.claims.iter().zip(self.spare_times(rate, 1.0)).filter(|(_, spare)| spare.is_some());
+        let pressures = fitting.scan(0, |due_bytes, (claim, _)| {
+            *due_bytes += claim.bytes;
+            let nearness = crate::MAX_TIMEOUT.div_duration_f64(PLAN_EVERY.max(claim.deadline - self.now));
+            Some((*due_bytes as f64 * nearness * nearness) as usize)
+        });
+        pressures.max().unwrap_or(0)
+    }
+
     /// A guess at when a message refused now would find room.
     pub fn retry_after(&self, rate: Rate) -> Duration {
         (rate.time_for(self.claims.iter().map(|claim| claim.bytes).sum()) / 2).min(crate::MAX_TIMEOUT)

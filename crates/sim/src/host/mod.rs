@@ -8,7 +8,7 @@ mod express;
 mod shard;
 mod thread;
 
-use lanebreak_proto::{self as proto, Load, MAX_BATCH_BYTES, Time};
+use lanebreak_proto::{self as proto, MAX_BATCH_BYTES, Time};
 use lanebreak_udp::shard_of;
 use lanebreak_workload::{Counters, Host};
 
@@ -184,11 +184,7 @@ impl Machine {
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) -> Option<u64> {
         let others = (0..).zip(&self.shards).filter(|&(shard, _)| shard != lane.shard);
-        let siblings = others.map(|(_, shard)| shard.load()).fold(Load::default(), |sum, load| Load {
-            inbound_bytes: sum.inbound_bytes + load.inbound_bytes,
-            outbound_bytes: sum.outbound_bytes + load.outbound_bytes,
-            received_bytes: sum.received_bytes + load.received_bytes,
-        });
+        let siblings = others.map(|(_, shard)| shard.load()).sum();
         self.shards[usize::from(lane.shard)].run_bulk(siblings, context, buffer)
     }
 

@@ -6,6 +6,7 @@
 use super::Receiver;
 use crate::bulk::Shared;
 use crate::bulk::capacity::Capacity;
+use crate::bulk::load::Demand;
 use crate::bulk::plan::{Claim, PLAN_EVERY, Plan};
 use crate::handoff::Report;
 use crate::units::Time;
@@ -52,9 +53,10 @@ impl Receiver {
         let sampled = admission
             .capacity
             .sample(now, shared.counters.bulk_bytes_received + shared.siblings.received_bytes);
-        let own_bytes = self.total.remaining_bytes.max(1);
-        let share = own_bytes as f64 / (own_bytes + shared.siblings.inbound_bytes) as f64;
         let stated = shared.config.goodput();
+        self.pressure = admission.capacity.best(stated).map_or(0, |rate| plan.pressure(rate));
+        let share =
+            Demand::new(self.total.remaining_bytes, self.pressure).expected_share(shared.siblings.inbound);
         let recent =
             admission.capacity.recent().or(stated).map(|rate| rate.times(share)).or(self.budget.rate());
         let best = admission.capacity.best(stated).map(|rate| rate.times(share));

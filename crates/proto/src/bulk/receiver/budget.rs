@@ -180,7 +180,8 @@ impl Budget {
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {
-        let step = 2 * self.packet_bytes;
+        // Lanes that are cut alike settle at windows in proportion to their steps.
+        let step = (2.0 * self.share * self.packet_bytes as f64) as usize;
         if self.window < self.doubling_until {
             self.window.min(self.doubling_until - self.window).max(step)
         } else if queue_is_short && self.calm_rounds > CALM_ROUNDS {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::inbound::Ask;
 use super::{InboundKey, Receiver};
-use crate::bulk::{Shared, share_of_link};
+use crate::bulk::Shared;
 use crate::units::{Priority, Rate, Time};
 
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
@@ -28,7 +28,7 @@ impl Receiver {
         if self.messages.is_empty() {
             return self.admission.spoil_sample();
         }
-        self.budget.set_share(share_of_link(self.total.remaining_bytes, shared.siblings.inbound_bytes));
+        self.budget.set_share(self.demand().share(shared.siblings.inbound));
         self.send_nudges(now, shared);
         while let Some(&(_, key)) = self.candidates.first()
             && self.grant_to(now, key, shared)

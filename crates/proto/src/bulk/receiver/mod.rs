@@ -27,6 +27,7 @@ use self::inbound::{Booked, Inbound, NUDGE_AFTER};
 use self::ledger::Arrival;
 use self::path::Path;
 use self::storage::Storage;
+use super::load::Demand;
 use super::pacer::Pacer;
 use super::plan::{Rank, relist};
 use super::{Buffer, Identity, Shared};
@@ -64,6 +65,8 @@ pub(super) struct Receiver {
     /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
     /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
     lower_levels_clogged: bool,
+    /// As of the latest plan.
+    pressure: usize,
     budget: Budget,
     delays: Delays,
     admission: Admission,
@@ -90,6 +93,7 @@ impl Receiver {
             doubt_at: Time(0),
             tried_scheduled_at: Time(0),
             lower_levels_clogged: false,
+            pressure: 0,
             budget: Budget::new(config),
             delays: Delays::new(config.tuning.fixed_resend),
             admission: Admission::default(),
@@ -111,7 +115,7 @@ impl Receiver {
         if into.is_none() && identity.layout.length > shared.config.memory_bytes {
             return shared.report(identity.id, Report::TooLarge);
         }
-        self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound_bytes > 0;
+        self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = (identity.id, identity.tag);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now));
         path.messages += 1;
@@ -293,8 +297,8 @@ impl Receiver {
         message.min(self.paced_until).min(self.admission.due())
     }
 
-    pub fn backlog_bytes(&self) -> usize {
-        self.total.remaining_bytes
+    pub fn demand(&self) -> Demand {
+        Demand::new(self.total.remaining_bytes, self.pressure)
     }
 
     pub fn budget_bytes(&self) -> usize {

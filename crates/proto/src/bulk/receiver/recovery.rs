@@ -63,7 +63,7 @@ impl Receiver {
                 return self.book(key, booking);
             }
             // What a sibling lane receives is not seen here, and may ride any level.
-            let was_passed = self.delays.was_passed(priority, since) || shared.siblings.inbound_bytes > 0;
+            let was_passed = self.delays.was_passed(priority, since) || shared.siblings.inbound.bytes > 0;
             self.lower_levels_clogged |= was_passed && priority < Priority::TOP_SCHEDULED;
             self.reclaim(now, key, since, shared);
         }

@@ -15,9 +15,10 @@ use slotmap::SlotMap;
 
 use self::outbound::{Booked, Held, Outbound};
 use super::capacity::Capacity;
+use super::load::Demand;
 use super::pacer::Pacer;
 use super::plan::{Claim, PLAN_EVERY, Plan, Rank, relist};
-use super::{Identity, Shared, share_of_link};
+use super::{Identity, Shared};
 use crate::MAX_BATCH_BYTES;
 use crate::handoff::{MessageId, Report};
 use crate::units::{Rate, Tag, Time};
@@ -58,6 +59,8 @@ pub(super) struct Sender {
     serving: Option<(OutboundKey, Held)>,
     nudges: VecDeque<(OutboundKey, Held)>,
     remaining_bytes: usize,
+    /// As of the latest plan.
+    pressure: usize,
     pacer: Pacer,
     /// When the latest burst left.
     served_at: Time,
@@ -198,12 +201,7 @@ impl Sender {
     }
 
     fn pace(&self, shared: &Shared) -> Option<Rate> {
-        Some(
-            shared
-                .config
-                .link?
-                .times(PACE_PART * share_of_link(self.remaining_bytes, shared.siblings.outbound_bytes)),
-        )
+        Some(shared.config.link?.times(PACE_PART * self.demand().share(shared.siblings.outbound)))
     }
 
     fn has_work(&self) -> bool {
@@ -239,8 +237,8 @@ impl Sender {
         self.capacity.sample(now, self.sent_bytes);
 
         // What we have sent shows what receivers asked for, not what we could do. Only the stated rate is a limit.
-        let own_bytes = self.remaining_bytes.max(1);
-        let share = own_bytes as f64 / (own_bytes + shared.siblings.outbound_bytes) as f64;
+        self.pressure = shared.config.goodput().map_or(0, |rate| plan.pressure(rate));
+        let share = self.demand().expected_share(shared.siblings.outbound);
         let stated = shared.config.goodput().map(|rate| rate.times(share));
         let misfits = stated.map(|rate| plan.misfits(rate)).unwrap_or_default();
         self.overloaded_plans = if misfits.is_empty() { 0 } else { self.overloaded_plans + 1 };
@@ -289,8 +287,8 @@ impl Sender {
         }
     }
 
-    pub fn backlog_bytes(&self) -> usize {
-        self.remaining_bytes
+    pub fn demand(&self) -> Demand {
+        Demand::new(self.remaining_bytes, self.pressure)
     }
 
     pub fn is_empty(&self) -> bool {

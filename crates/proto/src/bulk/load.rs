@@ -1,0 +1,73 @@
+//! Policy: how the bulk lanes of one endpoint divide its link (rule B4).
+//!
+//! Each lane knows only its own messages, and a few sums from its siblings. Lanes share in proportion to their
+//! backlogs, weighted by how near the deadlines are. So together they serve about as one lane would, which
+//! takes the earliest deadline first when time is short.
+
+use std::iter::Sum;
+
+/// However little a lane has to do, it may use this part of the link.
+const MIN_SHARE: f64 = 0.125;
+
+/// What a bulk lane tells its siblings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    pub(super) inbound: Demand,
+    pub(super) outbound: Demand,
+    pub(super) received_bytes: u64,
+}
+
+/// What a lane wants of the link in one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Demand {
+    /// Yet to be moved.
+    pub bytes: u64,
+    /// The same, or more when deadlines are near: see [`Plan::pressure`](super::plan::Plan::pressure).
+    pressure: u64,
+}
+
+impl Demand {
+    pub fn new(bytes: usize, pressure: usize) -> Self {
+        Self { bytes: bytes as u64, pressure: if bytes == 0 { 0 } else { pressure.max(bytes) as u64 } }
+    }
+
+    /// The part of the link to use now.
+    pub fn share(self, others: Self) -> f64 {
+        part(self.pressure, others.pressure).max(MIN_SHARE)
+    }
+
+    /// The part to plan with. A sibling's pressure passes, and then this lane gets its turn.
+    pub fn expected_share(self, others: Self) -> f64 {
+        part(self.bytes, others.bytes).max(part(self.pressure, others.pressure))
+    }
+}
+
+fn part(own: u64, others: u64) -> f64 {
+    own.max(1) as f64 / (own.max(1) + others) as f64
+}
+
+impl Load {
+    /// How many numbers a load is. Threads can pass it as that many atomics: it need not be read all at once.
+    pub const WORDS: usize = 5;
+
+    /// The load as plain numbers.
+    pub fn to_words(self) -> [u64; Self::WORDS] {
+        let Self { inbound, outbound, received_bytes } = self;
+        [inbound.bytes, inbound.pressure, outbound.bytes, outbound.pressure, received_bytes]
+    }
+
+    /// The inverse of [`Self::to_words`].
+    pub fn from_words(words: [u64; Self::WORDS]) -> Self {
+        let demand = |at: usize| Demand { bytes: words[at], pressure: words[at + 1] };
+        Self { inbound: demand(0), outbound: demand(2), received_bytes: words[4] }
+    }
+}
+
+impl Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        let add = |sum: [u64; Self::WORDS], words: [u64; Self::WORDS]| {
+            std::array::from_fn(|at| sum[at] + words[at])
+        };
+        Self::from_words(loads.map(Self::to_words).fold([0; Self::WORDS], add))
+    }
+}
