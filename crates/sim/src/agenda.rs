@@ -1,15 +1,16 @@
 //! Virtual time, and what is to happen next. Things due at one instant happen in the order they were added.
+//!
+//! Nearly every event is due within microseconds. Those go on a wheel with a slot for each nanosecond, where adding
+//! and taking cost the same however many hosts there are. The rest wait in a heap.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use lanebreak_workload::US;
-
 use crate::host::LaneId;
 use crate::network::{HeldPacket, PortId};
 
-/// Nearly every event is due sooner than this. Keeping the rest apart keeps their heap small and in cache.
-const NEAR_NS: u64 = 20 * US;
+const WHEEL_NS: usize = 4096;
+const WORD_BITS: usize = u64::BITS as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Event {
@@ -26,14 +27,12 @@ pub(crate) enum Event {
     Wake(LaneId),
 }
 
-type Heap = BinaryHeap<Reverse<(u64, u64, Event)>>;
-
 #[derive(Default)]
 pub(crate) struct Agenda {
     now_ns: u64,
     added: u64,
-    near: Heap,
-    far: Heap,
+    near: Wheel,
+    far: BinaryHeap<Reverse<(u64, u64, Event)>>,
 }
 
 impl Agenda {
@@ -47,18 +46,100 @@ impl Agenda {
     }
 
     pub fn add(&mut self, at_ns: u64, event: Event) {
-        let heap = if at_ns - self.now_ns < NEAR_NS { &mut self.near } else { &mut self.far };
-        heap.push(Reverse((at_ns, self.added, event)));
+        assert!(at_ns >= self.now_ns, "{event:?} is in the past");
+        if at_ns - self.now_ns < WHEEL_NS as u64 {
+            self.near.add(at_ns, event);
+        } else {
+            self.far.push(Reverse((at_ns, self.added, event)));
+        }
         self.added += 1;
     }
 
     /// Moves time on to the next event, unless there is none by `limit_ns`.
     pub fn next(&mut self, limit_ns: u64) -> Option<Event> {
-        // Reversed, the earlier is the greater, and an empty heap is the least.
-        let heap = if self.near.peek() > self.far.peek() { &mut self.near } else { &mut self.far };
-        heap.peek().filter(|first| first.0.0 <= limit_ns)?;
-        let Reverse((at_ns, _, event)) = heap.pop()?;
-        self.now_ns = at_ns;
-        Some(event)
+        let (near_ns, far_ns) = (self.near.first_from(self.now_ns), self.far.peek().map(|first| first.0.0));
+        self.now_ns = near_ns.into_iter().chain(far_ns).min().filter(|&at_ns| at_ns <= limit_ns)?;
+        // Of two events due together, the one that was once far off was added first.
+        if far_ns == Some(self.now_ns) {
+            self.far.pop().map(|first| first.0.2)
+        } else {
+            Some(self.near.take(self.now_ns))
+        }
     }
+}
+
+/// A queue for each of the next [`WHEEL_NS`] nanoseconds, as linked lists in one vector.
+struct Wheel {
+    /// The first and last entry of each slot that is occupied.
+    slots: Vec<(u32, u32)>,
+    /// A bit for each slot, and a bit for each word of those.
+    occupied: [u64; WHEEL_NS / WORD_BITS],
+    occupied_words: u64,
+    /// Each event, with the entry that follows it.
+    entries: Vec<(Event, u32)>,
+    free: Vec<u32>,
+}
+
+impl Default for Wheel {
+    fn default() -> Self {
+        Self {
+            slots: vec![(0, 0); WHEEL_NS],
+            occupied: [0; _],
+            occupied_words: 0,
+            entries: Vec::new(),
+            free: Vec::new(),
+        }
+    }
+}
+
+impl Wheel {
+    fn add(&mut self, at_ns: u64, event: Event) {
+        let entry = self.free.pop().unwrap_or_else(|| {
+            self.entries.push((event, 0));
+            self.entries.len() as u32 - 1
+        });
+        self.entries[entry as usize].0 = event;
+        let (slot, word, bit) = place(at_ns);
+        let (first, last) = &mut self.slots[slot];
+        if self.occupied[word] & 1 << bit == 0 {
+            *first = entry;
+        } else {
+            self.entries[*last as usize].1 = entry;
+        }
+        *last = entry;
+        self.occupied[word] |= 1 << bit;
+        self.occupied_words |= 1 << word;
+    }
+
+    /// The first event due at `at_ns`, of which there must be one.
+    fn take(&mut self, at_ns: u64) -> Event {
+        let (slot, word, bit) = place(at_ns);
+        let (first, last) = self.slots[slot];
+        let (event, next) = self.entries[first as usize];
+        self.free.push(first);
+        self.slots[slot].0 = next;
+        self.occupied[word] &= !(u64::from(first == last) << bit);
+        self.occupied_words &= !(u64::from(self.occupied[word] == 0) << word);
+        event
+    }
+
+    /// When the first event is due. None is due before `now_ns`.
+    fn first_from(&self, now_ns: u64) -> Option<u64> {
+        let (slot, word, bit) = place(now_ns);
+        if let ahead @ 1.. = self.occupied[word] >> bit {
+            return Some(now_ns + u64::from(ahead.trailing_zeros()));
+        }
+        // The search goes once round, and ends at the part of this word that lies behind.
+        let later_words =
+            Some(self.occupied_words.rotate_right(word as u32 + 1)).filter(|&words| words != 0)?;
+        let word = (word + 1 + later_words.trailing_zeros() as usize) % WORD_BITS;
+        let first = word * WORD_BITS + self.occupied[word].trailing_zeros() as usize;
+        Some(now_ns + ((first + WHEEL_NS - slot) % WHEEL_NS) as u64)
+    }
+}
+
+/// The slot of an instant, and the word and bit that stand for it.
+fn place(at_ns: u64) -> (usize, usize, usize) {
+    let slot = at_ns as usize % WHEEL_NS;
+    (slot, slot / WORD_BITS, slot % WORD_BITS)
 }

@@ -7,6 +7,8 @@
 #![forbid(unsafe_code)]
 
 mod agenda;
+#[cfg(test)]
+mod agenda_tests;
 mod host;
 mod network;
 mod recorder;

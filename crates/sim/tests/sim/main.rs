@@ -1,0 +1,5 @@
+//! The simulator through its public interface: that it models what it claims, and what the protocol does in it.
+
+mod model;
+mod scenarios;
+mod swarm;

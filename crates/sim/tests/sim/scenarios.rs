@@ -1,0 +1,49 @@
+//! The built-in scenarios as a table, so that a change in the protocol's behaviour shows as a diff.
+//! To accept a change: `INSTA_UPDATE=always cargo test -p lanebreak-sim`.
+
+use lanebreak_sim::{Options, simulate};
+use lanebreak_workload::Report;
+use lanebreak_workload::figures::Group;
+use lanebreak_workload::scenarios::{self, Scenario};
+use rayon::prelude::*;
+
+/// Links, shards and call rates are shrunk by this, so that the table takes seconds.
+const SCALE: f64 = 0.05;
+/// These differ from `fleet-600` and `rack-loss` in size and speed alone.
+const LEFT_OUT: [&str; 4] = ["fleet", "fleet-10k", "fleet-400g", "rack-loss-long"];
+
+fn line(cells: [&str; 9]) -> String {
+    let [name, rest @ ..] = cells;
+    format!("{name:<16}{}\n", String::from_iter(rest.map(|cell| format!("{cell:>11}"))))
+}
+
+fn run(scenario: &Scenario) -> String {
+    let workload = scenario.build(1, SCALE);
+    let history = simulate(&workload, Options { seed: 1, ..Options::default() }, |_| ()).unwrap();
+    let report = Report::new(&workload, &history);
+    assert_eq!(report.exit_code(), 0, "{report}");
+
+    let (figures, counters) = (&report.figures, &report.facts.counters);
+    let p99 = |group: &Group| group.flood.as_ref().map_or("-".into(), |flood| flood.p99_us.to_string());
+    line([
+        scenario.name,
+        &history.calls.len().to_string(),
+        &history.calls.iter().filter(|call| call.outcome.is_error()).count().to_string(),
+        &p99(&figures.short_calls),
+        &figures.steps.as_ref().map_or("-".into(), |steps| p99(&steps.all)),
+        &figures
+            .goodput_gbps
+            .map_or("-".into(), |gbps| format!("{:.0}%", 100.0 * gbps / workload.topology.link_gbps)),
+        &counters.switch_drops.to_string(),
+        &format!("{} KB", counters.peak_port_buffer_bytes / 1000),
+        &format!("{:.0} ms", counters.longest_stall_ms.unwrap()),
+    ])
+}
+
+#[test]
+fn the_built_in_scenarios_keep_their_promises_and_their_figures() {
+    let header =
+        line(["", "calls", "errors", "short P99", "step P99", "goodput", "drops", "peak port", "stall"]);
+    let chosen = scenarios::ALL.par_iter().filter(|scenario| !LEFT_OUT.contains(&scenario.name));
+    insta::assert_snapshot!("scenarios", header + &chosen.map(run).collect::<String>());
+}
