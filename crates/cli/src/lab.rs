@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Urn`
     #[arg(long)]
     tun: bool,
+    /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    lane_threads: u8,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll
     #[arg(long)]
     sleeping_hosts: bool,
@@ -29,7 +32,12 @@ impl Arguments {
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
         let usual = self.scenario.lab_options(self.transport);
-        let options = Options { tun: usual.tun || self.tun, sleeping_hosts: self.sleeping_hosts, ..usual };
+        let options = Options {
+            tun: usual.tun || self.tun,
+            lane_threads: self.lane_threads.into(),
+            sleeping_hosts: self.sleeping_hosts,
+            ..usual
+        };
         let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
         drop(machine);
         let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
@@ -48,6 +56,7 @@ impl ScenarioArguments {
             warm: self.warm,
             no_priorities: self.no_priorities,
             tun: transport.needs_tun(),
+            lane_threads: 1,
             sleeping_hosts: false,
         }
     }

@@ -36,7 +36,7 @@ pub struct Lanes([Handle; 2]);
 
 impl Lanes {
     pub fn start(plan: &HostPlan) -> io::Result<Self> {
-        Ok(Self([express_runtime(plan.express.clone())?, bulk_runtime(plan)?]))
+        Ok(Self([express_runtime(plan.express[0].clone())?, bulk_runtime(plan)?]))
     }
 }
 
@@ -72,8 +72,8 @@ async fn idle(waiting: Waiting) {
 
 /// A busy host's threads may use the pool as well as its own bulk core, which is more than Lanebreak may.
 fn bulk_runtime(plan: &HostPlan) -> io::Result<Handle> {
-    let threads = if plan.bulk == plan.pool { 1 } else { BUSY_BULK_THREADS };
-    let seat = Seat { cores: [&plan.bulk.cores[..], &plan.pool.cores].concat(), waiting: Waiting::Sleeps };
+    let threads = if plan.bulk[0] == plan.pool { 1 } else { BUSY_BULK_THREADS };
+    let seat = Seat { cores: [&plan.bulk[0].cores[..], &plan.pool.cores].concat(), waiting: Waiting::Sleeps };
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).thread_name("bulk").on_thread_start(move || seat.take());
     Ok(Box::leak(Box::new(builder.enable_all().build()?)).handle().clone())

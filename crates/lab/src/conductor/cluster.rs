@@ -43,7 +43,7 @@ impl Cluster {
         let mut secret = [0; 32];
         File::open("/dev/urandom")?.read_exact(&mut secret)?;
         let hosts = ledger.pages.iter().map(|page| {
-            let seat = |thread: fn(usize) -> Thread| placement.seat(thread(page.host.index())).clone();
+            let host = page.host.index();
             let plan = HostPlan {
                 host: page.host.0,
                 incarnation: 0,
@@ -51,9 +51,9 @@ impl Cluster {
                 warm: options.warm,
                 addresses: addresses.clone(),
                 secret,
-                express: seat(Thread::Express),
-                bulk: seat(Thread::Bulk),
-                issuer: seat(Thread::Issuer),
+                express: placement.lane_seats(Thread::Express, host, load.lane_threads(host)),
+                bulk: placement.lane_seats(Thread::Bulk, host, load.lane_threads(host)),
+                issuer: placement.seat(Thread::Issuer(host)).clone(),
                 pool: placement.pool().clone(),
             };
             HostProcess::new(plan, page)

@@ -36,6 +36,8 @@ pub struct Options {
     pub no_priorities: bool,
     /// Give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.
     pub tun: bool,
+    /// How many threads each lane of a busy host has.
+    pub lane_threads: usize,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
     pub sleeping_hosts: bool,
 }
@@ -74,6 +76,7 @@ fn conduct(
 ) -> anyhow::Result<History> {
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
+    load.widen_busy_hosts(options.lane_threads);
     if options.tun {
         load.use_tun_ports();
     }
@@ -102,8 +105,8 @@ fn conduct(
 /// Measured between the cores of the first short call's two hosts, where they have their own.
 fn bare_echo(workload: &Workload, cores: &[usize], placement: &Placement) -> io::Result<Option<Duration>> {
     let first = workload.trace.iter().find(|row| row.is_short() && row.src != row.dst);
-    let seats =
-        first.map(|row| [row.src, row.dst].map(|host| placement.seat(Thread::Express(host.index())).clone()));
+    let seats = first
+        .map(|row| [row.src, row.dst].map(|host| placement.seat(Thread::Express(host.index(), 0)).clone()));
     let last_two =
         || [1, 2].map(|nth| Seat { cores: vec![cores[cores.len() - nth]], waiting: Waiting::Polls });
     let own = |seats: &[Seat; 2]| seats.iter().all(|seat| seat.waiting == Waiting::Polls);

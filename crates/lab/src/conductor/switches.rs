@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::child::{Child, Part, SwitchPlan};
 use crate::ledger::anonymous_file;
-use crate::placement::{Load, Placement, Seat, Thread, Waiting};
+use crate::placement::{Load, Placement, Seat, Thread, Waiting, waiting_of};
 use crate::process::Process;
 
 pub struct Switch {
@@ -32,11 +32,8 @@ impl Switch {
         load: &Load,
         placement: &Placement,
     ) -> io::Result<Self> {
-        let seats = |count, thread: fn(usize, usize) -> Thread| -> Vec<Seat> {
-            (0..count).map(|nth| placement.seat(thread(rack, nth)).clone()).collect()
-        };
-        let express = seats(load.switch_express_threads(rack), Thread::SwitchExpress);
-        let bulk = seats(load.switch_bulk_threads(rack), Thread::SwitchBulk);
+        let express = placement.lane_seats(Thread::SwitchExpress, rack, load.switch_express_threads(rack));
+        let bulk = placement.lane_seats(Thread::SwitchBulk, rack, load.switch_bulk_threads(rack));
         let config = Config {
             seed,
             express: threads(&express),
@@ -85,12 +82,11 @@ fn path_of(file: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
-/// A lane's threads all wait alike: as the least favoured of them must.
 fn threads(seats: &[Seat]) -> Threads {
-    let waiting = match seats.iter().map(|seat| seat.waiting).max() {
-        Some(Waiting::Polls) => switch::Waiting::Poll,
-        Some(Waiting::Yields) => switch::Waiting::Yield,
-        Some(Waiting::Sleeps) | None => switch::Waiting::Sleep,
+    let waiting = match waiting_of(seats) {
+        Waiting::Polls => switch::Waiting::Poll,
+        Waiting::Yields => switch::Waiting::Yield,
+        Waiting::Sleeps => switch::Waiting::Sleep,
     };
     Threads { count: seats.len(), waiting }
 }

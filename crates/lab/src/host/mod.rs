@@ -48,10 +48,10 @@ pub struct HostPlan {
     pub addresses: AddressPlan,
     /// The run's secret, from which each transport makes its keys.
     pub secret: [u8; 32],
-    /// For the thread that carries short calls.
-    pub express: Seat,
-    /// For the thread that carries long messages.
-    pub bulk: Seat,
+    /// One for each thread that carries short calls.
+    pub express: Vec<Seat>,
+    /// As many again, for the threads that carry long messages.
+    pub bulk: Vec<Seat>,
     /// For the thread that issues calls and times them.
     pub issuer: Seat,
     /// For all other threads.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use lanebreak_workload::{MS, SECOND, Workload};
 
-use super::Thread;
+use super::{BUSY_CALLS, Thread};
 
 /// A host with no short call still polls if it has this many calls, since they cannot all be very long.
 const CALLS_TO_POLL: u64 = 100;
@@ -37,6 +37,7 @@ pub struct Load {
     seconds: f64,
     cores: usize,
     gbps_a_switch_thread: f64,
+    busy_lane_threads: usize,
     total: Traffic,
     issued: Vec<Traffic>,
     hosts: Vec<Traffic>,
@@ -71,12 +72,26 @@ impl Load {
         let busiest_bits = hosts.iter().map(|host| host.bulk_bytes * 8).max().unwrap_or(0);
         let last_start_ns = workload.trace.last().map_or(0, |row| row.start_ns).max(100 * MS);
         let seconds = (last_start_ns as f64).max(busiest_bits as f64 / topology.link_gbps) / SECOND as f64;
-        Self { seconds, cores, gbps_a_switch_thread: GBPS_A_SWITCH_THREAD, total, issued, hosts, racks }
+        Self {
+            seconds,
+            cores,
+            gbps_a_switch_thread: GBPS_A_SWITCH_THREAD,
+            busy_lane_threads: 1,
+            total,
+            issued,
+            hosts,
+            racks,
+        }
     }
 
     /// Allows for what TUN ports cost the switches.
     pub fn use_tun_ports(&mut self) {
         self.gbps_a_switch_thread = GBPS_A_TUN_THREAD;
+    }
+
+    /// Gives each busy host so many threads in each lane.
+    pub fn widen_busy_hosts(&mut self, lane_threads: usize) {
+        self.busy_lane_threads = lane_threads;
     }
 
     /// Has the hosts' threads ask for no seat, so that they sleep in the pool.
@@ -99,9 +114,15 @@ impl Load {
         2.0 * self.gbps(&self.total)
     }
 
+    /// How many threads each of this host's lanes should have.
+    pub fn lane_threads(&self, host: usize) -> usize {
+        let calls = self.hosts.get(host).map_or(0, |traffic| traffic.calls);
+        if self.per_second(calls) >= BUSY_CALLS { self.busy_lane_threads } else { 1 }
+    }
+
     /// How many express threads this rack's switch should have.
     pub fn switch_express_threads(&self, rack: usize) -> usize {
-        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD, self.cores / 8)
+        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD, self.cores / 4)
     }
 
     /// How many bulk threads this rack's switch should have.
@@ -122,9 +143,11 @@ impl Load {
             threads.extend((0..count).map(|nth| (Thread::SwitchBulk(rack, nth), self.gbps(traffic))));
         }
         let busy_gbps = BUSY_BULK_GBPS.min(BUSY_BULK_SHARE * self.gbps(&self.total));
-        let hosts =
-            self.hosts.iter().enumerate().map(|(host, traffic)| (Thread::Bulk(host), self.gbps(traffic)));
-        threads.extend(hosts.filter(|&(_, gbps)| gbps > busy_gbps));
+        for (host, traffic) in self.hosts.iter().enumerate().filter(|(_, host)| self.gbps(host) > busy_gbps) {
+            let count = self.lane_threads(host);
+            threads
+                .extend((0..count).map(|nth| (Thread::Bulk(host, nth), self.gbps(traffic) / count as f64)));
+        }
         threads.sort_by(|(_, one), (_, other)| other.total_cmp(one));
         threads
     }
@@ -138,7 +161,10 @@ impl Load {
             threads
                 .extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
         }
-        threads.extend(urgent(&self.hosts).map(|(host, calls)| (Thread::Express(host), calls)));
+        for (host, calls) in urgent(&self.hosts) {
+            let count = self.lane_threads(host);
+            threads.extend((0..count).map(|nth| (Thread::Express(host, nth), calls / count as u64)));
+        }
         threads.extend(urgent(&self.issued).map(|(host, calls)| (Thread::Issuer(host), calls)));
         threads.sort_by_key(|&(_, calls)| Reverse(calls));
         threads

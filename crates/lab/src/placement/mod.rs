@@ -25,10 +25,13 @@ const THREADS_A_CORE: usize = 12;
 const CALLS_TO_KEEP_A_CORE: f64 = 1_000.0;
 /// A thread with this many calls a second cannot share a core and be timed fairly.
 const BUSY_CALLS: f64 = 20_000.0;
+/// Every so-manyth core stays in the pool. The kernel looks for an idle core only nearby, and only while a good
+/// part of the machine is idle; failing that, another program that wakes takes milliseconds from a polling thread.
+const POOL_EVERY: usize = 4;
 /// What one core of the pool is counted on to send, receive and compare.
 const POOL_GBPS_A_CORE: f64 = 8.0;
 
-/// A thread whose place matters. A switch's is known by its rack, and its number in its lane.
+/// A thread whose place matters. A lane's thread is known by its host or rack, and its number in the lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Thread {
     /// Relays a rack's express lanes.
@@ -36,9 +39,9 @@ pub enum Thread {
     /// Relays a rack's bulk lanes.
     SwitchBulk(usize, usize),
     /// A host's express lane.
-    Express(usize),
+    Express(usize, usize),
     /// A host's bulk lane.
-    Bulk(usize),
+    Bulk(usize, usize),
     /// Issues and times a host's calls.
     Issuer(usize),
 }
@@ -74,6 +77,11 @@ impl Seat {
     }
 }
 
+/// A lane's threads all wait alike: as the least favoured of them must.
+pub fn waiting_of(lane: &[Seat]) -> Waiting {
+    lane.iter().map(|seat| seat.waiting).max().unwrap_or(Waiting::Sleeps)
+}
+
 /// A seat for every thread of a run.
 #[derive(Debug)]
 pub struct Placement {
@@ -89,16 +97,17 @@ impl Placement {
 
     /// Seats the threads of a run with this load.
     pub fn new(cores: &[usize], load: &Load) -> Self {
-        // Seats are taken from the pool's end, since the first cores tend to get the machine's interrupts.
         let mut placement = Self::all_sleeping(cores);
+        // Seats are taken from the pool's end, so the cores that it is sure to keep go first.
+        placement.pool.cores.sort_by_key(|core| !cores.iter().step_by(POOL_EVERY).any(|kept| kept == core));
         let mut pooled_gbps = load.hosts_bulk_gbps();
         for (thread, gbps) in load.bulk_threads().into_iter().take(cores.len() / 3) {
             placement.give_core(&[thread]);
-            pooled_gbps -= if matches!(thread, Thread::Bulk(_)) { gbps } else { 0.0 };
+            pooled_gbps -= if matches!(thread, Thread::Bulk(..)) { gbps } else { 0.0 };
         }
         let left = placement.pool.cores.len();
-        let pool_cores = (cores.len() / 8 + (pooled_gbps / POOL_GBPS_A_CORE).ceil() as usize).min(left / 2);
-        let express_cores = left - pool_cores.max(1);
+        let bulk_needs = 2 + (pooled_gbps / POOL_GBPS_A_CORE).ceil() as usize;
+        let express_cores = left - bulk_needs.min(left / 2).max(cores.len().div_ceil(POOL_EVERY));
 
         let mut express_threads = load.express_threads();
         if express_threads.len() > express_cores * THREADS_A_CORE {
@@ -109,6 +118,7 @@ impl Placement {
         for sharers in sharing::share(&express_threads, express_cores) {
             placement.give_core(&sharers);
         }
+        placement.pool.cores.sort_unstable();
         placement
     }
 
@@ -121,6 +131,11 @@ impl Placement {
     /// The seat of this thread.
     pub fn seat(&self, thread: Thread) -> &Seat {
         self.seats.get(&thread).unwrap_or(&self.pool)
+    }
+
+    /// The seats of the `count` threads in one lane of one host or switch.
+    pub fn lane_seats(&self, lane: fn(usize, usize) -> Thread, owner: usize, count: usize) -> Vec<Seat> {
+        (0..count).map(|nth| self.seat(lane(owner, nth)).clone()).collect()
     }
 
     /// The seat of every thread that has no other.

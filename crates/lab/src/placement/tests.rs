@@ -27,8 +27,9 @@ fn every_thread_on_the_path_of_an_incasts_short_calls_polls_alone() {
     let workload = built_in("incast");
     let placement = place(&workload, &Vec::from_iter(0..32));
     let callers = workload.trace.iter().filter(|row| row.is_short()).take(100).map(|row| row.src.index());
-    let fixed = [Thread::Express(0), Thread::Bulk(0), Thread::SwitchExpress(1, 0), Thread::SwitchBulk(0, 0)];
-    for thread in callers.flat_map(|host| [Thread::Express(host), Thread::Issuer(host)]).chain(fixed) {
+    let fixed =
+        [Thread::Express(0, 0), Thread::Bulk(0, 0), Thread::SwitchExpress(1, 0), Thread::SwitchBulk(0, 0)];
+    for thread in callers.flat_map(|host| [Thread::Express(host, 0), Thread::Issuer(host)]).chain(fixed) {
         assert_eq!((placement.seat(thread).waiting, sharers(&placement, thread)), (Waiting::Polls, 1));
     }
 }
@@ -52,7 +53,7 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             assert!(!placement.pool.cores.is_empty());
             for (&thread, seat) in &placement.seats {
                 assert!(cores.contains(&seat.cores[0]) && !placement.pool.cores.contains(&seat.cores[0]));
-                let is_bulk = matches!(thread, Thread::Bulk(_) | Thread::SwitchBulk(..));
+                let is_bulk = matches!(thread, Thread::Bulk(..) | Thread::SwitchBulk(..));
                 assert!(!is_bulk || sharers(&placement, thread) == 1);
             }
         }

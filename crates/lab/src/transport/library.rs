@@ -10,6 +10,7 @@ use lanebreak::{CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, 
 use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};
+use crate::placement::waiting_of;
 use crate::{HostPlan, Seat, Server, Waiting};
 
 /// Lanebreak as it comes.
@@ -31,11 +32,12 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
             .keys(Key::from(plan.secret))
             .mtu(fabric.mtu as usize)
             .link_gbps(fabric.link_bits_per_second as f64 / 1e9)
+            .lane_threads(plan.express.len())
             .polling(Lane::Express, polling(&plan.express))
             .polling(Lane::Bulk, polling(&plan.bulk))
             .on_thread_start(move |role| match role {
-                Role::Express(_) => seats.express.take(),
-                Role::Bulk(_) => seats.bulk.take(),
+                Role::Express(nth) => seats.express[nth].take(),
+                Role::Bulk(nth) => seats.bulk[nth].take(),
                 Role::Worker => seats.pool.take(),
             })
             .on_stall(move |Stall { peer, length }| {
@@ -73,8 +75,8 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     }
 }
 
-fn polling(seat: &Seat) -> Polling {
-    match seat.waiting {
+fn polling(lane: &[Seat]) -> Polling {
+    match waiting_of(lane) {
         Waiting::Polls => Polling::Forever,
         Waiting::Yields => Polling::Yielding,
         Waiting::Sleeps => Polling::Briefly,
