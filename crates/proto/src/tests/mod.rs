@@ -7,3 +7,5 @@ mod members;
 mod network;
 mod one_packet;
 mod sessions;
+#[cfg(test)]
+mod wire;

@@ -1,0 +1,219 @@
+//! The bytes on the wire do not change by accident.
+//!
+//! `docs/vectors.py` makes the vectors from `docs/protocol.md` alone, and shares no code with this crate.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use zerocopy::IntoBytes;
+
+use super::network::{MS, US, address};
+use crate::crypto::{Purpose, Secret, TRAILER_BYTES};
+use crate::handoff::{Leg, MessageId};
+use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
+use crate::wire::bulk::{Grant, Header};
+use crate::wire::frame::{Frame, Gap, MAX_FRAME_BYTES, Piece, Says};
+use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
+use crate::wire::{Dropped, SessionHeader, kind};
+use crate::*;
+
+const VECTORS: &str = include_str!("../../../../docs/vectors.txt");
+const SESSION: u64 = 0x0102_0304_0506_0708;
+const NONCE: [u8; 16] = [0x11; 16];
+const INCARNATION: [u8; 16] = [0x22; 16];
+
+fn assert_vector(name: &str, bytes: &[u8]) {
+    let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+    let expected = VECTORS.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    assert_eq!(Some(&hex[..]), expected, "{name}");
+}
+
+/// Gives `check` a prefix for the vectors' names, with and without a key.
+fn for_both_modes(check: fn(&str, &Keys, Secret)) {
+    for (mode, keys) in
+        [("keyed", Key::from(std::array::from_fn(|i| i as u8)).into()), ("keyless", Keys::none())]
+    {
+        check(mode, &keys, keys.first().secret(&NONCE, &INCARNATION, SESSION));
+    }
+}
+
+fn written(frame: Frame, data: &[u8]) -> Vec<u8> {
+    let mut out = vec![0; MAX_FRAME_BYTES + data.len()];
+    let (length, taken) = frame.write(data, &mut out);
+    assert_eq!(taken, data.len());
+    out[..length].to_vec()
+}
+
+fn request() -> Vec<u8> {
+    let piece = Piece { length: 5, offset: 0, age: 3 * US, again: false };
+    let method = Method::named("echo");
+    let says = Says::Request { floor: Seq(5), method, time_left: 1_000 * MS, one_way: true, piece };
+    written(Frame { seq: Seq(7), says }, b"hello")
+}
+
+/// Rules W2, K1 and K5.
+#[test]
+fn handshakes_match_the_vectors() {
+    for_both_modes(|mode, keys, _| {
+        let preamble = |kind| Preamble { kind, version: VERSION, nonce: NONCE };
+        let tuning = Tuning {
+            short_bytes: 8_192,
+            prefix_packets: 1,
+            cutoffs: [2_048, 8_192, 65_535],
+            ..Tuning::default()
+        };
+        let terms = Config { tuning, ..Config::default() }.terms_for(address(0));
+        let (sent_at, session, key) = (1_000.into(), SESSION.into(), keys.first().id.0.into());
+        let hello = Hello {
+            preamble: preamble(kind::HELLO),
+            key,
+            sent_at,
+            previous: 9.into(),
+            terms,
+            padding: [0; 12],
+        };
+        let welcome =
+            Welcome { preamble: preamble(kind::WELCOME), sent_at, session, incarnation: INCARNATION, terms };
+        for (name, bytes) in [("hello", hello.as_bytes()), ("welcome", welcome.as_bytes())] {
+            assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
+        }
+        assert_vector("reject", Reject::as_bytes(&preamble(kind::REJECT)));
+        assert_vector("reset", Reset { kind: kind::RESET, session }.as_bytes());
+    });
+}
+
+/// Rule W3.
+#[test]
+fn frames_match_the_vectors() {
+    assert_vector("frame.request", &request());
+    let piece = Piece { length: 9_000, offset: 2, age: 4 * US, again: true };
+    let response = Says::Response { held: 6 * US, failed: true, piece };
+    assert_vector("frame.response", &written(Frame { seq: Seq(7), says: response }, b"no"));
+    for (name, says) in [
+        ("probe", Says::Probe(Gap::ALL)),
+        ("cancel", Says::Cancel),
+        ("ack", Says::Ack { end: Seq(9) }),
+        ("missing", Says::Missing(Gap::new(10..20))),
+        ("working", Says::Working),
+        ("answered", Says::Answered),
+    ] {
+        assert_vector(&format!("frame.{name}"), &written(Frame { seq: Seq(7), says }, &[]));
+    }
+    let verdicts =
+        verdicts().map(|verdict| written(Frame { seq: Seq(7), says: Says::Verdict(verdict) }, &[]));
+    assert_vector("frame.verdicts", &verdicts.concat());
+}
+
+/// Rules K2 to K5.
+#[test]
+fn express_packets_match_the_vectors() {
+    for_both_modes(|mode, _, secret| {
+        let working = written(Frame { seq: Seq(7), says: Says::Working }, &[]);
+        for (name, kind, number, purpose, body) in [
+            ("from_caller", kind::FROM_CALLER, 3, Purpose::FromCaller(0), request()),
+            ("from_server", kind::FROM_SERVER, (1 << 24) + 3, Purpose::FromServer(1), working),
+        ] {
+            let header = SessionHeader { kind, session: SESSION.into(), number: number.into() };
+            let mut packet = [header.as_bytes(), &body, &[0; TRAILER_BYTES]].concat();
+            secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
+            assert_vector(&format!("{mode}.{name}"), &packet);
+        }
+    });
+}
+
+/// Rules W4 and K3 to K5.
+#[test]
+fn bulk_packets_match_the_vectors() {
+    for_both_modes(|mode, _, secret| {
+        let message = MessageId { session: SessionId(SESSION), seq: Seq(7), leg: Leg::Response };
+        let (tag, number, mut out) = (secret.tag(message), GrantNumber(2), [0; 64]);
+        let [data, grants] = [Purpose::Data, Purpose::Grants].map(|purpose| secret.cipher(purpose(message)));
+        let (chunks, priority) = (Chunks::run(Chunk(40), 1), Priority::TOP_SCHEDULED);
+        let grant =
+            Grant { number, chunks, priority, nudge: true, void_below: GrantNumber(1), patience: 200 * US };
+        let length = grant.seal(tag, &grants, &mut out);
+        assert_vector(&format!("{mode}.grant"), &out[..length]);
+        for (name, header, cipher, body) in [
+            ("data", Header::data(tag, &grant, Chunk(40), 9 * US, true), &data, &b"tail"[..]),
+            ("done", Header::bare(kind::DONE, tag, number), &grants, &[]),
+            ("busy", Header::bare(kind::BUSY, tag, number), &data, &[]),
+            ("ready", Header::bare(kind::READY, tag, number), &data, &[]),
+        ] {
+            let length = header.seal(cipher, body, &mut out);
+            assert_vector(&format!("{mode}.{name}"), &out[..length]);
+        }
+    });
+}
+
+fn verdicts() -> [Verdict; 11] {
+    use Verdict::*;
+    let overloaded = Overloaded { retry_after: 50 * MS };
+    [
+        UnknownMethod,
+        overloaded,
+        Draining,
+        Expired,
+        Cancelled,
+        TooLarge,
+        Panicked,
+        Interrupted,
+        ResponseRefused,
+        ResponseTooLarge,
+        Forgotten,
+    ]
+}
+
+/// Rule O5.
+#[test]
+fn each_verdict_says_what_its_code_promises() {
+    use Outcome::*;
+    let outcomes = verdicts().map(|verdict| Failure::from(verdict).outcome());
+    assert_eq!(outcomes[..], [&[NotExecuted; 6][..], &[Executed; 4], &[Unknown]].concat());
+}
+
+prop_compose! {
+    fn any_frame()(
+        (seq, behind, method) in (0..1_u64 << 61, any::<u32>(), any::<u64>()),
+        (kind, flags, micros) in (0..9_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
+        (offset, beyond, data) in (0..40_000_usize, 0..1_usize << 27, prop::collection::vec(any::<u8>(), 0..50)),
+    ) -> (Frame, Vec<u8>) {
+        let (span, gap) = (Duration::from_micros(micros), Gap::new(offset..offset + data.len()));
+        let piece = Piece { length: offset + data.len() + beyond, offset, age: span, again: flags[0] };
+        let floor = Seq(seq.saturating_sub(behind.into()));
+        let says = [
+            Says::Request { floor, method: Method(method), time_left: span, one_way: flags[1], piece },
+            Says::Response { held: span, failed: flags[1], piece },
+            Says::Probe(gap),
+            Says::Cancel,
+            Says::Ack { end: Seq(seq + u64::from(behind)) },
+            Says::Missing(gap),
+            Says::Working,
+            Says::Answered,
+            Says::Verdict(verdicts()[offset % 11]),
+        ][kind];
+        (Frame { seq: Seq(seq), says }, if kind < 2 { data } else { Vec::new() })
+    }
+}
+
+proptest! {
+    /// Rule W3.
+    #[test]
+    fn frames_come_back_as_they_were_written(frames in prop::collection::vec(any_frame(), 0..8), padding in 0..3_usize) {
+        let mut body: Vec<u8> = frames.iter().flat_map(|(frame, data)| written(*frame, data)).collect();
+        body.extend(vec![0; padding]);
+        let mut rest = &body[..];
+        for (frame, data) in &frames {
+            prop_assert_eq!(Frame::read(&mut rest), Ok(Some((*frame, &data[..]))));
+        }
+        prop_assert_eq!(Frame::read(&mut rest), Ok(None));
+    }
+
+    /// Rule W5.
+    #[test]
+    fn a_frame_that_is_cut_short_is_malformed((frame, data) in any_frame()) {
+        let whole = written(frame, &data);
+        for length in 1..whole.len() {
+            prop_assert_eq!(Frame::read(&mut &whole[..length]), Err(Dropped::Malformed));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+"""Prints the test vectors of protocol.md, made by its rules alone: python3 docs/vectors.py > docs/vectors.txt
+
+It needs the `cryptography` package. The Rust tests check that the real packets are the same.
+"""
+
+import hmac
+from struct import pack
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+KEY = bytes(range(32))
+NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
+TERMS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
+
+
+def expand(key, info, length):
+    return hmac.digest(key, info + b"\x01", "sha256")[:length]
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def fnv1a(name):
+    value = 0xCBF29CE484222325
+    for byte in name:
+        value = (value ^ byte) * 0x100000001B3 % 2**64
+    return value
+
+
+def checksum(iv, header, body):
+    return pack(">II", crc32c(header), crc32c(body)) + iv[:8]
+
+
+def frame(kind, fields=b""):
+    return pack(">BQ", kind, SEQ) + fields
+
+
+def piece(flags, length, age_us, offset, data):
+    return pack(">BIIHH", flags, length, age_us, offset, len(data)) + data
+
+
+FRAMES = {
+    "request": frame(1, pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 3, 0, b"hello")),
+    "probe": frame(2, pack(">HH", 0, 65535)),
+    "cancel": frame(3),
+    "ack": frame(4, pack(">Q", 9)),
+    "response": frame(5, pack(">I", 6) + piece(3, 9000, 4, 2, b"no")),
+    "missing": frame(6, pack(">HH", 10, 20)),
+    "working": frame(7),
+    "answered": frame(8),
+    "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
+}
+
+
+def packets(key):
+    """Each kind of protected packet, under `key` or under none."""
+    secret = expand(key or bytes(32), b"lanebreak session" + NONCE + INCARNATION + pack(">Q", SESSION), 32)
+    key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
+    message = pack(">Q", 2 * SEQ + 1)
+
+    def sign(packet):
+        if not key:
+            return packet + checksum(bytes(12), packet, b"")
+        return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), packet, "sha256")[:16]
+
+    def seal(info, number, header, body):
+        material = expand(secret, info, 28)
+        if not key:
+            return header + body + checksum(material[16:], header, body)
+        nonce = (int.from_bytes(material[16:], "big") ^ number).to_bytes(12, "big")
+        return header + AESGCM(material[:16]).encrypt(nonce, body, header)
+
+    def express(kind, label, number, body):
+        return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, number), body)
+
+    def bulk(kind, label, flags=0, chunk=None, held_us=0, body=b""):
+        chunk = 0xFFFFFFFF - kind if chunk is None else chunk
+        header = pack(">BB8sIIH", kind, flags, expand(secret, b"tag" + message, 8), 2, chunk, held_us)
+        return seal(label + message, 2 << 32 | chunk, header, body)
+
+    return {
+        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + bytes(12)),
+        "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
+        "from_caller": express(5, b"caller", 3, FRAMES["request"]),
+        "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
+        "grant": bulk(0x10, b"grants", flags=0x0B, chunk=40, body=pack(">QII", 1, 1, 200)),
+        "done": bulk(0x11, b"grants"),
+        "data": bulk(0x12, b"data", flags=0x1B, chunk=40, held_us=9, body=b"tail"),
+        "busy": bulk(0x13, b"data"),
+        "ready": bulk(0x14, b"data"),
+    }
+
+
+HINTS = {"reject": b"\x03\x01" + NONCE, "reset": pack(">BQ", 4, SESSION)}
+for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
+    for name, vector in vectors.items():
+        print(prefix + name, vector.hex())
