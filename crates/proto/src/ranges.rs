@@ -54,3 +54,7 @@ impl Ranges {
         self.0.insert_many(from, ends.into_iter().filter(|range| !range.is_empty()));
     }
 }
+
+#[cfg(test)]
+#[path = "ranges_tests.rs"]
+mod tests;

@@ -147,3 +147,7 @@ impl<K: Copy + Ord> Plan<K> {
         })
     }
 }
+
+#[cfg(test)]
+#[path = "plan_tests.rs"]
+mod tests;

@@ -28,3 +28,7 @@ impl ReplayWindow {
         self.seen |= 1 << (self.end - 1 - number);
     }
 }
+
+#[cfg(test)]
+#[path = "replay_tests.rs"]
+mod tests;

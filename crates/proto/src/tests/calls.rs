@@ -13,6 +13,7 @@ fn warm(hosts: usize) -> Network {
     network
 }
 
+/// Rules M1, M2 and G1.
 #[test]
 fn messages_of_every_length_around_the_limits_come_back_whole() {
     let mut network = Network::new(2);
@@ -22,6 +23,7 @@ fn messages_of_every_length_around_the_limits_come_back_whole() {
     network.assert_nothing_is_left();
 }
 
+/// Rules M3 and R1.
 #[test]
 fn a_short_call_costs_one_packet_each_way_at_the_top_priority() {
     let mut network = warm(2);
@@ -30,6 +32,7 @@ fn a_short_call_costs_one_packet_each_way_at_the_top_priority() {
     assert_eq!(network.sent.iter().map(|packet| packet.priority.level()).collect::<Vec<_>>(), [7, 7]);
 }
 
+/// Rule W3.
 #[test]
 fn calls_made_together_to_one_peer_share_packets() {
     let mut network = warm(2);
@@ -41,6 +44,7 @@ fn calls_made_together_to_one_peer_share_packets() {
     assert!(network.sent.len() <= 4, "{}", network.sent.len());
 }
 
+/// Rule O5.
 #[test]
 fn a_call_to_nobody_ends_not_executed() {
     let mut network = Network::new(1);
@@ -49,6 +53,7 @@ fn a_call_to_nobody_ends_not_executed() {
     network.assert_nothing_is_left();
 }
 
+/// Rules D1 and D3.
 #[test]
 fn a_handler_that_never_answers_is_cancelled_and_its_call_ends_unknown() {
     let mut network = warm(2);
@@ -59,6 +64,7 @@ fn a_handler_that_never_answers_is_cancelled_and_its_call_ends_unknown() {
     network.assert_nothing_is_left();
 }
 
+/// Rule R4.
 #[test]
 fn a_slow_answer_that_is_lost_is_fetched_within_round_trips() {
     let mut network = warm(2);
@@ -72,6 +78,7 @@ fn a_slow_answer_that_is_lost_is_fetched_within_round_trips() {
     assert!(network.now - answered < 300 * US);
 }
 
+/// Rule M4.
 #[test]
 fn a_handlers_error_reaches_the_caller_as_executed() {
     let mut network = warm(2);
@@ -85,6 +92,7 @@ fn a_handlers_error_reaches_the_caller_as_executed() {
     assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Handler("no such shard".into()))));
 }
 
+/// Rule O4.
 #[test]
 fn a_request_that_its_cancellation_overtook_never_runs() {
     let mut network = warm(2);
@@ -100,6 +108,7 @@ fn a_request_that_its_cancellation_overtook_never_runs() {
     network.assert_nothing_is_left();
 }
 
+/// Rule O4.
 #[test]
 fn a_cancelled_call_that_has_started_waits_for_the_handlers_verdict() {
     let mut network = warm(2);
@@ -112,6 +121,7 @@ fn a_cancelled_call_that_has_started_waits_for_the_handlers_verdict() {
     assert_eq!(network.finish(call), Err(Failure::Executed(Fault::Interrupted)));
 }
 
+/// Rule O6.
 #[test]
 fn one_slow_handler_neither_blocks_later_calls_nor_keeps_their_responses() {
     let mut network = warm(2);
@@ -123,6 +133,7 @@ fn one_slow_handler_neither_blocks_later_calls_nor_keeps_their_responses() {
     network.assert_nothing_is_left();
 }
 
+/// Rule A6.
 #[test]
 fn a_draining_server_finishes_what_it_began_and_refuses_the_rest() {
     let mut network = warm(2);
@@ -136,6 +147,7 @@ fn a_draining_server_finishes_what_it_began_and_refuses_the_rest() {
     assert_eq!(network.hosts[1].express.unfinished_calls(), 0);
 }
 
+/// Rule M1.
 #[test]
 fn an_oversized_request_is_refused_before_it_leaves() {
     let mut network = warm(2);
@@ -144,6 +156,7 @@ fn an_oversized_request_is_refused_before_it_leaves() {
     assert!(network.sent.is_empty());
 }
 
+/// Rules R5 and G7.
 #[test]
 fn a_cut_shorter_than_the_deadline_is_ridden_out() {
     let mut network = warm(2);

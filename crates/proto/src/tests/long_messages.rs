@@ -7,6 +7,7 @@ use crate::*;
 
 const SINK: Method = Method(3);
 
+/// Rules G3 and B1.
 #[test]
 fn the_shortest_message_finishes_first_and_the_link_stays_full() {
     let mut network = Network::new(5);
@@ -18,6 +19,7 @@ fn the_shortest_message_finishes_first_and_the_link_stays_full() {
     network.assert_nothing_is_left();
 }
 
+/// Rules G8 and G9.
 #[test]
 fn a_sender_serves_its_shortest_message_first_and_gives_other_credit_back() {
     let mut network = Network::new(4);
@@ -30,6 +32,7 @@ fn a_sender_serves_its_shortest_message_first_and_gives_other_credit_back() {
     network.assert_nothing_is_left();
 }
 
+/// Rules G5 and A5.
 #[test]
 fn waiting_messages_keep_moving_in_little_memory() {
     let mut network = Network::new(21);
@@ -45,6 +48,7 @@ fn waiting_messages_keep_moving_in_little_memory() {
     );
 }
 
+/// Rule G7.
 #[test]
 fn credit_held_by_silent_senders_goes_to_the_others() {
     let mut network = Network::new(12);
@@ -58,6 +62,7 @@ fn credit_held_by_silent_senders_goes_to_the_others() {
     network.assert_nothing_is_left();
 }
 
+/// Rule A3.
 #[test]
 fn what_cannot_fit_is_refused_early_and_the_rest_finishes() {
     let mut network = Network::new(21);
@@ -81,6 +86,7 @@ fn what_cannot_fit_is_refused_early_and_the_rest_finishes() {
     assert_eq!(network.executed.len(), finished);
 }
 
+/// Rule A5.
 #[test]
 fn messages_wait_for_memory_rather_than_fail() {
     let mut network = Network::with(5, Config { memory_bytes: 3_000_000, ..Config::default() });
@@ -111,6 +117,7 @@ fn a_response_goes_into_the_callers_buffer_if_it_fits() {
     network.assert_nothing_is_left();
 }
 
+/// Rule G5.
 #[test]
 fn a_long_message_moves_even_when_only_the_top_priority_gets_through() {
     let mut network = Network::new(2);
@@ -140,7 +147,7 @@ fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {
     assert!(network.finish(paused).is_ok());
 
     network.script =
-        Box::new(|packet| if packet.bytes[0] == wire::kind::GRANT { Vec::new() } else { on_time() });
+        Box::new(|packet| if packet.bytes[0] == crate::wire::kind::GRANT { Vec::new() } else { on_time() });
     let (began, next) = (network.now, network.call(1, 0, SINK, payload(10_000)));
     network.run(200 * US);
     network.script = Box::new(|_| on_time());

@@ -31,18 +31,21 @@ fn for_each_packet(mistreat: fn(&mut Packet) -> Fate) -> Duration {
     slowest
 }
 
+/// Rules R1 to R4, G6 and G7.
 #[test]
 fn any_one_packet_may_be_lost_and_costs_no_long_timer() {
     let slowest = for_each_packet(|_| Vec::new());
     assert!(slowest < 4 * MS, "{slowest:?}");
 }
 
+/// Rules K6 and O2.
 #[test]
 fn any_one_packet_may_come_twice() {
     for_each_packet(|_| vec![Duration::ZERO, US]);
     for_each_packet(|_| vec![Duration::ZERO, 300 * MS]);
 }
 
+/// Rules O2 and G2.
 #[test]
 fn any_one_packet_may_be_late() {
     for_each_packet(|_| vec![30 * US]);
@@ -50,6 +53,7 @@ fn any_one_packet_may_be_late() {
     for_each_packet(|_| vec![300 * MS]);
 }
 
+/// Rule W5.
 #[test]
 fn any_one_packet_may_be_corrupted() {
     for_each_packet(|packet| {

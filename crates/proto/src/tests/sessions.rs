@@ -6,6 +6,7 @@ use super::network::*;
 use crate::wire::kind;
 use crate::*;
 
+/// Rules S3, S6 and O1.
 #[test]
 fn a_call_cut_off_by_a_restart_ends_unknown_at_once_and_is_not_run_again() {
     let mut network = Network::new(2);
@@ -20,6 +21,7 @@ fn a_call_cut_off_by_a_restart_ends_unknown_at_once_and_is_not_run_again() {
     network.assert_nothing_is_left();
 }
 
+/// Rule S5.
 #[test]
 fn a_long_silent_session_is_checked_so_that_a_restart_costs_no_call() {
     let mut network = Network::new(2);
@@ -33,6 +35,7 @@ fn a_long_silent_session_is_checked_so_that_a_restart_costs_no_call() {
     assert_eq!((counters.sessions_lost, counters.sessions_confirmed), (1, 1));
 }
 
+/// Rules K6, S2 and S4.
 #[test]
 fn a_whole_conversation_replayed_at_any_time_runs_nothing_and_harms_nothing() {
     for (wait, restart) in [(MS, false), (MS, true), (Duration::from_secs(300), false)] {
@@ -53,6 +56,7 @@ fn a_whole_conversation_replayed_at_any_time_runs_nothing_and_harms_nothing() {
     }
 }
 
+/// Rule S6.
 #[test]
 fn a_forged_reset_ends_no_call() {
     let mut network = Network::new(2);
@@ -68,6 +72,7 @@ fn a_forged_reset_ends_no_call() {
     assert_eq!(network.finish(call), Ok(payload(3)));
 }
 
+/// Rule K7.
 #[test]
 fn a_stranger_runs_nothing_holds_nothing_and_gets_back_less_than_it_sent() {
     for strangers_keys in [key(2).into(), Keys::none()] {
@@ -88,6 +93,7 @@ fn a_stranger_runs_nothing_holds_nothing_and_gets_back_less_than_it_sent() {
     }
 }
 
+/// Rule W2.
 #[test]
 fn a_peer_with_another_wire_version_is_named_as_such() {
     let mut network = Network::new(2);
@@ -102,6 +108,7 @@ fn a_peer_with_another_wire_version_is_named_as_such() {
     );
 }
 
+/// Rule K4.
 #[test]
 fn payloads_cannot_be_read_on_the_wire() {
     let mut network = Network::new(2);
@@ -110,6 +117,7 @@ fn payloads_cannot_be_read_on_the_wire() {
     assert!(!network.sent.iter().any(|packet| packet.bytes.windows(8).any(|bytes| bytes == b"xxxxxxxx")));
 }
 
+/// Rule K5.
 #[test]
 fn without_keys_a_checksum_catches_corruption_anywhere() {
     let mut network = Network::new(2);
@@ -127,6 +135,7 @@ fn without_keys_a_checksum_catches_corruption_anywhere() {
     network.assert_nothing_is_left();
 }
 
+/// Rule K8.
 #[test]
 fn keys_rotate_without_a_failed_call() {
     let mut network = Network::new(2);

@@ -199,3 +199,7 @@ impl Budget {
             .min(self.socket_bytes)
     }
 }
+
+#[cfg(test)]
+#[path = "budget_tests.rs"]
+mod tests;

@@ -94,3 +94,7 @@ impl Delays {
         above && now >= self.served_at(priority) + wait / 2
     }
 }
+
+#[cfg(test)]
+#[path = "delays_tests.rs"]
+mod tests;

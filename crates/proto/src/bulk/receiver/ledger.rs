@@ -215,3 +215,7 @@ impl Ledger {
         before - self.in_open_grants
     }
 }
+
+#[cfg(test)]
+#[path = "ledger_tests.rs"]
+mod tests;

@@ -67,3 +67,7 @@ impl Patience {
         .clamp(MIN_FLOOR_NS, MAX_FLOOR_NS);
     }
 }
+
+#[cfg(test)]
+#[path = "patience_tests.rs"]
+mod tests;

@@ -41,3 +41,7 @@ impl Marks {
         self.marked.insert(0..self.floor.0);
     }
 }
+
+#[cfg(test)]
+#[path = "marks_tests.rs"]
+mod tests;

@@ -1,0 +1,53 @@
+use super::*;
+
+const RTT: Duration = Duration::from_micros(20);
+
+/// A budget that always has more to grant, and what it is told of each round trip.
+struct Driver(Budget, Time);
+
+impl Driver {
+    fn grown(config: Config) -> Self {
+        let mut driver = Self(Budget::new(&Config { link: Some(Rate::from_gbps(10.0)), ..config }), Time(0));
+        driver.rounds(1_000, false, Duration::ZERO);
+        driver
+    }
+
+    /// Returns the budget after them.
+    fn rounds(&mut self, count: usize, marked: bool, delay: Duration) -> usize {
+        let Self(budget, now) = self;
+        for _ in 0..count {
+            let issued = *now;
+            *now = issued + RTT + delay;
+            budget.on_limited();
+            budget.on_data(budget.bytes().min(Rate::from_gbps(9.0).bytes_in(RTT + delay)), marked);
+            budget.on_answer(*now, issued, RTT, delay);
+        }
+        budget.bytes()
+    }
+}
+
+/// Rule B1.
+#[test]
+fn the_budget_fills_the_link_but_never_half_a_port() {
+    let (Driver(budget, _), product) =
+        (Driver::grown(Config::default()), Rate::from_gbps(10.0).bytes_in(RTT));
+    assert!((product..product + 500_000).contains(&budget.bytes()), "{}", budget.bytes());
+    assert!(budget.grant_bytes() <= budget.sender_bytes() && budget.sender_bytes() < budget.bytes());
+}
+
+/// Rule B1.
+#[test]
+fn no_more_is_granted_than_the_socket_can_hold() {
+    assert!(Driver::grown(Config { socket_bytes: 50_000, ..Config::default() }).0.bytes() <= 50_000);
+}
+
+/// Rule B2.
+#[test]
+fn marks_or_a_standing_queue_shrink_it_but_not_to_nothing_and_it_grows_back() {
+    for (marked, delay) in [(true, Duration::ZERO), (false, Duration::from_millis(5))] {
+        let mut driver = Driver::grown(Config::default());
+        let full = driver.0.bytes();
+        assert!((1_500..full / 2).contains(&driver.rounds(200, marked, delay)));
+        assert!(driver.rounds(1_000, false, Duration::ZERO) >= full * 9 / 10);
+    }
+}
