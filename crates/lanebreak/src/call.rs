@@ -1,6 +1,7 @@
 //! A call that has been started.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -49,6 +50,12 @@ impl<T> Call<T> {
             name.report(error);
         }
         Some(result.map(|response| (self.output)(response, &self.slot)))
+    }
+
+    /// The address that the call went to, or `None` while its peer's name is unresolved. A name may move, so
+    /// calls that must reach the same process as this one should use this.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        self.slot.peer.get().copied()
     }
 
     /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler ran.

@@ -131,7 +131,7 @@ impl Endpoint {
     pub fn drain(&self) -> Step<()> {
         let drains = (0..self.inner.lanes.shards.len()).map(|shard| {
             let slot = Slot::take();
-            self.inner.lanes.command(shard, Command::Drain(Ending::new(slot.clone(), None)));
+            self.inner.lanes.command(shard, Command::Drain(Ending::new(slot.clone())));
             Call::new(slot, self.inner.lanes.clone(), None, |_, _| ()).detached()
         });
         drains.collect()

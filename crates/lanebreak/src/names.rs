@@ -91,7 +91,7 @@ impl Names {
 
     /// Gets a call to the lane that serves `peer`, now or once its name is resolved.
     pub fn route(&self, peer: Peer<'_>, call: Option<NewCall>, slot: Arc<Slot>) -> Option<Arc<Name>> {
-        let ending = Ending::new(slot, None);
+        let ending = Ending::new(slot);
         let name = match peer {
             Peer::Address(address) => {
                 self.lanes.submit(address, call, ending);

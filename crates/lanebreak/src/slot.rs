@@ -23,6 +23,8 @@ pub(crate) struct Slot {
     /// Nobody will take the contents.
     abandoned: AtomicBool,
     cancelled: AtomicBool,
+    /// Set once the peer's name, if any, is resolved.
+    pub peer: OnceLock<SocketAddr>,
     /// Which express thread has the call, and by what handle.
     started: OnceLock<(usize, CallHandle)>,
     contents: Mutex<Contents>,
@@ -102,20 +104,19 @@ impl Slot {
 /// The duty to end one call.
 pub(crate) struct Ending {
     slot: Arc<Slot>,
-    peer: Option<SocketAddr>,
 }
 
 impl Ending {
-    pub fn new(slot: Arc<Slot>, peer: Option<SocketAddr>) -> Self {
-        Self { slot, peer }
+    pub fn new(slot: Arc<Slot>) -> Self {
+        Self { slot }
     }
 
     pub fn slot(&self) -> &Arc<Slot> {
         &self.slot
     }
 
-    pub fn addressed_to(mut self, peer: SocketAddr) -> Self {
-        self.peer = Some(peer);
+    pub fn addressed_to(self, peer: SocketAddr) -> Self {
+        let _ = self.slot.peer.set(peer);
         self
     }
 
@@ -126,7 +127,8 @@ impl Ending {
     fn fill(&self, result: Result<Bytes, Failure>) {
         let mut contents = self.slot.contents();
         contents.buffer.take_if(|_| result.is_err());
-        contents.result = Some(result.map_err(|failure| CallError { peer: self.peer, failure }));
+        let peer = self.slot.peer.get().copied();
+        contents.result = Some(result.map_err(|failure| CallError { peer, failure }));
         drop(contents);
         self.slot.ended.store(true, SeqCst);
         if self.slot.abandoned.load(SeqCst) {

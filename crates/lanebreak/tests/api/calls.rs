@@ -66,6 +66,7 @@ fn a_peer_can_be_called_by_name() {
     let name = format!("localhost:{}", server.address().port());
     echoes_every_length(&client, &name);
     assert_eq!(client.resolve(&name).unwrap(), [server.address()]);
+    assert_eq!(client.call(&name, "echo", "").peer(), Some(server.address()));
 }
 
 #[test]
