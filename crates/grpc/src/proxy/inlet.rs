@@ -1,0 +1,106 @@
+//! The sidecar beside a client: an HTTP/2 server that passes each request to a [`Channel`].
+//!
+//! Every failure reaches the client as a gRPC status. A reset stream would leave its library to guess one.
+
+use std::convert::Infallible;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use http_body::{Body, Frame};
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tower::ServiceExt;
+
+use super::{CONNECTION_WINDOW_BYTES, HEADER_LIST_BYTES, STREAM_WINDOW_BYTES, STREAMS_PER_CONNECTION};
+use crate::{Channel, ResponseBody, wire};
+
+/// `accept` fails when the process is out of files. That passes, but not at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+
+/// Takes gRPC calls over plain HTTP/2, and makes them over Lanebreak.
+#[derive(Debug)]
+pub struct Inlet {
+    listener: TcpListener,
+    channel: Channel,
+}
+
+impl Inlet {
+    /// Clients connect to `listener`, and their calls go through `channel`.
+    pub fn new(listener: TcpListener, channel: Channel) -> Self {
+        Self { listener, channel }
+    }
+
+    /// Serves until `signal`. Then it tells its clients to go away, and returns when their calls have ended.
+    pub async fn serve_with_shutdown(self, signal: impl Future<Output = ()>) {
+        let (stop, mut signal) = (watch::Sender::new(()), pin!(signal));
+        loop {
+            tokio::select! {
+                () = &mut signal => break,
+                accepted = self.listener.accept() => match accepted {
+                    Ok((socket, _)) => drop(tokio::spawn(serve(socket, self.channel.clone(), stop.subscribe()))),
+                    Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+                },
+            }
+        }
+        drop(self.listener);
+        stop.send_replace(());
+        stop.closed().await;
+    }
+}
+
+/// One connection. If it fails, its calls are dropped and so cancelled, and there is nobody left to tell.
+async fn serve(socket: TcpStream, channel: Channel, mut stop: watch::Receiver<()>) {
+    let _ = socket.set_nodelay(true);
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .auto_date_header(false)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
+        .max_header_list_size(HEADER_LIST_BYTES)
+        .serve_connection(TokioIo::new(socket), service_fn(move |request| forward(channel.clone(), request)));
+    let mut connection = pin!(connection);
+    tokio::select! {
+        _ = &mut connection => return,
+        _ = stop.changed() => connection.as_mut().graceful_shutdown(),
+    }
+    let _ = connection.await;
+}
+
+async fn forward(channel: Channel, request: Request<Incoming>) -> Result<Response<Forwarded>, Infallible> {
+    Ok(match channel.oneshot(request).await {
+        Ok(response) => response.map(|body| Forwarded(Some(body))),
+        Err(status) => status.into_http(),
+    })
+}
+
+/// A response's body, in which a failure becomes trailers.
+#[derive(Default)]
+struct Forwarded(Option<ResponseBody>);
+
+impl Body for Forwarded {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let as_trailers = |status| Frame::trailers(wire::trailers_of(&status));
+        Pin::new(body)
+            .poll_frame(context)
+            .map(|frame| frame.map(|frame| Ok(frame.unwrap_or_else(as_trailers))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.as_ref().is_none_or(Body::is_end_stream)
+    }
+}

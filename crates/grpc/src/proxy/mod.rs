@@ -1,0 +1,20 @@
+//! The two sidecars that carry any gRPC client's calls to any gRPC server. Neither reads a message.
+//!
+//! ```text
+//! client --HTTP/2--> Inlet --Lanebreak--> Server::new(Upstream) --HTTP/2--> server
+//! ```
+
+mod inlet;
+mod upstream;
+
+pub use self::inlet::Inlet;
+pub use self::upstream::Upstream;
+
+/// What one HTTP/2 stream may have waiting in a proxy.
+const STREAM_WINDOW_BYTES: u32 = 512 << 10;
+/// The most that HTTP/2 allows, so that streams that nobody reads do not stop the others on their connection.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// As many as that window can hold.
+const STREAMS_PER_CONNECTION: u32 = CONNECTION_WINDOW_BYTES / STREAM_WINDOW_BYTES;
+/// gRPC's own libraries are to judge whether metadata is too large, not a proxy.
+const HEADER_LIST_BYTES: u32 = 1 << 20;

@@ -1,0 +1,85 @@
+//! The clocks of a stream: its deadline, and how each end knows that the other is there.
+//!
+//! While a stream lives its client is never quiet for longer than [`HOLD`] plus [`PING_AFTER`], so neither end
+//! mistakes an idle stream for a dead one.
+
+use std::future::pending;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use http::HeaderMap;
+use tokio::time::{Instant, sleep_until};
+
+/// An end that has heard nothing for this long ends the stream: within two seconds of its peer's death.
+pub const SILENCE: Duration = Duration::from_millis(1_900);
+/// How long a server keeps a `Push` waiting for room, or a `Pull` waiting for bytes.
+pub const HOLD: Duration = Duration::from_millis(300);
+/// A client that has heard nothing for this long sends a `Ping`.
+pub const PING_AFTER: Duration = Duration::from_millis(400);
+/// How long headers wait for the first message, so that they can travel together.
+pub const LINGER: Duration = Duration::from_millis(2);
+
+/// When the other end was last heard.
+pub struct Heard(Mutex<Instant>);
+
+impl Heard {
+    pub fn at(instant: Instant) -> Self {
+        Self(Mutex::new(instant))
+    }
+
+    pub fn renew(&self) {
+        *self.last() = Instant::now();
+    }
+
+    /// Returns once nothing has been heard for `length`.
+    pub async fn not_for(&self, length: Duration) {
+        loop {
+            let due = *self.last() + length;
+            if Instant::now() >= due {
+                return;
+            }
+            sleep_until(due).await;
+        }
+    }
+
+    fn last(&self) -> MutexGuard<'_, Instant> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// When the caller stops waiting, if ever.
+#[derive(Clone, Copy)]
+pub struct Deadline(Option<Instant>);
+
+impl Deadline {
+    /// From a request's `grpc-timeout`. As in tonic, one that cannot be read is ignored.
+    pub fn of(headers: &HeaderMap, now: Instant) -> Self {
+        let timeout = headers.get("grpc-timeout").and_then(|value| parse_timeout(value.to_str().ok()?));
+        Self(timeout.and_then(|timeout| now.checked_add(timeout)))
+    }
+
+    pub fn time_left(self) -> Duration {
+        self.0.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
+    pub async fn passes(self) {
+        match self.0 {
+            Some(deadline) => sleep_until(deadline).await,
+            None => pending().await,
+        }
+    }
+}
+
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3_600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(count.parse().ok()?)
+}
