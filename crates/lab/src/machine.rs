@@ -4,9 +4,10 @@
 //! first, and one that finds them taken lets all its threads sleep. A claim is the name of an abstract Unix
 //! socket: it needs no file and no privilege, and ends with its process.
 
+use std::collections::BTreeMap;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use rustix::param::clock_ticks_per_second;
@@ -22,13 +23,13 @@ const WATCH_FOR: Duration = Duration::from_millis(200);
 
 /// A name that no other process holds for as long as this lives.
 #[derive(Debug)]
-pub struct Claim {
+struct Claim {
     _socket: UnixDatagram,
 }
 
 impl Claim {
     /// Takes the name, unless it is held.
-    pub fn take(name: &str) -> Option<Self> {
+    fn take(name: &str) -> Option<Self> {
         let address = SocketAddr::from_abstract_name(format!("lanebreak-lab-{name}")).ok()?;
         UnixDatagram::bind_addr(&address).ok().map(|socket| Self { _socket: socket })
     }
@@ -39,6 +40,7 @@ impl Claim {
 pub struct Machine {
     cores: Vec<usize>,
     claims: Option<Vec<Claim>>,
+    occupied: Vec<usize>,
 }
 
 impl Machine {
@@ -47,7 +49,11 @@ impl Machine {
         let mask = sched_getaffinity(None)?;
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect();
         let claims = cores.iter().map(|core| Claim::take(&format!("core-{core}"))).collect();
-        Ok(Self { cores, claims })
+        let mut machine = Self { cores, claims, occupied: Vec::new() };
+        if machine.can_poll() {
+            machine.occupied = watch_for_other_work(&machine.cores)?;
+        }
+        Ok(machine)
     }
 
     /// The cores, in ascending order.
@@ -69,22 +75,9 @@ impl Machine {
         }
     }
 
-    /// Watches for a moment, and returns how many cores' worth of time other programs took on these cores.
-    pub fn cores_in_other_use(&self) -> io::Result<f64> {
-        let (began, before) = (Instant::now(), self.busy_ticks()?);
-        thread::sleep(WATCH_FOR);
-        let busy_seconds = (self.busy_ticks()? - before) as f64 / clock_ticks_per_second() as f64;
-        Ok(busy_seconds / began.elapsed().as_secs_f64())
-    }
-
-    /// The user, nice and system time of these cores since boot.
-    fn busy_ticks(&self) -> io::Result<u64> {
-        let busy = |line: &str| {
-            let mut fields = line.strip_prefix("cpu")?.split(' ');
-            let ours = self.cores.contains(&fields.next()?.parse().ok()?);
-            ours.then(|| fields.take(3).filter_map(|ticks| ticks.parse::<u64>().ok()).sum::<u64>())
-        };
-        Ok(fs::read_to_string("/proc/stat")?.lines().filter_map(busy).sum())
+    /// The cores on which other programs were working when the lab began.
+    pub fn occupied_cores(&self) -> &[usize] {
+        &self.occupied
     }
 
     /// Why timings taken here meet no target, if so.
@@ -100,8 +93,34 @@ impl Machine {
             Some(format!(
                 "This machine is too small: it has {cores} cores of the {CORES_FOR_FULL_SCALE} wanted."
             ))
+        } else if !self.occupied.is_empty() {
+            Some(format!("This machine is not idle: other programs were using cores {:?}.", self.occupied))
         } else {
             None
         }
     }
+}
+
+/// The cores that are busy for more than a third of the watch.
+fn watch_for_other_work(cores: &[usize]) -> io::Result<Vec<usize>> {
+    let before = busy_ticks()?;
+    thread::sleep(WATCH_FOR);
+    let (after, watch_ticks) =
+        (busy_ticks()?, WATCH_FOR.as_millis() as u64 * clock_ticks_per_second() / 1000);
+    let is_busy = |core: &usize| {
+        after.get(core).zip(before.get(core)).is_some_and(|(now, then)| 3 * (now - then) > watch_ticks)
+    };
+    Ok(cores.iter().copied().filter(is_busy).collect())
+}
+
+/// Each core's user, nice and system time since boot.
+fn busy_ticks() -> io::Result<BTreeMap<usize, u64>> {
+    let parse = |line: &str| {
+        let mut fields = line.strip_prefix("cpu")?.split(' ');
+        Some((
+            fields.next()?.parse().ok()?,
+            fields.take(3).filter_map(|ticks| ticks.parse::<u64>().ok()).sum(),
+        ))
+    };
+    Ok(fs::read_to_string("/proc/stat")?.lines().filter_map(parse).collect())
 }

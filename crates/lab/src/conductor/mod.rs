@@ -18,9 +18,6 @@ use crate::placement::{Load, Placement, Seat, Thread, Waiting};
 use crate::{Machine, echo};
 use cluster::Cluster;
 
-/// Another program takes milliseconds at a time from any core that it lands on.
-const CORES_OTHERS_MAY_USE: f64 = 0.75;
-
 /// How to run a workload.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -83,9 +80,12 @@ fn conduct(
     if options.sleeping_hosts {
         load.leave_out_hosts();
     }
-    let placement =
-        if machine.can_poll() { Placement::new(cores, &load) } else { Placement::all_sleeping(cores) };
-    let mut warnings = machine_warnings(workload, machine, placement.crowded_threads(&load))?;
+    let placement = if machine.can_poll() {
+        Placement::new(cores, machine.occupied_cores(), &load)
+    } else {
+        Placement::all_sleeping(cores)
+    };
+    let mut warnings = machine_warnings(workload, machine, placement.crowded_threads(&load));
     let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
     placement.pool().take();
     lanebreak_udp::tighten_timers();
@@ -114,11 +114,7 @@ fn bare_echo(workload: &Workload, cores: &[usize], placement: &Placement) -> io:
     echo::median_round_trip(&caller, &server)
 }
 
-fn machine_warnings(
-    workload: &Workload,
-    machine: &Machine,
-    crowded_threads: usize,
-) -> io::Result<Vec<String>> {
+fn machine_warnings(workload: &Workload, machine: &Machine, crowded_threads: usize) -> Vec<String> {
     let mut warnings = Vec::from_iter(machine.warning());
     if workload.built_in.is_some() && machine.scale() < 1.0 {
         warnings.push(format!("The links and the load were scaled down to {:.0}%.", 100.0 * machine.scale()));
@@ -128,10 +124,5 @@ fn machine_warnings(
             "This machine is too small for the trace: {crowded_threads} busy threads share cores."
         ));
     }
-    let in_other_use = if machine.can_poll() { machine.cores_in_other_use()? } else { 0.0 };
-    if in_other_use > CORES_OTHERS_MAY_USE {
-        warnings
-            .push(format!("This machine is not idle: other programs were using {in_other_use:.1} cores."));
-    }
-    Ok(warnings)
+    warnings
 }

@@ -95,11 +95,15 @@ impl Placement {
         Self { seats: BTreeMap::new(), pool: Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps } }
     }
 
-    /// Seats the threads of a run with this load.
-    pub fn new(cores: &[usize], load: &Load) -> Self {
+    /// Seats the threads of a run with this load, keeping those that poll off the `occupied` cores if it can.
+    pub fn new(cores: &[usize], occupied: &[usize], load: &Load) -> Self {
         let mut placement = Self::all_sleeping(cores);
         // Seats are taken from the pool's end, so the cores that it is sure to keep go first.
-        placement.pool.cores.sort_by_key(|core| !cores.iter().step_by(POOL_EVERY).any(|kept| kept == core));
+        // A program that is confined to a few neighbouring cores moves about among them.
+        let near_occupied =
+            |core: &usize| occupied.iter().any(|other| other / POOL_EVERY == core / POOL_EVERY);
+        let is_spaced = |core: &usize| cores.iter().step_by(POOL_EVERY).any(|spaced| spaced == core);
+        placement.pool.cores.sort_by_key(|core| (!near_occupied(core), !is_spaced(core)));
         let mut pooled_gbps = load.hosts_bulk_gbps();
         for (thread, gbps) in load.bulk_threads().into_iter().take(cores.len() / 3) {
             placement.give_core(&[thread]);

@@ -3,7 +3,7 @@ use lanebreak_workload::{Host, MS, Row, Topology, Workload};
 use super::*;
 
 fn place(workload: &Workload, cores: &[usize]) -> Placement {
-    Placement::new(cores, &Load::of(workload, cores.len()))
+    Placement::new(cores, &[], &Load::of(workload, cores.len()))
 }
 
 fn built_in(name: &str) -> Workload {
@@ -58,6 +58,12 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             }
         }
     }
+}
+
+#[test]
+fn nothing_polls_on_a_core_that_another_program_is_using() {
+    let placement = Placement::new(&Vec::from_iter(0..32), &[3, 31], &Load::of(&built_in("steps"), 32));
+    assert!(placement.pool.cores.contains(&3) && placement.pool.cores.contains(&31));
 }
 
 #[test]
