@@ -7,6 +7,7 @@ use std::sync::Arc;
 use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning};
 use lanebreak_udp::Link;
 
+use crate::diagnosis::Watch;
 use crate::serve::Routes;
 use crate::{BindError, Endpoint, Handler};
 
@@ -63,6 +64,7 @@ pub(crate) struct Settings {
     pub handler_queue: usize,
     pub on_thread_start: Hook<Role>,
     pub on_stall: Hook<Stall>,
+    pub watch: Arc<Watch>,
 }
 
 /// Makes an [`Endpoint`].
@@ -87,6 +89,7 @@ impl Builder {
             handler_queue: 65_536,
             on_thread_start: Arc::new(|_| ()),
             on_stall: Arc::new(|_| ()),
+            watch: Arc::default(),
         };
         Self { settings, keys: None, mtu: None, link_gbps: None, routes: Routes::default() }
     }
@@ -202,7 +205,7 @@ impl Builder {
             Some(keys) => keys,
             None => read_keys(std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?)?,
         };
-        crate::diagnosis::add_routes(&mut self.routes);
+        crate::diagnosis::add_routes(&mut self.routes, &self.settings);
         Endpoint::start(address, self.settings, &keys, &self.routes)
     }
 

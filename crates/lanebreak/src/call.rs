@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use tracing::Span;
 
 use crate::CallError;
 use crate::lane::{Command, Lanes};
 use crate::names::Name;
 use crate::slot::Slot;
-use crate::wait;
+use crate::{spans, wait};
 
 /// A call under way. It is a future, on any executor, and can also be waited for without one.
 ///
@@ -25,6 +26,7 @@ pub struct Call<T = Bytes> {
     output: fn(Bytes, &Slot) -> T,
     cancel_on_drop: bool,
     taken: bool,
+    span: Span,
 }
 
 impl<T> Call<T> {
@@ -34,7 +36,12 @@ impl<T> Call<T> {
         name: Option<Arc<Name>>,
         output: fn(Bytes, &Slot) -> T,
     ) -> Self {
-        Self { slot, lanes, name, output, cancel_on_drop: true, taken: false }
+        Self { slot, lanes, name, output, cancel_on_drop: true, taken: false, span: Span::none() }
+    }
+
+    pub(crate) fn within(mut self, span: Span) -> Self {
+        self.span = span;
+        self
     }
 
     /// Blocks this thread until the call ends. Never do so in an inline handler: the call needs that thread.
@@ -46,6 +53,7 @@ impl<T> Call<T> {
     pub fn try_result(&mut self) -> Option<Result<T, CallError>> {
         let result = self.slot.take_result()?;
         self.taken = true;
+        spans::end_call(&mut self.span, &result);
         if let (Err(error), Some(name)) = (&result, &self.name) {
             name.report(error);
         }

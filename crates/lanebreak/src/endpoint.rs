@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall};
+use tracing::Span;
 
 use crate::builder::Settings;
 use crate::lane::{self, Command, Lanes, Threads};
@@ -14,7 +15,7 @@ use crate::memory::Lent;
 use crate::names::{Names, Peer, ToPeer};
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
-use crate::{BindError, Builder, Call, CallError, Handler, Stats, Step};
+use crate::{BindError, Builder, Call, CallError, Handler, Metrics, Stats, Step, spans};
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
 ///
@@ -147,6 +148,15 @@ impl Endpoint {
         self.inner.lanes.stats()
     }
 
+    /// Its metrics, for Prometheus. Latencies are measured from the first time that this is called.
+    pub fn metrics(&self) -> Metrics {
+        Metrics::start(self.inner.lanes.clone())
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.inner.lanes.settings
+    }
+
     /// A call whose peer is yet to be filled in.
     fn new_call(&self, method: Method, body: Bytes) -> NewCall {
         let lanes = &self.inner.lanes;
@@ -169,8 +179,9 @@ impl Endpoint {
         call: Option<NewCall>,
         output: fn(Bytes, &Slot) -> T,
     ) -> Call<T> {
+        let span = call.as_ref().map_or_else(Span::none, |call| spans::call(peer, call));
         let name = self.inner.names.route(peer, call, slot.clone());
-        Call::new(slot, self.inner.lanes.clone(), name, output)
+        Call::new(slot, self.inner.lanes.clone(), name, output).within(span)
     }
 }
 

@@ -24,15 +24,17 @@
 mod builder;
 mod call;
 mod clock;
-mod diagnosis;
+pub mod diagnosis;
 mod endpoint;
 mod error;
 mod lane;
 mod memory;
+mod metrics;
 mod names;
 mod recycler;
 mod serve;
 mod slot;
+mod spans;
 mod stats;
 mod step;
 pub mod transfer;
@@ -49,6 +51,7 @@ pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role, read_ke
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError};
+pub use self::metrics::Metrics;
 pub use self::names::{Peer, ToPeer};
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;

@@ -3,6 +3,7 @@
 //! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and moves on.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use std::time::Duration;
@@ -27,6 +28,15 @@ pub enum Peer<'a> {
     Address(SocketAddr),
     /// `HOST:PORT`.
     Name(&'a str),
+}
+
+impl fmt::Display for Peer<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => address.fmt(f),
+            Self::Name(name) => name.fmt(f),
+        }
+    }
 }
 
 /// Anything that names a peer: a [`SocketAddr`], or text.

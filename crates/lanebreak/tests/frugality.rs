@@ -29,6 +29,8 @@ fn steady_short_calls_allocate_nothing_and_an_idle_endpoint_sleeps() {
         .bind("127.0.0.1:0")
         .unwrap();
     let client = builder().bind("127.0.0.1:0").unwrap();
+    // Measuring latencies must not allocate either.
+    let _metrics = (server.metrics(), client.metrics());
     let calls = |count| {
         for i in 0..count {
             let request = Bytes::from_static(&[5; 2_048]).slice(..[100, 512, 2_048][i % 3]);

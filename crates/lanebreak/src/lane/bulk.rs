@@ -9,8 +9,8 @@ use lanebreak_udp::{Ecn, Inbox, Socket};
 
 use super::wire::Wire;
 use super::{Command, Lanes, Shard};
-use crate::Stats;
 use crate::memory::Pool;
+use crate::{Lane, Stats};
 
 /// A turn reads and sends at most this many batches, so that neither direction waits long for the other.
 const BATCHES_PER_TURN: usize = 4;
@@ -55,6 +55,7 @@ impl BulkLane {
                 worked = true;
             }
             for batch in inbox.iter_mut() {
+                lanes.settings.watch.see(Lane::Bulk, &self.wire.socket, &batch);
                 for packet in batch.bytes.chunks(batch.segment_bytes) {
                     self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
                 }

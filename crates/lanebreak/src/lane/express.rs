@@ -14,9 +14,10 @@ use lanebreak_udp::{Inbox, Socket};
 
 use super::wire::Wire;
 use super::{Lanes, Shard};
+use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
 use crate::slot::Ending;
-use crate::{Handler, Stats};
+use crate::{Handler, Lane, Stats};
 
 const COMMANDS_PER_TURN: usize = 128;
 const BATCHES_PER_TURN: usize = 16;
@@ -42,6 +43,7 @@ pub(super) struct ExpressLane {
     index: usize,
     express: Express<Ending>,
     dispatcher: Dispatcher,
+    meter: Meter,
     wire: Wire,
     wire_bytes: u64,
     /// Those who wait for the drain to end, and when it will if no call is left by then.
@@ -55,6 +57,7 @@ impl ExpressLane {
         Self {
             express: Express::new(settings.config.clone(), keys, Key::generate().into()),
             dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.shards[index].express.clone()),
+            meter: Meter::new(lanes.shards[index].latencies.clone(), lanes.clock),
             wire: Wire::new(socket, settings.dscp, settings.express_polling),
             lanes,
             index,
@@ -81,6 +84,7 @@ impl ExpressLane {
                 self.take_commands(shard);
                 let arrived = clock.now();
                 for batch in inbox.iter_mut() {
+                    lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
                     for packet in batch.bytes.chunks(batch.segment_bytes) {
                         self.express.handle_packet(arrived, batch.from, packet);
                     }
@@ -120,6 +124,7 @@ impl ExpressLane {
     fn obey(&mut self, now: Time, command: Command) {
         match command {
             Command::Call(call, ending) => {
+                self.meter.call_began(&call, &ending);
                 self.start(now, ending, |express, ending| express.call(now, call, ending))
             }
             Command::Connect(peer, ending) => {
@@ -128,7 +133,7 @@ impl ExpressLane {
             Command::Cancel(call) => self.express.cancel(now, call),
             Command::Answer(id, answer) => {
                 self.dispatcher.answered(id);
-                self.express.answer(now, id, answer);
+                self.answer(now, id, answer);
             }
             Command::FromBulk(handoff) => self.express.handle_handoff(now, handoff),
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
@@ -149,7 +154,7 @@ impl ExpressLane {
     ) {
         let slot = ending.slot().clone();
         if slot.is_cancelled() {
-            return ending.end(Err(Failure::NotExecuted(Refusal::Cancelled)));
+            return self.end(ending, Err(Failure::NotExecuted(Refusal::Cancelled)));
         }
         let handle = begin(&mut self.express, ending);
         if slot.start(self.index, handle) {
@@ -184,7 +189,7 @@ impl ExpressLane {
     fn act_on(&mut self, event: Event<Ending>) -> bool {
         let (id, answer) = match event {
             Event::Ended(ending, result) => {
-                ending.end(result);
+                self.end(ending, result);
                 return false;
             }
             Event::Cancelled(id) => {
@@ -198,13 +203,26 @@ impl ExpressLane {
             Event::Announced { id, method, bytes } => {
                 (id, self.dispatcher.screen(method, bytes).map(|()| None))
             }
-            Event::Request(request) => (request.id, self.dispatcher.dispatch(request)),
+            Event::Request(request) => {
+                self.meter.request_began(&request);
+                (request.id, self.dispatcher.dispatch(request))
+            }
         };
         let Some(answer) = answer.unwrap_or_else(|verdict| Some(Answer::Verdict(verdict))) else {
             return true;
         };
-        self.express.answer(self.lanes.clock.now(), id, answer);
+        self.answer(self.lanes.clock.now(), id, answer);
         false
+    }
+
+    fn end(&mut self, ending: Ending, result: Result<Bytes, Failure>) {
+        self.meter.call_ended(&ending, &result);
+        ending.end(result);
+    }
+
+    fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
+        self.meter.request_answered(now, id, &answer);
+        self.express.answer(now, id, answer);
     }
 
     fn check_drained(&mut self, now: Time) {

@@ -26,6 +26,7 @@ pub(crate) use self::mailbox::Mailbox;
 use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::memory::{Pool, Shelves};
+use crate::metrics::Latencies;
 use crate::names::unresolved;
 use crate::serve::{Queue, Routes};
 use crate::slot::Ending;
@@ -53,6 +54,7 @@ pub(crate) struct Shard {
     /// Of each thread. A lane only ever tries these locks.
     express_stats: Mutex<Stats>,
     bulk_stats: Mutex<Stats>,
+    pub latencies: Arc<Latencies>,
 }
 
 impl Shard {
@@ -64,6 +66,7 @@ impl Shard {
             load: CachePadded::default(),
             express_stats: Mutex::default(),
             bulk_stats: Mutex::default(),
+            latencies: Arc::default(),
         })
     }
 }

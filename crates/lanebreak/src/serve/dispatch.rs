@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lanebreak_proto::{self as proto, Answer, Method, RequestId, Verdict};
 use rustc_hash::FxHashMap;
+use tracing::Instrument;
 
 use super::handler::{Handler, Kind, Task};
 use super::request::{Cancellation, Request, Responder, to_answer};
 use crate::lane::{Command, Lanes, Mailbox};
 use crate::recycler::Recycler;
+use crate::spans;
 
 /// A full queue of quick handlers is gone in about this long.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -49,6 +51,13 @@ impl Routes {
 pub(crate) struct Queue {
     requests: AtomicUsize,
     bytes: AtomicUsize,
+}
+
+impl Queue {
+    /// In requests and in bytes.
+    pub fn size(&self) -> (usize, usize) {
+        (self.requests.load(Relaxed), self.bytes.load(Relaxed))
+    }
 }
 
 /// A place in the [`Queue`].
@@ -99,6 +108,7 @@ impl Job {
     }
 
     fn run(self, kind: &Kind) {
+        let _span = spans::handler(&self.request).entered();
         match (kind, self.start()) {
             (Kind::Inline(handler) | Kind::Blocking(handler), Some((request, responder))) => {
                 responder.respond(handler(request))
@@ -110,12 +120,13 @@ impl Job {
 
     async fn run_as_task(self, handler: Arc<dyn Fn(Request) -> Task + Send + Sync>) {
         let Some((request, mut responder)) = self.start() else { return };
-        let mut task = handler(request);
+        let span = spans::handler(&request);
+        let mut task = span.in_scope(|| handler(request));
         let reply = poll_fn(|context| match task.as_mut().poll(context) {
             Poll::Ready(reply) => Poll::Ready(Some(reply)),
             Poll::Pending => responder.poll_cancelled(context).map(|()| None),
         });
-        if let Some(reply) = reply.await {
+        if let Some(reply) = reply.instrument(span).await {
             responder.respond(reply);
         }
     }
@@ -158,6 +169,7 @@ impl Dispatcher {
             if Instant::now() >= deadline {
                 return Err(Verdict::Expired);
             }
+            let _span = spans::handler(&request).entered();
             let answer = catch_unwind(AssertUnwindSafe(|| to_answer(handler(request))));
             return Ok(Some(if one_way {
                 Answer::Response(Bytes::new())

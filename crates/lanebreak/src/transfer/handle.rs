@@ -72,10 +72,7 @@ impl<T: Send + 'static> Transfer<T> {
     ) -> Self {
         let job = Arc::new(Job {
             endpoint: endpoint.clone(),
-            peer: match peer {
-                Peer::Address(address) => address.to_string(),
-                Peer::Name(name) => name.into(),
-            },
+            peer: peer.to_string(),
             name: name.into(),
             work: Mutex::new(Box::new(work)),
             controls: Controls::default(),

@@ -3,6 +3,8 @@
 mod calls;
 mod handlers;
 mod lifecycle;
+mod observing;
+mod operating;
 
 use std::time::{Duration, Instant};
 

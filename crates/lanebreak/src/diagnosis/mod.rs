@@ -1,0 +1,149 @@
+//! What every endpoint answers about itself, to callers that hold its key. `lanebreak doctor` is built on it.
+
+mod watch;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+
+pub(crate) use self::watch::Watch;
+use crate::builder::Settings;
+use crate::serve::Routes;
+use crate::{Call, CallError, Endpoint, Failure, Fault, Handler, Method, ToPeer};
+
+/// Its response is its request.
+pub const PING: Method = Method::named("lanebreak.ping");
+const WATCH: Method = Method::named("lanebreak.watch");
+const REPORT: Method = Method::named("lanebreak.report");
+
+/// One end's settings, and what it saw of the other's packets.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct View {
+    /// The largest IP packet that it sends or allows.
+    pub mtu: u64,
+    /// The rate that it paces to, if it knows one.
+    pub link_mbps: Option<u64>,
+    /// The DSCP that it sends for each priority.
+    pub dscp: [u8; 8],
+    /// At its express socket.
+    pub express: Sighting,
+    /// At its bulk socket.
+    pub bulk: Sighting,
+}
+
+/// What one socket saw of a peer's packets. All is zero if none came.
+#[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
+pub struct Sighting {
+    /// One bit for each DSCP that they had.
+    pub dscps: u64,
+    /// The most that arrived at once. More than one shows that receive offload works.
+    pub largest_batch: u64,
+    /// Whether the socket's own segmentation offload works.
+    pub sends_batches: bool,
+    /// What the kernel has given the socket.
+    pub receive_buffer_bytes: u64,
+    /// How many packets, from anyone, have ever found the socket full.
+    pub kernel_drops: u64,
+}
+
+/// What both ends saw of some traffic.
+#[derive(Clone, Copy, Debug)]
+pub struct Inspection {
+    /// This end.
+    pub ours: View,
+    /// The peer.
+    pub theirs: View,
+}
+
+impl Endpoint {
+    /// Sends `payload` to `peer`, which sends it back. Every endpoint answers this, unless it is draining.
+    #[must_use = "dropping a call cancels it"]
+    pub fn ping(&self, peer: impl ToPeer, payload: impl Into<Bytes>) -> Call {
+        self.call(peer, PING, payload)
+    }
+
+    /// Has this endpoint and `peer` watch each other's packets while `traffic` runs. It blocks.
+    /// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
+    pub fn inspect(
+        &self,
+        peer: SocketAddr,
+        traffic: impl FnOnce() -> Result<(), CallError>,
+    ) -> Result<Inspection, CallError> {
+        let settings = self.settings();
+        self.call(peer, WATCH, "").wait()?;
+        settings.watch.begin(peer);
+        let theirs = traffic().and_then(|()| self.call(peer, REPORT, "").wait());
+        let ours = settings.watch.end(peer).map(|sightings| View::blind(settings).with(sightings));
+        let both = ours.zip(View::parse(&theirs?)).map(|(ours, theirs)| Inspection { ours, theirs });
+        let failure = Failure::Executed(Fault::Handler("another inspection took over; try again".into()));
+        both.ok_or(CallError { peer: Some(peer), failure })
+    }
+}
+
+pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {
+    let (to_begin, to_end, view) =
+        (Arc::clone(&settings.watch), Arc::clone(&settings.watch), View::blind(settings));
+    let watch = Handler::blocking(move |request| {
+        to_begin.begin(request.peer());
+        Ok(Bytes::new())
+    });
+    let report = Handler::blocking(move |request| {
+        Ok(to_end.end(request.peer()).map(|sightings| view.with(sightings).encode()).unwrap_or_default())
+    });
+    routes.insert(Some(PING), Handler::inline(|request| Ok(request.into_body())));
+    routes.insert(Some(WATCH), watch);
+    routes.insert(Some(REPORT), report);
+}
+
+impl View {
+    fn blind(settings: &Settings) -> Self {
+        Self {
+            mtu: settings.config.mtu as u64,
+            link_mbps: settings.config.link.map(|rate| (rate.gbps() * 1e3).ceil() as u64),
+            dscp: settings.dscp,
+            express: Sighting::default(),
+            bulk: Sighting::default(),
+        }
+    }
+
+    fn with(self, [express, bulk]: [Sighting; 2]) -> Self {
+        Self { express, bulk, ..self }
+    }
+
+    fn encode(self) -> Bytes {
+        let words = |seen: Sighting| {
+            [
+                seen.dscps,
+                seen.largest_batch,
+                seen.sends_batches.into(),
+                seen.receive_buffer_bytes,
+                seen.kernel_drops,
+            ]
+        };
+        let settings = [self.mtu, self.link_mbps.unwrap_or(0), u64::from_be_bytes(self.dscp)];
+        settings
+            .into_iter()
+            .chain(words(self.express))
+            .chain(words(self.bulk))
+            .flat_map(u64::to_be_bytes)
+            .collect()
+    }
+
+    fn parse(mut bytes: &[u8]) -> Option<Self> {
+        let mut word = || bytes.try_get_u64().ok();
+        let (mtu, link_mbps, dscp) = (word()?, Some(word()?).filter(|&mbps| mbps > 0), word()?.to_be_bytes());
+        let mut sighting = || {
+            Some(Sighting {
+                dscps: word()?,
+                largest_batch: word()?,
+                sends_batches: word()? != 0,
+                receive_buffer_bytes: word()?,
+                kernel_drops: word()?,
+            })
+        };
+        Some(Self { mtu, link_mbps, dscp, express: sighting()?, bulk: sighting()? })
+    }
+}

@@ -1,0 +1,72 @@
+//! Notes how one peer's packets arrive. While nobody is watched, it costs a lane one load for each batch.
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use lanebreak_udp::{Batch, Socket};
+use rustc_hash::FxBuildHasher;
+
+use super::Sighting;
+use crate::Lane;
+
+const NOBODY: u64 = 0;
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// A hash of the watched peer's address.
+    peer: AtomicU64,
+    /// For each lane. A lane only ever tries these locks.
+    sightings: [Mutex<Sighting>; 2],
+}
+
+impl Watch {
+    /// In place of any other peer.
+    pub(super) fn begin(&self, peer: SocketAddr) {
+        self.peer.store(fingerprint(peer, Lane::Express), Relaxed);
+        self.take();
+    }
+
+    /// What each lane has seen, unless it is another peer that is being watched.
+    pub(super) fn end(&self, peer: SocketAddr) -> Option<[Sighting; 2]> {
+        self.peer.compare_exchange(fingerprint(peer, Lane::Express), NOBODY, Relaxed, Relaxed).ok()?;
+        Some(self.take())
+    }
+
+    #[inline]
+    pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
+        let watched = self.peer.load(Relaxed);
+        if watched != NOBODY
+            && watched == fingerprint(batch.from, lane)
+            && let Ok(mut sighting) = self.sightings[lane as usize].try_lock()
+        {
+            sighting.add(socket, batch);
+        }
+    }
+
+    fn take(&self) -> [Sighting; 2] {
+        let take = |mut sighting: MutexGuard<'_, Sighting>| std::mem::take(&mut *sighting);
+        self.sightings
+            .each_ref()
+            .map(|sighting| take(sighting.lock().unwrap_or_else(PoisonError::into_inner)))
+    }
+}
+
+/// The same for both of an endpoint's ports.
+fn fingerprint(from: SocketAddr, lane: Lane) -> u64 {
+    FxBuildHasher.hash_one((from.ip().to_canonical(), from.port().wrapping_sub(lane as u16))).max(1)
+}
+
+impl Sighting {
+    fn add(&mut self, socket: &Socket, batch: &Batch<'_>) {
+        if self.dscps == 0 {
+            self.receive_buffer_bytes = socket.receive_buffer_bytes() as u64;
+            self.kernel_drops = socket.kernel_drops();
+        }
+        self.dscps |= 1 << batch.dscp;
+        self.largest_batch = self.largest_batch.max(batch.bytes.len().div_ceil(batch.segment_bytes) as u64);
+        self.sends_batches = socket.max_segments() > 1;
+    }
+}

@@ -1,0 +1,142 @@
+//! An endpoint's numbers in the form that Prometheus reads. All the work is done by whoever scrapes them.
+
+mod meter;
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use self::meter::{BUCKETS, Histogram, SIZES, Table, bucket_limit};
+pub(crate) use self::meter::{Latencies, Meter};
+use crate::Stats;
+use crate::lane::Lanes;
+
+/// Counters whose names begin alike become one metric: the beginning, then the metric's name, label and help.
+const FAMILIES: [(&str, &str, &str, &str); 2] = [
+    ("calls_", "calls", "outcome", "Calls that have ended, by what is known of them."),
+    ("dropped_", "dropped_packets", "cause", "Packets that this host threw away, by cause."),
+];
+
+/// An endpoint's metrics, always up to date.
+///
+/// Displayed, it is a page in Prometheus's text format. It is also a collector for a `prometheus_client` registry.
+#[derive(Clone)]
+pub struct Metrics(Arc<Lanes>);
+
+impl Metrics {
+    pub(crate) fn start(lanes: Arc<Lanes>) -> Self {
+        lanes.shards.iter().for_each(|shard| shard.latencies.wanted.store(true, Relaxed));
+        Self(lanes)
+    }
+
+    fn encode_latencies(
+        &self,
+        encoder: &mut DescriptorEncoder<'_>,
+        (name, help): (&str, &str),
+        table: fn(&Latencies) -> &Table,
+    ) -> fmt::Result {
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (size, (_, size_label)) in SIZES.iter().enumerate() {
+            for (result, result_label) in ["error", "ok"].iter().enumerate() {
+                let parts: Vec<_> =
+                    self.0.shards.iter().map(|shard| &table(&shard.latencies)[size][result]).collect();
+                let (buckets, seconds) = add_up(&parts);
+                let count = buckets.iter().map(|(_, count)| count).sum();
+                if count > 0 {
+                    let labels = [("size", *size_label), ("result", *result_label)];
+                    metric
+                        .encode_family(&labels)?
+                        .encode_histogram::<NoLabelSet>(seconds, count, &buckets, None)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each bucket's limit and count, and the sum in seconds.
+fn add_up(parts: &[&Histogram]) -> ([(f64, u64); BUCKETS], f64) {
+    let buckets = std::array::from_fn(|bucket| {
+        let limit = bucket_limit(bucket).map_or(f64::INFINITY, |limit| limit.as_nanos() as f64 / 1e9);
+        (limit, parts.iter().map(|part| part.counts[bucket].load(Relaxed)).sum())
+    });
+    (buckets, parts.iter().map(|part| part.sum_ns.load(Relaxed) as f64 / 1e9).sum())
+}
+
+fn encode_counters(encoder: &mut DescriptorEncoder<'_>, stats: &Stats) -> fmt::Result {
+    let in_the_kernel =
+        [("dropped_socket_full", "", stats.kernel_drops), ("dropped_send_failed", "", stats.failed_sends)];
+    let counters = || stats.counters.iter().chain(in_the_kernel);
+    for (prefix, name, label, help) in FAMILIES {
+        let name = format!("lanebreak_{name}");
+        let mut metric = encoder.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        for (member, value) in
+            counters().filter_map(|(name, _, value)| Some((name.strip_prefix(prefix)?, value)))
+        {
+            metric.encode_family(&[(label, member)])?.encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+        }
+    }
+    for (name, help, value) in
+        counters().filter(|(name, ..)| !FAMILIES.iter().any(|family| name.starts_with(family.0)))
+    {
+        encoder
+            .encode_descriptor(&format!("lanebreak_{name}"), help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+    }
+    Ok(())
+}
+
+fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lanes) -> fmt::Result {
+    let (waiting_requests, waiting_bytes) = lanes.queue.size();
+    for (name, help, value) in [
+        ("sessions", "Open sessions, as caller and as server.", stats.sessions),
+        ("unfinished_calls", "Calls under way, as caller and as server.", stats.unfinished_calls),
+        ("waiting_requests", "Requests whose handlers have not started.", waiting_requests),
+        ("waiting_bytes", "Memory held for requests whose handlers have not started.", waiting_bytes),
+        ("held_bytes", "Memory held for arriving messages and saved responses.", stats.held_bytes),
+        (
+            "memory_limit_bytes",
+            "The most that arriving messages may hold.",
+            lanes.settings.config.memory_bytes,
+        ),
+        ("budget_bytes", "How much may be granted at once, as learned so far.", stats.budget_bytes),
+    ] {
+        encoder
+            .encode_descriptor(&format!("lanebreak_{name}"), help, None, MetricType::Gauge)?
+            .encode_gauge(&(value as i64))?;
+    }
+    Ok(())
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let calls =
+            ("lanebreak_call_duration_seconds", "From a call's start to its end, by its longer message.");
+        let handlers =
+            ("lanebreak_handler_duration_seconds", "From a whole request to its answer, waiting included.");
+        self.encode_latencies(&mut encoder, calls, |latencies| &latencies.calls)?;
+        self.encode_latencies(&mut encoder, handlers, |latencies| &latencies.handlers)?;
+        let stats = self.0.stats();
+        encode_counters(&mut encoder, &stats)?;
+        encode_gauges(&mut encoder, &stats, &self.0)
+    }
+}
+
+impl fmt::Display for Metrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(self.clone()));
+        prometheus_text::encode(f, &registry)
+    }
+}
+
+impl fmt::Debug for Metrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Metrics").field(&self.0.address).finish()
+    }
+}

@@ -1,0 +1,29 @@
+//! The `tracing` spans of calls and handlers. They are at the debug level; below it, each costs one load.
+
+use lanebreak_proto::NewCall;
+use tracing::field::{Empty, display};
+use tracing::{Span, debug_span};
+
+use crate::{Bytes, CallError, Peer, Request};
+
+/// A child of the caller's own span. It lasts until the result is taken, or the call dropped.
+#[inline]
+pub(crate) fn call(peer: Peer<'_>, call: &NewCall) -> Span {
+    debug_span!(target: "lanebreak", "call", %peer, method = call.method.0, bytes = call.body.len(), error = Empty)
+}
+
+#[inline]
+pub(crate) fn end_call(span: &mut Span, result: &Result<Bytes, CallError>) {
+    if !span.is_none() {
+        let span = std::mem::replace(span, Span::none());
+        if let Err(error) = result {
+            span.record("error", display(&error.failure));
+        }
+    }
+}
+
+/// Entered while the handler runs.
+#[inline]
+pub(crate) fn handler(request: &Request) -> Span {
+    debug_span!(target: "lanebreak", "handler", peer = %request.peer(), method = request.method().0, bytes = request.body().len())
+}
