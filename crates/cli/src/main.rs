@@ -3,11 +3,16 @@
 mod bench;
 mod check;
 mod compare;
+mod cp;
 mod interrupt;
 mod keys;
 mod lab;
 mod lab_child;
+mod network;
+mod ping;
 mod scenario;
+mod serve;
+mod service;
 mod sim;
 mod swarm;
 
@@ -16,6 +21,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use lanebreak_lab::Interrupted;
 use lanebreak_workload::FileError;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::FmtSpan;
+use tracing_subscriber::prelude::*;
 
 /// An RPC transport in which short calls do not notice an incast, and the tools that show it.
 #[derive(Parser)]
@@ -35,11 +43,18 @@ enum Command {
     Keygen(keys::Arguments),
     /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
     Compare(compare::Arguments),
+    /// Copy a file to or from a served folder. Run it again to resume
+    Cp(cp::Arguments),
+    /// Serve a folder for `cp`
+    Serve(serve::Arguments),
+    /// Time calls to any running endpoint
+    Ping(ping::Arguments),
     #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
     LabChild(lab_child::Arguments),
 }
 
 fn main() -> ExitCode {
+    log_if_asked();
     let result = match Command::parse() {
         Command::Lab(arguments) => arguments.run(),
         Command::Sim(arguments) => arguments.run(),
@@ -48,12 +63,24 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => arguments.run(),
         Command::Keygen(arguments) => arguments.run(),
         Command::Compare(arguments) => arguments.run(),
+        Command::Cp(arguments) => arguments.run(),
+        Command::Serve(arguments) => arguments.run(),
+        Command::Ping(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),
     };
     result.unwrap_or_else(|error| {
         eprintln!("lanebreak: {error:#}");
         exit_code(&error)
     })
+}
+
+/// `LANEBREAK_LOG=lanebreak=debug` prints each call and handler as it ends.
+fn log_if_asked() {
+    if let Some(filter) = std::env::var("LANEBREAK_LOG").ok().and_then(|text| text.parse::<Targets>().ok()) {
+        let printer =
+            tracing_subscriber::fmt::layer().with_span_events(FmtSpan::CLOSE).with_writer(std::io::stderr);
+        tracing_subscriber::registry().with(printer).with(filter).init();
+    }
 }
 
 fn exit_code(error: &anyhow::Error) -> ExitCode {

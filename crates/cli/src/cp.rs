@@ -1,0 +1,88 @@
+//! `lanebreak cp`: copies a file to or from a folder that `lanebreak serve` serves.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use lanebreak::transfer::{Progress, Source, Transfer, TransferError};
+
+use crate::network::{ClientArguments, resolve};
+
+const REDRAW_EVERY: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A file here, or HOST:PORT/PATH
+    from: String,
+    /// A file or folder here, or HOST:PORT/PATH. A folder there ends in a slash
+    to: String,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let began = Instant::now();
+        let transfer = match (remote(&self.from), remote(&self.to)) {
+            (None, Some((peer, name))) => self.push(peer, name)?,
+            (Some((peer, name)), None) => self.pull(peer, name)?,
+            _ => bail!("give one path here and one as HOST:PORT/PATH, such as 10.0.0.7:7400/weights.bin"),
+        };
+        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer)?;
+        let (sent, seconds) = (done_bytes - resumed_bytes, began.elapsed().as_secs_f64());
+        print!(
+            "copied {} in {seconds:.2} s at {:.2} Gbit/s",
+            DecimalBytes(sent),
+            sent as f64 * 8e-9 / seconds
+        );
+        if resumed_bytes > 0 {
+            print!("; another {} had arrived before", DecimalBytes(resumed_bytes));
+        }
+        println!();
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn push(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
+        let source = Source::file(&self.from).with_context(|| format!("cannot read {}", self.from))?;
+        let is_folder = name.is_empty() || name.ends_with('/');
+        let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
+        let peer = resolve(peer)?;
+        Ok(self.client.endpoint(peer)?.push(peer, &name, source))
+    }
+
+    fn pull(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
+        let is_folder = self.to.ends_with('/') || Path::new(&self.to).is_dir();
+        let path: PathBuf = [&*self.to].into_iter().chain(is_folder.then(|| file_name(name))).collect();
+        let peer = resolve(peer)?;
+        Ok(self.client.endpoint(peer)?.pull_to_file(peer, name, path))
+    }
+}
+
+/// `HOST:PORT/PATH` as its two parts. A file whose name looks like that can be given with `./` before it.
+fn remote(place: &str) -> Option<(&str, &str)> {
+    let (peer, name) = place.split_once('/').unwrap_or((place, ""));
+    peer.rsplit_once(':')?.1.parse::<u16>().ok().map(|_| (peer, name))
+}
+
+fn file_name(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
+}
+
+/// Draws a bar, on a terminal, until the transfer ends.
+fn follow(mut transfer: Transfer<()>) -> Result<Progress, TransferError> {
+    let template = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
+    let bar =
+        ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("it is valid"));
+    loop {
+        if let Some(result) = transfer.try_result() {
+            bar.finish_and_clear();
+            return result.map(|()| transfer.progress());
+        }
+        let progress = transfer.progress();
+        bar.set_length(progress.total_bytes.unwrap_or(0));
+        bar.set_position(progress.done_bytes);
+        std::thread::sleep(REDRAW_EVERY);
+    }
+}

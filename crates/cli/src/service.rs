@@ -1,0 +1,79 @@
+//! What every long-running command does: offer metrics, reload its keys on SIGHUP, and drain on SIGTERM.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::anyhow;
+use lanebreak::{Builder, Endpoint, Metrics};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tiny_http::{Header, Response, Server};
+
+use crate::keys;
+use crate::network::NetworkArguments;
+
+#[derive(clap::Args)]
+pub struct ServiceArguments {
+    /// Serve Prometheus metrics over HTTP, at /metrics on this address
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+impl ServiceArguments {
+    pub fn builder(&self) -> anyhow::Result<Builder> {
+        self.network.builder()
+    }
+
+    /// Says that `endpoint` is ready, and keeps it running until SIGTERM or Ctrl-C. Returns once it has drained.
+    /// A second such signal ends the process at once.
+    pub fn run(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
+        let stopping = Arc::<AtomicBool>::default();
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
+            signal_hook::flag::register(signal, stopping.clone())?;
+        }
+        let mut signals = Signals::new([SIGHUP, SIGTERM, SIGINT])?;
+        if let Some(address) = self.metrics {
+            eprintln!("metrics at http://{}/metrics", serve_metrics(address, endpoint.metrics())?);
+        }
+        eprintln!("listening on {}", endpoint.address());
+        for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
+            self.reload_keys(endpoint);
+        }
+        eprintln!("draining");
+        endpoint.drain().wait().into_iter().try_for_each(|drained| Ok(drained?))
+    }
+
+    fn reload_keys(&self, endpoint: &Endpoint) {
+        match self.network.has_keys().then(keys::from_environment) {
+            Some(Ok(keys)) => {
+                endpoint.set_keys(keys);
+                eprintln!("keys reloaded");
+            }
+            Some(Err(error)) => eprintln!("keeping the old keys: {error}"),
+            None => eprintln!("no keys to reload"),
+        }
+    }
+}
+
+fn serve_metrics(address: SocketAddr, metrics: Metrics) -> anyhow::Result<tiny_http::ListenAddr> {
+    let server =
+        Server::http(address).map_err(|error| anyhow!("cannot serve metrics on {address}: {error}"))?;
+    let address = server.server_addr();
+    let format: Header =
+        "Content-Type: text/plain; version=0.0.4; charset=utf-8".parse().expect("it is a header");
+    std::thread::Builder::new().name("metrics".into()).spawn(move || {
+        for request in server.incoming_requests() {
+            let response = match request.url().split('?').next() {
+                Some("/metrics") => Response::from_string(metrics.to_string()).with_header(format.clone()),
+                _ => Response::from_string("see /metrics\n").with_status_code(404),
+            };
+            // A scraper that has gone away will be back.
+            let _ = request.respond(response);
+        }
+    })?;
+    Ok(address)
+}
