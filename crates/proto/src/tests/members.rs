@@ -1,13 +1,29 @@
-//! Peers that hold the key and break the rules. They may harm their own calls, and nobody else's.
+//! Packets that are authentic, but that no honest caller or receiver would send just so.
 
 use std::time::Duration;
 
-use super::hostile::member::{MEMBER, Member, usual_terms};
+use super::hostile::member::{MEMBER, Member, latest, usual_terms};
 use super::network::*;
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
-use crate::wire::Terms;
 use crate::wire::bulk::Grant;
+use crate::wire::frame::{Frame, Piece, Says};
+use crate::wire::{Terms, kind};
 use crate::*;
+
+/// The start of a request of this length.
+fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
+    let piece = Piece { length, offset: 0, age: Duration::ZERO, again: false };
+    Frame {
+        seq: Seq(seq),
+        says: Says::Request { floor: Seq(0), method: ECHO, time_left, one_way: false, piece },
+    }
+}
+
+/// Asks for the first chunk.
+fn nudge(number: u32, patience: Duration) -> Grant {
+    let (number, chunks) = (GrantNumber(number), Chunks::run(Chunk(0), 1));
+    Grant { number, chunks, priority: Priority::TOP, nudge: true, void_below: GrantNumber(0), patience }
+}
 
 /// Rule M1.
 #[test]
@@ -29,15 +45,7 @@ fn one_receivers_endless_patience_does_not_keep_others_from_being_called_back() 
     network.run(200 * US);
     // It is parked behind the shorter message, and called back when that is done. Its grants come last.
     for number in 0..400 {
-        let grant = Grant {
-            number: GrantNumber(number),
-            chunks: Chunks::run(Chunk(0), 1),
-            priority: Priority::TOP,
-            nudge: true,
-            void_below: GrantNumber(0),
-            patience: Duration::from_secs(4_000),
-        };
-        member.grant(&mut network, Seq(0), &grant);
+        member.grant(&mut network, Seq(0), &nudge(number, Duration::from_secs(4_000)));
         network.run(5 * US);
     }
     assert!(network.finish(shorter).is_ok());
@@ -47,4 +55,86 @@ fn one_receivers_endless_patience_does_not_keep_others_from_being_called_back() 
     let calls = [1, 2].map(|host| network.call(0, host, Method(3), payload(host * 2_000_000)));
     assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     assert!(network.now - began < 7 * MS, "{:?}", network.now - began);
+}
+
+/// Rule S4.
+#[test]
+fn a_flood_of_replayed_hellos_is_bounded_and_displaces_no_session_in_use() {
+    let mut network = Network::new(2);
+    let call = network.call(1, 0, HOLD, payload(10));
+    network.run(MS);
+    for port in 0..40_000 {
+        let from = (address(MEMBER).ip(), port).into();
+        network.inject(Packet { from, ..network.sent[0].clone() }, network.now + US * u32::from(port / 100));
+    }
+    network.run(MS);
+    assert_eq!(network.hosts[0].express.counters().sessions_opened, 40_001);
+    assert_eq!(network.hosts[0].express.sessions(), 16_384 + 1);
+    network.hosts[0].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+    network.assert_nothing_is_left();
+}
+
+/// Rule O2.
+#[test]
+fn a_caller_that_never_finishes_its_heads_fills_only_its_own_share() {
+    let mut network = Network::new(2);
+    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    (0..40_000).for_each(|seq| member.say(&mut network, request(seq, 8_000, MAX_TIMEOUT), &[]));
+    network.echo(1, 0, 8_000);
+    let victim = &network.hosts[0].express;
+    assert!(victim.counters().dropped_for_room > 0 && victim.held_bytes() < 270_000_000);
+    network.assert_nothing_is_left();
+}
+
+/// Rule D2.
+#[test]
+fn a_request_that_is_whole_only_after_its_deadline_is_not_run() {
+    let mut network = Network::new(1);
+    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    for (seq, delay, runs) in [(0, 11 * MS, 0), (1, 9 * MS, 1)] {
+        let mut frame = request(seq, 2, 10 * MS);
+        member.say(&mut network, frame, b"a");
+        network.run(delay);
+        frame.skip(1);
+        member.say(&mut network, frame, b"b");
+        network.run(MS);
+        assert_eq!(network.executed.len(), runs);
+    }
+}
+
+/// Rules O2 and O3. Each copy is in a packet of its own, so the replay window is no help.
+#[test]
+fn a_number_runs_once_whether_its_call_is_kept_swept_acknowledged_or_below_the_floor() {
+    let mut network = Network::new(1);
+    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut repeat_after = |frame: Frame, wait| {
+        member.say(&mut network, frame, &[]);
+        network.run(wait);
+        member.say(&mut network, request(frame.seq.0.min(3), 0, 10 * MS), &[]);
+        network.run(MS);
+        network.executed.len()
+    };
+    assert_eq!(repeat_after(request(0, 0, 10 * MS), MS), 1);
+    assert_eq!(repeat_after(request(1, 0, 10 * MS), 5_000 * MS), 2);
+    assert_eq!(repeat_after(Frame { seq: Seq(2), says: Says::Ack { end: Seq(3) } }, MS), 2);
+    let mut later = request(4, 0, 10 * MS);
+    if let Says::Request { floor, .. } = &mut later.says {
+        *floor = Seq(4);
+    }
+    assert_eq!(repeat_after(later, MS), 3);
+}
+
+/// Rule K4.
+#[test]
+fn a_grant_that_comes_again_is_not_served_again() {
+    let mut network = Network::new(1);
+    network.call(0, MEMBER, ECHO, payload(100_000));
+    let member = Member::welcome(&mut network, SessionId(1), usual_terms()).unwrap();
+    network.run(MS);
+    for number in [0, 1, 0, 200, 1, 200] {
+        member.grant(&mut network, Seq(0), &nudge(number, MS));
+        network.run(MS);
+    }
+    assert_eq!(latest(&network, kind::DATA).count(), 3);
 }
