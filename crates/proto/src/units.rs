@@ -36,6 +36,25 @@ impl Sub for Time {
     }
 }
 
+/// Evenly spaced moments. Timers that are rounded to the same grid fire together, and those of others do not.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grid {
+    period_ns: u64,
+    phase_ns: u64,
+}
+
+impl Grid {
+    pub fn new(period: Duration, random: u64) -> Self {
+        let period_ns = period.as_nanos() as u64;
+        Self { period_ns, phase_ns: (random.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % period_ns }
+    }
+
+    /// The last moment that is not after `time`: less than one period earlier.
+    pub fn at_or_before(self, time: Time) -> Time {
+        Time(time.0.saturating_sub(time.0.wrapping_add(self.phase_ns) % self.period_ns))
+    }
+}
+
 /// Bytes a second. Never zero, so that everything takes a finite time.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub struct Rate(f64);

@@ -42,7 +42,7 @@ fn waiting_messages_keep_moving_in_little_memory() {
     assert!(network.hosts[0].bulk.held_bytes() < 4 * shard.len());
     assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     assert!(
-        network.longest_stall > 20 * MS && network.longest_stall < 40 * MS,
+        network.longest_stall > 20 * MS && network.longest_stall < 60 * MS,
         "{:?}",
         network.longest_stall
     );

@@ -94,7 +94,7 @@ impl Budget {
 
     /// The most for one grant: small enough that several are always under way.
     pub fn grant_bytes(&self) -> usize {
-        (self.bytes() / 6).clamp(self.packet_bytes, 63_000)
+        (self.bytes() / 4).clamp(self.packet_bytes, 63_000)
     }
 
     pub fn base_rtt(&self) -> Option<Duration> {

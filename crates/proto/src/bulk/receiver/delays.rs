@@ -10,7 +10,7 @@ use crate::units::{Priority, Time};
 const MIN_SILENCE: Duration = Duration::from_micros(500);
 /// The round trip to assume before any has been measured. A late answer corrects it.
 const FIRST_RTT: Duration = Duration::from_millis(1);
-/// The most that a sender is waited for.
+/// The most that a sender is waited for, unless answers are known to take longer.
 pub(super) const MAX_SILENCE: Duration = Duration::from_millis(20);
 const MIN_REORDER: Duration = Duration::from_micros(50);
 
@@ -74,7 +74,7 @@ impl Delays {
     pub fn silence(&self, base: Option<Duration>, strikes: u32) -> Duration {
         let base = base.unwrap_or(FIRST_RTT);
         let first = self.fixed.unwrap_or(self.waiting.upper().max(MIN_SILENCE).max(base / 2));
-        base + (first * (1 << strikes.min(6))).min(MAX_SILENCE)
+        base + (first * (1 << strikes.min(6))).min(MAX_SILENCE.max(self.waiting.smoothed() * 2))
     }
 
     /// When data last arrived at `priority` or below.

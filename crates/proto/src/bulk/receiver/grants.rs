@@ -15,7 +15,7 @@ const NUDGE_PART: f64 = 0.125;
 const NUDGE_CYCLE: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
 const MIN_CYCLE_BYTES: usize = 24_000;
-const NUDGE_BURST_PACKETS: u32 = 8;
+const NUDGE_BURST_PACKETS: u32 = 16;
 /// With no scheduled data for this long, short calls may be filling the link.
 const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
@@ -127,9 +127,11 @@ impl Receiver {
     fn nudge(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> usize {
         let patience = self.patience(key);
         let message = &mut self.messages[key];
-        message.nudge_at = now;
+        let path = self.paths.get_mut(&message.identity.peer).filter(|_| message.ledger.oldest().is_none());
+        let allowed = path.map_or(Err(now), |path| path.take_nudge(now));
+        message.nudge_at = allowed.err().unwrap_or(now);
         let mut bytes = 0;
-        if message.ledger.oldest().is_none() {
+        if allowed.is_ok() {
             let seem_open = now < self.delays.served_at(Priority::TOP_SCHEDULED) + SHUT_AFTER;
             let may_try = seem_open || now >= self.tried_scheduled_at + TRY_SHUT_EVERY;
             let scheduled = may_try && (message.strikes == 0 || message.strikes % 2 == 1);

@@ -9,8 +9,8 @@ use crate::bulk::{Identity, Shared};
 use crate::units::{GrantNumber, Priority, Time};
 use crate::wire::bulk::Grant;
 
-/// A message that has had no new byte for this long is nudged. The promise's aim is 100 ms.
-pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(30);
+/// A message that has had no new byte for nearly this long is nudged. The promise's aim is 100 ms.
+pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(56);
 /// Scheduled data rides the top scheduled level, one lower for each of these that its message is longer than.
 /// The level goes by length, not by rank, so that it seldom changes under packets that are already queued.
 const CUTOFFS_BYTES: [usize; 2] = [200_000, 2_000_000];
@@ -47,9 +47,7 @@ pub(super) struct Booked {
 }
 
 impl Inbound {
-    pub fn new(now: Time, identity: Identity, storage: Storage) -> Self {
-        // Messages that were announced together are not nudged together.
-        let first_nudge = NUDGE_AFTER * (256 + (identity.tag.0 % 768) as u32) / 1_024;
+    pub fn new(now: Time, identity: Identity, storage: Storage, nudge_at: Time) -> Self {
         Self {
             ledger: Ledger::new(identity.layout.end()),
             identity,
@@ -60,7 +58,7 @@ impl Inbound {
             ready_below: GrantNumber(0),
             short_of_memory: false,
             progress_at: now,
-            nudge_at: now + first_nudge,
+            nudge_at,
             due: Time::NEVER,
             booked: Booked::default(),
         }

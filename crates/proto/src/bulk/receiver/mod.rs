@@ -23,7 +23,7 @@ use slotmap::SlotMap;
 use self::admission::Admission;
 use self::budget::Budget;
 use self::delays::Delays;
-use self::inbound::{Booked, Inbound, NUDGE_AFTER};
+use self::inbound::{Booked, Inbound};
 use self::ledger::Arrival;
 use self::path::Path;
 use self::storage::Storage;
@@ -117,10 +117,11 @@ impl Receiver {
         }
         self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = (identity.id, identity.tag);
-        let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now));
+        let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now, tag.0));
         path.messages += 1;
         path.heard_at = now;
-        let key = self.messages.insert(Inbound::new(now, identity, Storage::new(head, into)));
+        let key =
+            self.messages.insert(Inbound::new(now, identity, Storage::new(head, into), path.next_nudge(now)));
         self.by_tag.insert(tag, key);
         self.by_id.insert(id, key);
         self.admission.begin(now);
@@ -192,15 +193,17 @@ impl Receiver {
             false if header.is_nudge() => message.unpark(header.grant()),
             false => {}
         }
-        let mut rest = NUDGE_AFTER;
+        if header.is_nudge() {
+            path.on_nudge_answered();
+        }
+        message.nudge_at = path.next_nudge(now);
         if header.priority() < Priority::TOP {
             (path.heard_at, message.strikes) = (now, 0);
         } else if message.strikes > 0 {
             // The sender lives, but the scheduled levels may still be shut. The next nudge tries them.
             message.strikes |= 1;
-            rest = self.delays.silence(path.base_rtt, message.strikes);
+            message.nudge_at = now + self.delays.silence(path.base_rtt, message.strikes);
         }
-        message.nudge_at = now + rest;
     }
 
     /// Takes `BUSY` or `READY` (rule G8).

@@ -25,8 +25,13 @@ use crate::units::{Rate, Tag, Time};
 use crate::wire::bulk::Packet;
 use crate::wire::{Dropped, Transmit, kind};
 
-/// The link's time that one burst takes: the most that a short call of ours waits behind our own bulk.
+/// The link's time that a small burst takes: the most that a short call of ours then waits behind our own bulk.
 const BURST: Duration = Duration::from_micros(12);
+/// Small bursts cost every hop several times the work of full ones. So they are used only for this long after the
+/// express lane has had to share the link with bulk.
+const CONSIDERATE_FOR: Duration = Duration::from_millis(1);
+/// Otherwise a burst is a full batch, unless the link is so slow that it would take longer than this.
+const LONG_BURST: Duration = Duration::from_micros(55);
 /// The next burst is made this long before the link needs it.
 const LEAD: Duration = Duration::from_micros(3);
 /// Just under the link's rate, so that any queue in front of it drains.
@@ -64,6 +69,7 @@ pub(super) struct Sender {
     pacer: Pacer,
     /// When the latest burst left.
     served_at: Time,
+    considerate_until: Time,
     /// When the next parked message may be called back, and how long to give its receiver to answer.
     next_ready_at: Time,
     ready_gap: Duration,
@@ -150,7 +156,7 @@ impl Sender {
 
     pub fn write_data(&mut self, now: Time, buffer: &mut [u8], shared: &Shared) -> Option<Transmit> {
         let pace = self.pace(shared);
-        let transmit = self.answer_nudge(now, buffer).or_else(|| self.serve(now, pace, buffer))?;
+        let transmit = self.answer_nudges(now, buffer).or_else(|| self.serve(now, pace, buffer))?;
         if let Some(rate) = pace {
             self.pacer.charge(now, transmit.wire_bytes(), rate);
         }
@@ -158,15 +164,25 @@ impl Sender {
         Some(transmit)
     }
 
-    fn answer_nudge(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
-        let (key, mut held) = std::iter::from_fn(|| self.nudges.pop_front())
-            .find(|(key, _)| self.messages.contains_key(*key))?;
-        let busy = self.has_better_than(self.messages[key].rank());
-        let message = &mut self.messages[key];
-        message.parked = busy && message.grants.is_empty();
-        let transmit = message.write(now, &mut held, message.parked, 0, buffer);
-        self.settle(key);
-        Some(transmit)
+    /// Answers the next nudge, and those behind it that can go in the same send.
+    fn answer_nudges(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let mut batch: Option<Transmit> = None;
+        while let Some((key, mut held)) = self.nudges.pop_front() {
+            let Some(message) = self.messages.get(key) else { continue };
+            if batch.is_some_and(|batch| !message.can_join(&batch, &held.grant)) {
+                self.nudges.push_front((key, held));
+                break;
+            }
+            let busy = message.grants.is_empty() && self.has_better_than(message.rank());
+            let message = &mut self.messages[key];
+            message.parked = busy;
+            let answer =
+                message.write(now, &mut held, busy, 0, &mut buffer[batch.map_or(0, |batch| batch.bytes)..]);
+            batch =
+                Some(batch.map_or(answer, |batch| Transmit { bytes: batch.bytes + answer.bytes, ..batch }));
+            self.settle(key);
+        }
+        batch
     }
 
     fn serve(&mut self, now: Time, pace: Option<Rate>, buffer: &mut [u8]) -> Option<Transmit> {
@@ -179,13 +195,9 @@ impl Sender {
         })?;
         let message = &mut self.messages[key];
         (message.passed_over_at, self.served_at) = (None, now);
-        let transmit = message.write(
-            now,
-            &mut held,
-            false,
-            pace.map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(BURST)),
-            buffer,
-        );
+        let burst = if now < self.considerate_until { BURST } else { LONG_BURST };
+        let limit_bytes = pace.map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(burst));
+        let transmit = message.write(now, &mut held, false, limit_bytes, buffer);
         self.serving = (!held.grant.chunks.is_empty()).then_some((key, held));
         self.settle(key);
         Some(transmit)
@@ -193,7 +205,9 @@ impl Sender {
 
     /// Leaves the link to what the express lane has sent, but never starves for it.
     pub fn yield_link(&mut self, now: Time, wire_bytes: usize, shared: &Shared) {
-        if let Some(rate) = self.pace(shared).filter(|_| wire_bytes > 0 && self.has_work()) {
+        let is_sending = self.has_work() || now < self.served_at + LONG_BURST * 4;
+        if let Some(rate) = self.pace(shared).filter(|_| wire_bytes > 0 && is_sending) {
+            self.considerate_until = now + CONSIDERATE_FOR;
             let burst = BURST.max(rate.time_for(shared.config.mtu));
             self.pacer.charge(now, wire_bytes, rate);
             self.pacer.forgive_beyond(self.served_at + burst * MAX_YIELD_BURSTS);

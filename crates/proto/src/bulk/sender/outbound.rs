@@ -16,6 +16,9 @@ use crate::wire::{Dropped, Transmit};
 /// Enough for 400 Gbit/s at a round trip of 5 ms.
 const MAX_GRANTS: usize = 8_192;
 
+/// Answers to nudges do not wait for the pacer, so a send holds only so much of them.
+const MAX_NUDGE_BATCH_BYTES: usize = 24_000;
+
 /// A grant, and when it came.
 pub(super) struct Held {
     pub grant: Grant,
@@ -102,6 +105,15 @@ impl Outbound {
     /// The highest grant seen.
     pub fn latest_grant(&self) -> GrantNumber {
         GrantNumber(self.seen.end().saturating_sub(1) as u32)
+    }
+
+    /// Whether the chunk that `nudge` asks for can be one more packet of `batch`.
+    pub fn can_join(&self, batch: &Transmit, nudge: &Grant) -> bool {
+        let segment_bytes = self.identity.layout.chunk_bytes + BARE_BYTES;
+        (batch.to, batch.priority, batch.segment_bytes)
+            == (bulk_address(self.identity.peer), nudge.priority, segment_bytes)
+            && batch.bytes.is_multiple_of(segment_bytes)
+            && batch.bytes + segment_bytes <= MAX_NUDGE_BATCH_BYTES
     }
 
     /// Writes the next chunks of a grant, at least one and about `limit_bytes` at most, and takes them out of it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::news::PROBES_PER_ANSWER;
-use super::patience::Lesson;
+use super::patience::{Lesson, Patience};
 use super::session::{CALL_OVERHEAD_BYTES, Session};
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::bulk::Buffer;
@@ -49,7 +49,7 @@ enum Reply {
     Silence,
     /// It has, and has not answered yet.
     Working,
-    /// It has answered, but none of that has arrived.
+    /// Its answer is due, but none of that has arrived.
     Overdue,
     Arriving(Incoming),
     /// The bulk lane is fetching the rest.
@@ -161,8 +161,8 @@ impl Flight {
                 self.asked = false;
                 self.send_request(now, Some(gap), session, shared);
             }
-            (Says::Working, Reply::Silence) => self.advance(Reply::Working, session),
-            (Says::Answered, Reply::Silence | Reply::Working) => {
+            (Says::Working, Reply::Silence | Reply::Overdue) => self.advance(Reply::Working, session),
+            (Says::Answered, Reply::Silence | Reply::Working | Reply::Overdue) => {
                 self.advance(Reply::Overdue, session);
                 self.probes = 0;
                 self.probe(now, session, shared);
@@ -321,7 +321,14 @@ impl<T> Caller<T> {
             return;
         };
         let ending = match report {
-            Report::Sent => return flight.sending = false,
+            Report::Sent => {
+                // The server has the whole request, so from here on the call is like a short one.
+                flight.sending = false;
+                if let Reply::Working = flight.reply {
+                    (flight.reply, flight.probes) = (Reply::Overdue, 0);
+                }
+                return self.await_news(now, handle);
+            }
             Report::Withdrawn { retry_after } => {
                 // The server may have had all of it. Only the server can say "not executed" (rule O4).
                 flight.sending = false;
@@ -377,11 +384,12 @@ impl<T> Caller<T> {
         if let Stage::Sent(flight) = &call.stage
             && let Some(session) = self.sessions.get(&flight.session)
         {
-            let wait = match flight.is_patient() {
-                true => self.patience.while_working(session.rtt, now - flight.sent_at),
-                false => self.patience.before_probe(session.rtt, flight.probes),
-            };
-            at = at.min(now + wait);
+            let in_bulk = flight.sending || matches!(flight.reply, Reply::InBulk { .. });
+            at = at.min(match flight.is_patient() {
+                true if in_bulk => Patience::while_in_bulk(now, flight.session),
+                true => now + self.patience.while_working(session.rtt, now - flight.sent_at),
+                false => now + self.patience.before_probe(session.rtt, flight.probes),
+            });
         }
         self.timers.set(Timer::Call(handle), &mut call.due, at);
     }

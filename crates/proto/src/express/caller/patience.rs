@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::MAX_BACKOFF;
 use crate::rtt::Rtt;
+use crate::units::{Grid, SessionId, Time};
 
 const MIN_FLOOR_NS: u64 = 100_000;
 const MAX_FLOOR_NS: u64 = 2_000_000;
@@ -42,6 +43,12 @@ impl Patience {
     /// The server tells us when its answer leaves, so this only guards against a second loss or a crash.
     pub fn while_working(&self, rtt: Rtt, waited: Duration) -> Duration {
         (waited * 2).max(rtt.upper() * 2).clamp(MAX_BACKOFF / 8, MAX_BACKOFF * 2)
+    }
+
+    /// When to probe a call whose message is in the bulk lane. This only guards against a crash or a lost refusal,
+    /// and thousands may be waiting, so those of one session go together, and seldom.
+    pub fn while_in_bulk(now: Time, session: SessionId) -> Time {
+        Grid::new(MAX_BACKOFF, session.0).at_or_before(now + MAX_BACKOFF * 2)
     }
 
     /// `first` twice, then doubling. Later waits are spread, so that callers that lost together do not retry together.

@@ -167,6 +167,8 @@ impl Session {
             turn.shared.discard(body);
             return self.judge(at, Verdict::Expired, turn);
         }
+        // The caller of a long request learns from the bulk lane that its patience can end.
+        self.calls[at].told_working = false;
         self.set_stage(at, Stage::Running { cancelled: false }, turn);
         let request =
             Request { id: self.request_id(seq), peer: self.channel.peer, method, body, deadline, one_way };
