@@ -6,6 +6,8 @@
 
 mod capacity;
 mod load;
+#[cfg(test)]
+mod load_tests;
 mod memory;
 mod pacer;
 mod plan;

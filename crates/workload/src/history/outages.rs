@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use crate::{Action, Event, Host, MS, Topology};
 
+/// How long a host may take, after a pause, to read what waited in its sockets.
+const WAKING_NS: u64 = 10 * MS;
+
 /// The outages that each host suffered, sorted by their beginning.
 pub(crate) struct Outages(Vec<Vec<Event>>);
 
@@ -43,8 +46,14 @@ impl Stall {
     /// Its longest part during which both hosts were running and connected.
     fn unexcused_ns(&self, outages: &Outages) -> u64 {
         let span = self.ended_ns.saturating_sub(self.length_ns)..self.ended_ns;
-        let mut excuses: Vec<_> =
-            outages.during(self.host, span.clone()).chain(outages.during(self.peer, span.clone())).collect();
+        // What a host reads on waking may have been sent at any time during its pause, by a peer since killed.
+        let waking = span.start.saturating_sub(WAKING_NS)..span.start;
+        let pauses = outages.during(self.host, waking).filter(|event| event.action == Action::Pause);
+        let sent_ns = pauses.map(|pause| pause.began_ns).fold(span.start, u64::min);
+        let mut excuses: Vec<_> = outages
+            .during(self.host, span.clone())
+            .chain(outages.during(self.peer, sent_ns..span.end))
+            .collect();
         excuses.sort_by_key(|event| event.began_ns);
 
         let (mut longest, mut healthy_since) = (0, span.start);

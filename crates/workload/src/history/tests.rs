@@ -24,6 +24,14 @@ fn a_stall_counts_only_while_both_hosts_run_and_are_connected() {
 }
 
 #[test]
+fn a_message_whose_sender_died_while_its_receiver_slept_does_not_stall() {
+    let kill = outage(Action::Kill, 2, 50, 60);
+    assert_eq!(stall_ms(&[outage(Action::Pause, 0, 40, 99), kill]), 0.0);
+    assert_eq!(stall_ms(&[outage(Action::Pause, 0, 70, 99), kill]), 100.0);
+    assert_eq!(stall_ms(&[outage(Action::Pause, 0, 40, 80), kill]), 100.0);
+}
+
+#[test]
 fn neither_loss_nor_another_hosts_outage_excuses_a_stall() {
     assert_eq!(stall_ms(&[outage(Action::Loss, 0, 0, 300), outage(Action::Kill, 1, 0, 300)]), 100.0);
 }

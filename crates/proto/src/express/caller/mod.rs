@@ -8,6 +8,8 @@
 mod flight;
 mod greeting;
 mod news;
+#[cfg(test)]
+mod news_tests;
 mod patience;
 mod session;
 

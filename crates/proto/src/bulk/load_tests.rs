@@ -1,0 +1,28 @@
+use std::time::Duration;
+
+use super::load::Demand;
+use super::plan::{Claim, Plan};
+use crate::units::{Rate, Time};
+
+/// The demand of a lane with one message, on a link of 125 MB a second.
+fn lane(bytes: usize, left_ms: u64) -> Demand {
+    let claim = Claim { key: 0, bytes, began: Time(0), deadline: Time(0) + Duration::from_millis(left_ms) };
+    Demand::new(bytes, Plan::new(Time(0), [claim].into_iter()).pressure(Rate::from_gbps(1.0)))
+}
+
+#[test]
+fn lanes_with_like_deadlines_share_by_backlog() {
+    let share = lane(30_000_000, 1_000).share(lane(10_000_000, 1_000));
+    assert!((share - 0.75).abs() < 0.001);
+}
+
+#[test]
+fn a_small_backlog_that_is_nearly_due_takes_the_link_but_the_other_lane_still_expects_its_turn() {
+    let (urgent, large) = (lane(10_000_000, 100), lane(100_000_000, 1_900));
+    assert!(urgent.share(large) > 0.9 && large.expected_share(urgent) > 0.9);
+}
+
+#[test]
+fn a_message_that_cannot_make_its_deadline_does_not_take_the_link() {
+    assert!(lane(10_000_000, 20).share(lane(100_000_000, 1_900)) < 0.2);
+}
