@@ -121,3 +121,26 @@ fn a_request_in_a_queue_of_our_own_is_not_executed_until_it_is_started() {
     drop(jobs.recv());
     assert_eq!(call.wait().unwrap_err().failure, Failure::NotExecuted(Refusal::Draining));
 }
+
+/// Rules D1 and D2. A server that was paused is in the same position.
+#[test]
+fn a_request_whose_time_ran_out_in_the_socket_is_not_started() {
+    let ((entered, has_entered), (ran, has_run)) = (mpsc::channel(), mpsc::channel());
+    let (release, released) = mpsc::channel::<()>();
+    let released = std::sync::Mutex::new(released);
+    let block_the_lane = Handler::inline(move |_| {
+        entered.send(())?;
+        let _ = released.lock().unwrap().recv();
+        Ok(Bytes::new())
+    });
+    let late = Handler::inline(move |_| Ok(ran.send(()).map(|()| Bytes::new())?));
+    let server = bind(echo_builder().handle("block", block_the_lane).handle("late", late));
+    let client = bind(builder());
+    let blocking = client.call(server.address(), "block", "");
+    has_entered.recv().unwrap();
+    client.with_timeout(Duration::from_millis(50)).call(server.address(), "late", "").wait().unwrap_err();
+    std::thread::sleep(Duration::from_millis(50));
+    drop((release, blocking));
+    client.call(server.address(), "echo", "").wait().unwrap();
+    assert!(has_run.try_recv().is_err());
+}

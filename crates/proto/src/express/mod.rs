@@ -203,11 +203,16 @@ impl<T> Express<T> {
 
     /// Takes one UDP payload.
     pub fn handle_packet(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        self.handle_stale_packet(now, Duration::ZERO, from, packet);
+    }
+
+    /// Takes one that has `waited` in the socket, which its requests have that much less time for (rule D1).
+    pub fn handle_stale_packet(&mut self, now: Time, waited: Duration, from: SocketAddr, packet: &[u8]) {
         let shared = &mut self.shared;
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {
-                self.server.handle_frames(now, from, packet, &mut self.scratch, shared)
+                self.server.handle_frames(now, (from, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::FROM_SERVER) => self.caller.handle_frames(now, packet, &mut self.scratch, shared),
             Some(kind::HELLO) => self.server.handle_hello(now, from, packet, shared),

@@ -20,7 +20,7 @@ use super::{Answer, RequestId, Shared};
 use crate::handoff::{MessageId, Report};
 use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{SessionId, Time};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, kind};
 
@@ -139,7 +139,7 @@ impl Server {
     pub fn handle_frames<T>(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        (from, waited): (SocketAddr, Duration),
         packet: &[u8],
         scratch: &mut [u8],
         shared: &mut Shared<T>,
@@ -158,7 +158,10 @@ impl Server {
         self.timers.advance(id, &mut session.due, now + SWEEP_EVERY);
         confirm(&mut self.unconfirmed, session);
         let mut turn = Turn { now, shared, common: &mut self.common };
-        while let Some((frame, data)) = Frame::read(&mut body)? {
+        while let Some((mut frame, data)) = Frame::read(&mut body)? {
+            if let Says::Request { time_left, .. } = &mut frame.says {
+                *time_left = time_left.saturating_sub(waited);
+            }
             if let Err(dropped) = session.handle_frame(frame, data, &mut turn) {
                 dropped.count(&mut turn.shared.counters);
             }
