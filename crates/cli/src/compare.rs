@@ -10,8 +10,8 @@ use lanebreak_lab::{Machine, Options};
 use lanebreak_workload::{Comparison, conclude};
 
 use crate::interrupt;
-use crate::lab_child::TransportName;
 use crate::scenario::ScenarioArguments;
+use crate::transport::TransportName;
 
 const CHART_FILE: &str = "compare.svg";
 

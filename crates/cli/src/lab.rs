@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use lanebreak_lab::{Machine, Options};
 
 use crate::interrupt;
-use crate::lab_child::TransportName;
 use crate::scenario::ScenarioArguments;
+use crate::transport::TransportName;
 
 #[derive(clap::Args)]
 pub struct Arguments {

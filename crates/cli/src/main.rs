@@ -4,10 +4,12 @@ mod bench;
 mod check;
 mod compare;
 mod cp;
+mod host;
 mod interrupt;
 mod keys;
 mod lab;
 mod lab_child;
+mod merge;
 mod network;
 mod ping;
 mod scenario;
@@ -15,6 +17,7 @@ mod serve;
 mod service;
 mod sim;
 mod swarm;
+mod transport;
 
 use std::process::ExitCode;
 
@@ -35,6 +38,10 @@ enum Command {
     Sim(sim::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
+    /// Be one host of a scenario, on a real network
+    Host(host::Arguments),
+    /// Join what `host` recorded on each machine, check the promises, and report
+    Merge(merge::Arguments),
     /// Judge a finished run again
     Check(check::Arguments),
     /// Measure round trip, call rate and bulk rate with no switch, each beside a bare socket's
@@ -59,6 +66,8 @@ fn main() -> ExitCode {
         Command::Lab(arguments) => arguments.run(),
         Command::Sim(arguments) => arguments.run(),
         Command::Swarm(arguments) => arguments.run(),
+        Command::Host(arguments) => arguments.run(),
+        Command::Merge(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),
         Command::Bench(arguments) => arguments.run(),
         Command::Keygen(arguments) => arguments.run(),

@@ -45,6 +45,29 @@ impl ScenarioArguments {
     }
 }
 
+/// A scenario for separate machines, all of which must be given the same.
+#[derive(clap::Args)]
+pub struct ScaledScenario {
+    /// A built-in scenario, such as `machines-incast`, or a folder with topology.json, trace.csv and faults.csv
+    scenario: String,
+    /// Decides a built-in scenario's trace, and the payloads
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies a built-in scenario's shards and rates of calls, to suit the links
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = parse_scale)]
+    scale: f64,
+}
+
+impl ScaledScenario {
+    pub fn load(&self) -> Result<Workload, FileError> {
+        Workload::load(&self.scenario, self.seed, self.scale)
+    }
+}
+
+fn parse_scale(text: &str) -> anyhow::Result<f64> {
+    Some(text.parse()?).filter(|scale| (0.001..=60.0).contains(scale)).context("use 0.001 to 60")
+}
+
 /// Makes the first of `name-1`, `name-2` and so on that does not exist.
 fn new_folder(parent: &Path, name: &str) -> io::Result<PathBuf> {
     fs::create_dir_all(parent)?;

@@ -9,7 +9,7 @@ use std::process::{self, Command};
 use lanebreak_switch::{Config, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::process::{Process, die_with_parent};
+use crate::process::{Process, abort_on_panic, die_with_parent};
 use crate::{HostPlan, Seat};
 
 /// What one of the lab's processes is told.
@@ -43,12 +43,7 @@ impl Child {
     pub fn enter(plan: &str) -> io::Result<Part> {
         let Self { lab_pid, part } = serde_json::from_str(plan)?;
         die_with_parent(lab_pid)?;
-        // A thread that panicked alone would leave a host half alive, and its calls hanging.
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            process::abort();
-        }));
+        abort_on_panic();
         Ok(part)
     }
 }

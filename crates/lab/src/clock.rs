@@ -13,18 +13,22 @@ pub fn monotonic_ns() -> u64 {
 /// Counts nanoseconds from the trace's zero.
 #[derive(Clone, Copy, Debug)]
 pub struct TraceClock {
-    /// The trace's zero, on the monotonic clock.
+    /// The trace's zero, on the monotonic clock. It wraps, if the machine was booted after it.
     pub zero_ns: u64,
 }
 
 impl TraceClock {
     /// The time in the trace; 0 until it begins.
     pub fn now_ns(self) -> u64 {
-        monotonic_ns().saturating_sub(self.zero_ns)
+        self.signed_now_ns().max(0) as u64
     }
 
     /// How long it is until `at_ns` in the trace; zero once that has passed.
     pub fn until(self, at_ns: u64) -> Duration {
-        Duration::from_nanos(self.zero_ns.saturating_add(at_ns).saturating_sub(monotonic_ns()))
+        Duration::from_nanos(at_ns.saturating_add_signed(-self.signed_now_ns()))
+    }
+
+    fn signed_now_ns(self) -> i64 {
+        monotonic_ns().wrapping_sub(self.zero_ns) as i64
     }
 }

@@ -3,7 +3,9 @@
 //! - [`run`] is the lab's own process. It seats every thread (`placement`), starts the others and inflicts the
 //!   faults (`conductor`), and reads the history out of the memory that it shares with them (`ledger`).
 //! - [`Child`] is any of the others. A host drives a [`Transport`] through its public API alone (`host`).
+//! - [`Solo`] is the same host on a machine of its own, and [`merge`] joins what such hosts recorded (`apart`).
 
+mod apart;
 mod child;
 mod clock;
 mod conductor;
@@ -11,13 +13,16 @@ mod echo;
 mod host;
 mod ledger;
 mod machine;
+mod network;
 mod placement;
 mod process;
 mod transport;
 
+pub use apart::{Solo, merge, read_addresses};
 pub use child::{Child, Part};
 pub use conductor::{Interrupted, Options, run};
 pub use host::{HostPlan, Server};
 pub use machine::Machine;
+pub use network::Network;
 pub use placement::{Seat, Waiting};
 pub use transport::{Call, Classic, Lanebreak, Library, Reply, Request, Transport};

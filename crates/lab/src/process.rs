@@ -48,7 +48,8 @@ impl Drop for Process {
     }
 }
 
-fn peak_rss_bytes(pid: u32) -> Option<u64> {
+/// The most memory that the process with this id has had resident.
+pub fn peak_rss_bytes(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let field = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(field.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
@@ -61,4 +62,13 @@ pub fn die_with_parent(lab: u32) -> io::Result<()> {
         return Err(io::Error::other("the lab that started this process has ended"));
     }
     Ok(())
+}
+
+/// A thread that panicked alone would leave a host half alive, and its calls hanging.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }

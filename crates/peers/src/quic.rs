@@ -22,6 +22,7 @@ use crate::lanes::{Lane, Lanes, answer};
 const SERVER_NAME: &str = "lab";
 /// What PKCS #8 puts before the 32 bytes of an Ed25519 key (RFC 8410).
 const ED25519_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+const ETHERNET_MTU: u32 = 1_500;
 const IP_AND_UDP_HEADER_BYTES: u32 = 28;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// quinn's defaults suit the internet: 333 ms, 100 streams and a window of 1.25 MB.
@@ -97,7 +98,8 @@ fn bind(plan: &HostPlan, lane: Lane) -> anyhow::Result<Endpoint> {
     let mut trusted = RootCertStore::empty();
     trusted.add(certificate.clone())?;
 
-    let payload_bytes = u16::try_from(plan.addresses.fabric().mtu - IP_AND_UDP_HEADER_BYTES)?;
+    let mtu = plan.network.fabric().map_or(ETHERNET_MTU, |fabric| fabric.mtu);
+    let payload_bytes = u16::try_from(mtu - IP_AND_UDP_HEADER_BYTES)?;
     let mut transport = TransportConfig::default();
     transport
         .initial_mtu(payload_bytes)

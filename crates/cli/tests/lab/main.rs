@@ -2,6 +2,7 @@
 //!
 //! The traces are small and their faults long, so that no test depends on how fast the machine is.
 
+mod apart;
 mod commands;
 mod faults;
 mod processes;

@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use super::Options;
 use super::hosts::HostProcess;
 use super::switches::Switch;
+use crate::Network;
 use crate::host::HostPlan;
 use crate::ledger::{Ledger, Stage};
 use crate::placement::{Load, Placement, Thread};
@@ -49,7 +50,7 @@ impl Cluster {
                 incarnation: 0,
                 transport: options.transport.clone(),
                 warm: options.warm,
-                addresses: addresses.clone(),
+                network: Network::Racks(addresses.clone()),
                 secret,
                 express: placement.lane_seats(Thread::Express, host, load.lane_threads(host)),
                 bulk: placement.lane_seats(Thread::Bulk, host, load.lane_threads(host)),

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lanebreak_workload::{Action, DEADLINE_NS, Event, MS, SECOND, US, Workload};
+use lanebreak_workload::{Action, Event, MS, SECOND, US, Workload};
 
 use super::Interrupted;
 use super::cluster::Cluster;
 use super::faults::Faults;
 use super::switches::Switch;
 use crate::clock::{TraceClock, monotonic_ns};
-use crate::ledger::Stage;
+use crate::ledger::{HUNG_AFTER_NS, Stage};
 
 /// How often the lab looks at its processes, and at the short requests that they have copied out.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -24,8 +24,6 @@ const COMPARE_EVERY: Duration = Duration::from_millis(1);
 const REVIVE_EVERY: Duration = Duration::from_micros(100);
 /// The longest that starting, warming or stopping may take.
 const STAGE_LIMIT: Duration = Duration::from_secs(120);
-/// A call that has not ended this long after the last call was issued, and the last pause ended, hangs.
-pub const HUNG_AFTER_NS: u64 = DEADLINE_NS + SECOND;
 /// The run goes on this long after its last call for the sake of faults that are not over.
 const FAULTS_MAY_LINGER_NS: u64 = 5 * SECOND;
 

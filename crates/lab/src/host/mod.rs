@@ -18,12 +18,12 @@ use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::Context;
-use lanebreak_switch::AddressPlan;
 use lanebreak_workload::Host;
 use serde::{Deserialize, Serialize};
 
 pub use server::Server;
 
+use crate::Network;
 use crate::ledger::{Ledger, Page, Stage};
 use crate::placement::Seat;
 use crate::transport::Transport;
@@ -45,7 +45,7 @@ pub struct HostPlan {
     /// Whether to open sessions before time zero.
     pub warm: bool,
     /// The network.
-    pub addresses: AddressPlan,
+    pub network: Network,
     /// The run's secret, from which each transport makes its keys.
     pub secret: [u8; 32],
     /// One for each thread that carries short calls.
@@ -61,20 +61,24 @@ pub struct HostPlan {
 impl HostPlan {
     /// The address that this host binds.
     pub fn address(&self) -> SocketAddr {
-        self.addresses.bind_address(self.host as usize)
+        self.network.bind_address(Host(self.host))
     }
 
     /// The address at which this host reaches `peer`.
     pub fn address_of(&self, peer: Host) -> SocketAddr {
-        self.addresses.peer_address(self.host as usize, peer.index())
+        self.network.peer_address(Host(self.host), peer)
     }
 
     /// Is this host until the lab kills the process. Returns only if it cannot start.
     pub fn run<T: Transport>(&self) -> anyhow::Result<Infallible> {
-        self.addresses.enter(self.host as usize)?;
+        self.network.enter(Host(self.host))?;
+        self.play::<T>(Ledger::open(&File::from(io::stdin().as_fd().try_clone_to_owned()?))?)
+    }
+
+    /// Goes through the stages as `ledger` announces them. Returns only if it cannot start.
+    pub(crate) fn play<T: Transport>(&self, ledger: &'static Ledger) -> anyhow::Result<Infallible> {
         self.pool.take();
         lanebreak_udp::tighten_timers();
-        let ledger = Ledger::open(&File::from(io::stdin().as_fd().try_clone_to_owned()?))?;
         let page = &ledger.pages[self.host as usize];
         ledger.fault_in(page);
         let checker = Checker::start(ledger)?;

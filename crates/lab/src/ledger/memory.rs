@@ -1,6 +1,6 @@
 //! Memory shared between the lab's processes. This is the lab's only unsafe code.
 //!
-//! The memory is an anonymous file, which a child inherits as its standard input. It has no name, so nothing
+//! In the lab the memory is an anonymous file, which a child inherits as its standard input. It has no name, so nothing
 //! is left behind however the lab ends.
 
 use std::fs::File;
@@ -24,6 +24,7 @@ pub fn part_bytes<T>(count: usize) -> usize {
 }
 
 /// A mapped file, which is handed out in consecutive parts and stays mapped until the process ends.
+#[derive(Clone, Copy)]
 pub struct Memory {
     map: &'static MmapRaw,
     taken: usize,

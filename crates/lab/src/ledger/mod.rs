@@ -3,6 +3,7 @@
 //!
 //! Writing a record takes no lock, system call or page fault.
 
+mod history;
 mod level;
 mod memory;
 mod page;
@@ -20,13 +21,13 @@ use bytes::Bytes;
 use lanebreak_workload::{Host, Payloads, Row, Workload};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub use memory::anonymous_file;
+pub use history::{HUNG_AFTER_NS, note_lag};
+pub use memory::{Memory, anonymous_file, part_bytes};
 pub use page::Page;
-pub use records::{CallSlot, ExecutionSlot, Integrity, RequestCopy};
+pub use records::{CallSlot, ExecutionSlot, Integrity, Parcel, RequestCopy};
 
 use crate::clock::TraceClock;
 use level::Level;
-use memory::{Memory, part_bytes};
 use script::{Header, PackedRow, Share};
 
 /// The stages of a run. The lab announces each one, and every host says when it has finished it.
@@ -90,6 +91,11 @@ impl Ledger {
 
     /// Maps a ledger's file, until the process ends.
     pub fn open(file: &File) -> io::Result<&'static Self> {
+        Ok(Box::leak(Box::new(Self::map(file)?)))
+    }
+
+    /// As [`Self::open`], for one who keeps some pages elsewhere.
+    pub fn map(file: &File) -> io::Result<Self> {
         let mut memory = Memory::map(file)?;
         let header: &Header = &memory.take(1)[0];
         let shares: &[Share] = memory.take(header.hosts as usize);
@@ -102,7 +108,15 @@ impl Ledger {
             Page::take(&mut memory, Host(host), share, own_rows)
         });
         let (pages, payloads) = (pages.collect(), Payloads::new(Bytes::from_static(pool)));
-        Ok(Box::leak(Box::new(Self { notices, payloads, pages, rows, pool, memory })))
+        Ok(Self { notices, payloads, pages, rows, pool, memory })
+    }
+
+    /// Differs between ledgers whose rows or payloads do.
+    pub fn fingerprint(&self) -> u64 {
+        let bytes = self.rows.as_bytes().iter().chain(self.pool.iter().take(64));
+        // FNV-1a, which is the same in every build.
+        bytes
+            .fold(0xcbf2_9ce4_8422_2325, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
     }
 
     /// Maps every page that this host will touch, and no more of the payloads than it needs.
@@ -113,7 +127,8 @@ impl Ledger {
                 .fault_in(&self.pool[..self.pool.len() - (longest - page.share.longest_bytes) as usize]);
             self.memory.fault_in(self.rows);
         }
-        page.fault_in(&self.memory);
+        self.memory.fault_in(page.rows);
+        page.fault_in();
     }
 
     /// The row with this number.

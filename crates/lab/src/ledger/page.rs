@@ -62,11 +62,13 @@ pub struct Page {
     /// A ring: execution `n` uses copy `n % length`.
     copies: &'static [RequestCopy],
     stalls: &'static [StallSlot],
+    /// Where all but `rows` lie.
+    memory: Memory,
 }
 
 impl Page {
     /// What [`Self::take`] takes.
-    pub(super) fn bytes(share: &Share) -> usize {
+    pub fn bytes(share: &Share) -> usize {
         part_bytes::<Status>(1)
             + part_bytes::<CallSlot>(share.issued as usize)
             + part_bytes::<Cursors>(1)
@@ -75,7 +77,7 @@ impl Page {
             + part_bytes::<StallSlot>(STALL_ROOM)
     }
 
-    pub(super) fn take(memory: &mut Memory, host: Host, share: Share, rows: &'static [u32]) -> Self {
+    pub fn take(memory: &mut Memory, host: Host, share: Share, rows: &'static [u32]) -> Self {
         Self {
             host,
             share,
@@ -86,11 +88,12 @@ impl Page {
             executions: memory.take(share.execution_room()),
             copies: memory.take(share.copy_room()),
             stalls: memory.take(STALL_ROOM),
+            memory: *memory,
         }
     }
 
-    pub(super) fn fault_in(&self, memory: &Memory) {
-        memory.fault_in(self.rows);
+    pub(super) fn fault_in(&self) {
+        let memory = self.memory;
         memory.fault_in(self.calls);
         memory.fault_in(std::slice::from_ref(self.cursors));
         memory.fault_in(&self.executions[..self.share.served as usize]);
@@ -140,9 +143,7 @@ impl Page {
 
     /// None from a host that was down at the end.
     pub fn counts(&self) -> Vec<(String, u64)> {
-        let mut json = Vec::new();
-        self.status.counts.read_into(&mut json);
-        serde_json::from_slice(&json).unwrap_or_default()
+        serde_json::from_slice(&self.status.counts.read()).unwrap_or_default()
     }
 
     pub fn log_stall(&self, peer: Host, ended_ns: u64, length_ns: u64) {

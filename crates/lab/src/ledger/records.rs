@@ -142,6 +142,12 @@ impl<const WORDS: usize> Parcel<WORDS> {
         }
     }
 
+    pub fn read(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.read_into(&mut bytes);
+        bytes
+    }
+
     pub fn read_into(&self, bytes: &mut Vec<u8>) {
         let length = self.length.load(Relaxed) as usize;
         bytes.clear();

@@ -1,5 +1,5 @@
-//! Lanebreak itself, with keys on, through the public API alone. It is told the link's rate and MTU, which it
-//! would otherwise read from the interface, and nothing of the trace.
+//! Lanebreak itself, with keys on, through the public API alone. Behind the lab's switches it is told the link's
+//! rate and MTU, which it would otherwise read from the interface. It is told nothing of the trace.
 
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use lanebreak::{CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
-use lanebreak_workload::{Host, Outcome};
+use lanebreak_workload::Outcome;
 
 use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
@@ -27,11 +27,13 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     const REPORTS_STALLS: bool = true;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        let (fabric, seats, addresses) = (plan.addresses.fabric(), plan.clone(), plan.addresses.clone());
-        let builder = Endpoint::builder()
+        let (seats, network) = (plan.clone(), plan.network.clone());
+        let mut builder = Endpoint::builder();
+        if let Some(fabric) = plan.network.fabric() {
+            builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+        }
+        let builder = builder
             .keys(Key::from(plan.secret))
-            .mtu(fabric.mtu as usize)
-            .link_gbps(fabric.link_bits_per_second as f64 / 1e9)
             .lane_threads(plan.express.len())
             .polling(Lane::Express, polling(&plan.express))
             .polling(Lane::Bulk, polling(&plan.bulk))
@@ -41,8 +43,7 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
                 Role::Worker => seats.pool.take(),
             })
             .on_stall(move |Stall { peer, length }| {
-                let peer = addresses.host_at(peer).expect("only hosts have the key");
-                server.note_stall(Host(peer as u32), length);
+                server.note_stall(network.host_at(peer).expect("only hosts have the key"), length);
             })
             .handle_others(handler(server));
         let builder = if CLASSIC { builder.tuning(Tuning::classic()) } else { builder };

@@ -36,7 +36,7 @@ impl History {
         Ok(Self {
             calls: read_calls(dir, workload)?,
             executions: read_executions(dir, workload)?,
-            events: read_events(dir, workload)?,
+            events: read_events(&dir.join(EVENTS.0), workload)?,
             ..Self::default()
         })
     }
@@ -77,8 +77,9 @@ fn read_executions(dir: &Path, workload: &Workload) -> Result<Vec<Execution>, Fi
     })
 }
 
-fn read_events(dir: &Path, workload: &Workload) -> Result<Vec<Event>, FileError> {
-    table::read(&dir.join(EVENTS.0), EVENTS.1, |[action, target, began, ended]| {
+/// Reads a file in the form of `events.csv`.
+pub fn read_events(path: &Path, workload: &Workload) -> Result<Vec<Event>, FileError> {
+    table::read(path, EVENTS.1, |[action, target, began, ended]| {
         let action = action.one_of(&Action::ALL, Action::name)?;
         let target = Target::parse(target, action, &workload.topology)?;
         Ok(Event { action, target, began_ns: began.whole()?, ended_ns: ended.whole()? })

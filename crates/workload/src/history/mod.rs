@@ -7,6 +7,7 @@ mod outages;
 mod tests;
 
 pub use counters::{Counters, PortSamples, QueueSample, Setup};
+pub use files::read_events;
 pub(crate) use outages::Outages;
 pub use outages::{Stall, longest_stall_ms};
 

@@ -1,5 +1,6 @@
 //! The built-in scenarios. A name, a seed and a scale always give the same workload.
 
+mod apart;
 mod builder;
 mod failures;
 mod fleet;
@@ -67,6 +68,13 @@ pub const ALL: &[Scenario] = &[
     scenario("fleet-400g", NoErrors, |b| fleet::fleet(b, 60, 400.0)),
     scenario("rack-loss", ErrorsNearFaults, |b| fleet::rack_loss(b, 20 * MS, 10 * MS)),
     scenario("rack-loss-long", ErrorsNearFaults, |b| fleet::rack_loss(b, 6 * SECOND, 3 * SECOND)),
+    scenario("machines-incast", NoErrors, |b| apart::incast(b, Direction::Push)),
+    scenario("machines-incast-pull", NoErrors, |b| apart::incast(b, Direction::Pull)),
+    scenario("machines-steps-8", NoErrors, |b| apart::steps(b, 8)),
+    scenario("machines-steps-16", NoErrors, |b| apart::steps(b, 16)),
+    scenario("machines-steps-32", NoErrors, |b| apart::steps(b, 32)),
+    scenario("machines-steps-51", NoErrors, |b| apart::steps(b, 51)),
+    scenario("machines-endure", ErrorsNearFaults, apart::endure),
 ];
 
 /// The built-in scenario called `name`.

@@ -1,0 +1,59 @@
+//! The transports that a host knows, by their names on the command line.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use lanebreak_lab::{Classic, Lanebreak, Transport};
+use lanebreak_peers::{Grpc, Quic, Tcp, TcpDscp};
+
+/// Work that can be done over any transport.
+pub trait WithTransport {
+    type Output;
+
+    fn run<T: Transport>(self) -> Self::Output;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum TransportName {
+    /// Lanebreak, with keys on
+    #[default]
+    Lanebreak,
+    /// An imitation of Homa: the same engine with Homa's default settings
+    Classic,
+    /// Kernel TCP, with separate connections for short calls and bulk
+    Tcp,
+    /// The same, with short calls in the top priority
+    TcpDscp,
+    /// gRPC by tonic
+    Grpc,
+    /// QUIC by quinn, with a stream for each call
+    Quic,
+}
+
+impl TransportName {
+    pub fn dispatch<W: WithTransport>(self, work: W) -> W::Output {
+        match self {
+            Self::Lanebreak => work.run::<Lanebreak>(),
+            Self::Classic => work.run::<Classic>(),
+            Self::Tcp => work.run::<Tcp>(),
+            Self::TcpDscp => work.run::<TcpDscp>(),
+            Self::Grpc => work.run::<Grpc>(),
+            Self::Quic => work.run::<Quic>(),
+        }
+    }
+
+    /// Whether it is something other than UDP, which is all that a switch relays on loopback.
+    pub fn needs_tun(self) -> bool {
+        matches!(self, Self::Tcp | Self::TcpDscp | Self::Grpc)
+    }
+
+    pub fn environment(self) -> &'static [(&'static str, &'static str)] {
+        if matches!(self, Self::Lanebreak | Self::Classic) { &[] } else { lanebreak_peers::ENVIRONMENT }
+    }
+}
+
+impl fmt::Display for TransportName {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
