@@ -16,8 +16,10 @@ pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
 const PRESSED_RANK_BYTES: usize = 64_000;
 /// The parts of a message's allowed time that must be to spare, or it is pressed, or critical.
 /// The first is generous because the handler and the response have to fit in as well.
-const PRESSED_BELOW: f64 = 0.35;
-const CRITICAL_BELOW: f64 = 0.05;
+const PRESSED_BELOW: f64 = 0.4;
+const CRITICAL_BELOW: f64 = 0.1;
+/// To be moved to the back is to fail, so a message that only just seems not to fit is given its chance.
+const BENEFIT_OF_DOUBT: f64 = 1.05;
 /// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
 const CAUTION: f64 = 0.92;
 
@@ -90,7 +92,7 @@ impl<K: Copy + Ord> Plan<K> {
 
     /// How urgent each message is, if the link gives `rate`.
     pub fn urgencies(&self, rate: Rate) -> impl Iterator<Item = (K, Urgency)> {
-        let spare: Vec<_> = self.spare_times(rate, 1.0).collect();
+        let spare: Vec<_> = self.spare_times(rate.times(BENEFIT_OF_DOUBT), 1.0).collect();
         self.claims.iter().zip(spare).rev().scan(Urgency::Relaxed, |later, (claim, spare)| {
             let own = match spare {
                 None => return Some((claim.key, Urgency::Deferred)),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::inbound::Ask;
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
+use crate::bulk::plan::Urgency;
 use crate::units::{Priority, Rate, Time};
 
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
@@ -46,7 +47,12 @@ impl Receiver {
         let chunk_bytes = message.identity.layout.chunk_bytes;
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
-        let window = if path.heard_at < self.doubt_at { 0 } else { path.window(self.budget.sender_bytes()) };
+        let window = match message.urgency {
+            _ if path.heard_at < self.doubt_at => 0,
+            // What the next sender got would come out of this message's last spare time.
+            Urgency::Critical => path.window(self.budget.bytes()),
+            _ => path.window(self.budget.sender_bytes()),
+        };
         let count =
             (self.budget.grant_bytes().min(window) / chunk_bytes).clamp(1, message.ledger.ungranted());
         let bytes = count * chunk_bytes;
