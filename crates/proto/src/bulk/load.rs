@@ -36,6 +36,12 @@ impl Demand {
         part(self.pressure, others.pressure).max(MIN_SHARE)
     }
 
+    /// The part of its budget that the lane may use: less than all, while a sibling's deadlines are nearer.
+    /// Each lane learns a budget of its own, so a smaller share alone would move credit too slowly.
+    pub fn deference(self, others: Self) -> f64 {
+        (part(self.pressure, others.pressure) / part(self.bytes, others.bytes) * 2.0).clamp(MIN_SHARE, 1.0)
+    }
+
     /// The part to plan with. A sibling's pressure passes, and then this lane gets its turn.
     pub fn expected_share(self, others: Self) -> f64 {
         part(self.bytes, others.bytes).max(part(self.pressure, others.pressure))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::inbound::Ask;
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
-use crate::bulk::plan::Urgency;
+
 use crate::units::{Priority, Rate, Time};
 
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
@@ -42,19 +42,17 @@ impl Receiver {
     /// Gives the best candidate one grant, or takes it off the list. Returns whether another could have one now.
     fn grant_to(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> bool {
         let patience = self.patience(key);
+        let budget_bytes =
+            (self.budget.bytes() as f64 * self.demand().deference(shared.siblings.inbound)) as usize;
         let message = &mut self.messages[key];
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return false };
         let chunk_bytes = message.identity.layout.chunk_bytes;
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
-        let window = match message.urgency {
-            _ if path.heard_at < self.doubt_at => 0,
-            // What the next sender got would come out of this message's last spare time.
-            Urgency::Critical => path.window(self.budget.bytes()),
-            _ => path.window(self.budget.sender_bytes()),
-        };
-        let count =
-            (self.budget.grant_bytes().min(window) / chunk_bytes).clamp(1, message.ledger.ungranted());
+        let window = if path.heard_at < self.doubt_at { 0 } else { path.window(self.budget.sender_bytes()) };
+
+        let count = (self.budget.grant_bytes().min(window).min(budget_bytes) / chunk_bytes)
+            .clamp(1, message.ledger.ungranted());
         let bytes = count * chunk_bytes;
 
         if path.credit_bytes > 0 && path.credit_bytes + bytes > window {
@@ -63,7 +61,7 @@ impl Receiver {
             self.budget.on_limited();
             return true;
         }
-        if self.total.credit_bytes > 0 && self.total.credit_bytes + bytes > self.budget.bytes() {
+        if self.total.credit_bytes > 0 && self.total.credit_bytes + bytes > budget_bytes {
             self.budget.on_limited();
             return false;
         }
