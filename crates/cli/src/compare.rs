@@ -3,11 +3,12 @@
 //! Every transport gets the same trace, the same cores and the same kind of port.
 
 use std::fs;
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use lanebreak_lab::{Machine, Options};
-use lanebreak_workload::{Comparison, conclude};
+use lanebreak_workload::{Comparison, Report, Workload, check, conclude};
 
 use crate::interrupt;
 use crate::scenario::ScenarioArguments;
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// How many times to run each. The chart shows the median run, and the worst
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// Keep the runs of this scenario that --out already holds, and make only the rest
+    #[arg(long, requires = "out")]
+    resume: bool,
 }
 
 impl Arguments {
@@ -38,15 +42,26 @@ impl Arguments {
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
-        let tun = self.transports.iter().any(|transport| transport.needs_tun());
+        let any = |needs: fn(Options) -> bool| {
+            self.transports.iter().any(|&it| needs(self.scenario.lab_options(it)))
+        };
+        let (tun, small_batches) = (any(|options| options.tun), any(|options| options.small_batches));
         let mut reports = vec![Vec::new(); self.transports.len()];
         interrupt::catching(|asked| {
             // Round by round, so that a bad minute on the machine does not fall on one transport.
             for round in 1..=self.runs {
                 for (&transport, reports) in self.transports.iter().zip(&mut reports) {
-                    let options = Options { tun, ..self.scenario.lab_options(transport) };
-                    let history = lanebreak_lab::run(&workload, &machine, &options, asked)?;
-                    let report = conclude(&dir.join(format!("{transport}-{round}")), &workload, &history)?;
+                    let options = Options { tun, small_batches, ..self.scenario.lab_options(transport) };
+                    let run_dir = dir.join(format!("{transport}-{round}"));
+                    let report =
+                        match self.resume.then(|| finished_run(&run_dir, &workload, &options)).flatten() {
+                            Some(report) => report,
+                            None => conclude(
+                                &run_dir,
+                                &workload,
+                                &lanebreak_lab::run(&workload, &machine, &options, asked)?,
+                            )?,
+                        };
                     println!("{report}");
                     reports.push(report);
                 }
@@ -58,4 +73,13 @@ impl Arguments {
         println!("{comparison}\nChart: {}", chart.display());
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// The report of the run in `dir`, if that is whole and was asked the same.
+fn finished_run(dir: &Path, workload: &Workload, options: &Options) -> Option<Report> {
+    let (report, earlier) = (check(dir).ok()?, Workload::read(dir).ok()?);
+    let setup = &report.facts.setup;
+    let same_flags =
+        (setup.seed, setup.warm, setup.no_priorities) == (options.seed, options.warm, options.no_priorities);
+    (same_flags && earlier.topology == workload.topology && earlier.trace == workload.trace).then_some(report)
 }

@@ -56,6 +56,7 @@ impl ScenarioArguments {
             warm: self.warm,
             no_priorities: self.no_priorities,
             tun: transport.needs_tun(),
+            small_batches: transport == TransportName::Quic,
             lane_threads: 1,
             sleeping_hosts: false,
         }

@@ -20,7 +20,7 @@ use tonic::{Response, Status, body::Body};
 
 use crate::call::Call;
 use crate::lanes::{Lane, Lanes, answer};
-use crate::sockets::TcpSettings;
+use crate::sockets::{TcpSettings, tune_kernel};
 
 const METHOD: &str = "/lab.Host/Call";
 const ROW_HEADER: &str = "row";
@@ -58,6 +58,7 @@ impl Transport for Grpc {
     type Call = Call;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+        tune_kernel(plan)?;
         let lanes = Lanes::start(plan)?;
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();

@@ -10,7 +10,8 @@ use lanebreak_lab::{HostPlan, Request, Server, Transport};
 use quinn::rustls::RootCertStore;
 use quinn::rustls::pki_types::PrivatePkcs8KeyDer;
 use quinn::{
-    ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream,
+    ServerConfig, TransportConfig,
 };
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
@@ -25,10 +26,13 @@ const ED25519_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70
 const ETHERNET_MTU: u32 = 1_500;
 const IP_AND_UDP_HEADER_BYTES: u32 = 28;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// quinn's defaults suit the internet: 333 ms, 100 streams and a window of 1.25 MB.
+/// quinn's defaults suit the internet: 333 ms, 25 ms, 100 streams and a window of 1.25 MB.
 const INITIAL_RTT: Duration = Duration::from_micros(500);
+const ACK_DELAY: Duration = Duration::from_millis(1);
 const STREAMS: u32 = 4096;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// How many packets may go unacknowledged, by lane. Few acks spare the express thread; many steady bulk's window.
+const UNACKED_PACKETS: [u32; 2] = [10, 1];
 
 /// The connection to one lane of one peer, once there is one. Calls queue at the lock while it is opened.
 type Slot = Arc<tokio::sync::Mutex<Option<Connection>>>;
@@ -108,6 +112,9 @@ fn bind(plan: &HostPlan, lane: Lane) -> anyhow::Result<Endpoint> {
         .max_idle_timeout(None);
     transport.initial_rtt(INITIAL_RTT).max_concurrent_bidi_streams(STREAMS.into());
     transport.stream_receive_window(STREAM_WINDOW_BYTES.into());
+    let mut acks = AckFrequencyConfig::default();
+    acks.max_ack_delay(Some(ACK_DELAY)).ack_eliciting_threshold(UNACKED_PACKETS[lane as usize].into());
+    transport.ack_frequency_config(Some(acks));
     let transport = Arc::new(transport);
     let mut as_server = ServerConfig::with_single_cert(vec![certificate], key.into())?;
     as_server.transport_config(Arc::clone(&transport));

@@ -1,13 +1,31 @@
 //! The TCP sockets of `tcp`, `tcp-dscp` and `grpc`.
 
-use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::{fs, io};
 
+use anyhow::{Context, ensure};
+use lanebreak_lab::HostPlan;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Room for every other host to connect at once.
 const BACKLOG: u32 = 4096;
+
+/// What a data centre changes: heed ECN marks, and resend after milliseconds rather than a fifth of a second.
+const KERNEL_SETTINGS: [(&str, &str); 2] = [("tcp_ecn", "1"), ("tcp_rto_min_us", "1000")];
+
+/// Tunes TCP in this host's own network namespace. A setting that the kernel is too old to have is left out.
+pub fn tune_kernel(plan: &HostPlan) -> anyhow::Result<()> {
+    // On loopback the namespace would be the machine's.
+    ensure!(!plan.address().ip().is_loopback(), "TCP crosses the rack only on TUN ports");
+    for (name, value) in KERNEL_SETTINGS {
+        match fs::write(format!("/proc/sys/net/ipv4/{name}"), value) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            written => written.with_context(|| format!("cannot set {name} on a TUN port"))?,
+        }
+    }
+    Ok(())
+}
 
 /// How one lane's connections are set up. An accepted connection inherits this from its listener.
 #[derive(Clone, Copy, Debug)]

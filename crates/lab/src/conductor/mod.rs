@@ -33,6 +33,8 @@ pub struct Options {
     pub no_priorities: bool,
     /// Give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.
     pub tun: bool,
+    /// Whether the transport sends bulk in small batches, so that the switches need more threads to keep up.
+    pub small_batches: bool,
     /// How many threads each lane of a busy host has.
     pub lane_threads: usize,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
@@ -74,8 +76,8 @@ fn conduct(
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
     load.widen_busy_hosts(options.lane_threads);
-    if options.tun {
-        load.use_tun_ports();
+    if options.tun || options.small_batches {
+        load.widen_switches();
     }
     if options.sleeping_hosts {
         load.leave_out_hosts();

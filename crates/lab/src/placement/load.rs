@@ -14,8 +14,8 @@ const BUSY_BULK_SHARE: f64 = 0.2;
 /// A switch gets another express thread for each so many calls a second, and another bulk thread likewise.
 const CALLS_A_SWITCH_THREAD: f64 = 10_000.0;
 const GBPS_A_SWITCH_THREAD: f64 = 8.0;
-/// On TUN ports, the thread that delivers a packet also runs the receiving kernel's TCP.
-const GBPS_A_TUN_THREAD: f64 = 1.0;
+/// The same for traffic that is costly to relay.
+const COSTLY_GBPS_A_SWITCH_THREAD: f64 = 1.0;
 
 /// What passes through one host or switch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,9 +84,10 @@ impl Load {
         }
     }
 
-    /// Allows for what TUN ports cost the switches.
-    pub fn use_tun_ports(&mut self) {
-        self.gbps_a_switch_thread = GBPS_A_TUN_THREAD;
+    /// Allows for bulk that is costly to relay: on TUN ports, where a switch's thread also runs the receiving
+    /// kernel's TCP, or in small batches.
+    pub fn widen_switches(&mut self) {
+        self.gbps_a_switch_thread = COSTLY_GBPS_A_SWITCH_THREAD;
     }
 
     /// Gives each busy host so many threads in each lane.

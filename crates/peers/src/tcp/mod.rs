@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::call::Call;
 use crate::lanes::{Lane, Lanes};
-use crate::sockets::TcpSettings;
+use crate::sockets::{TcpSettings, tune_kernel};
 use frames::Outbox;
 
 /// Kernel TCP as most services run it: in one priority.
@@ -105,6 +105,7 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
     type Call = Call;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+        tune_kernel(plan)?;
         let lanes = Lanes::start(plan)?;
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
