@@ -54,12 +54,13 @@ impl Patience {
     /// `first` twice, then doubling. Later waits are spread, so that callers that lost together do not retry together.
     pub fn back_off(&mut self, first: Duration, tries: u32) -> Duration {
         if tries == 0 {
-            return first.min(MAX_BACKOFF);
+            return first;
         }
         self.jitter ^= self.jitter << 13;
         self.jitter ^= self.jitter >> 7;
         self.jitter ^= self.jitter << 17;
-        let wait = (first * (1 << (tries - 1).min(10))).min(MAX_BACKOFF);
+        // Asking more often than the path is known to answer would only lengthen its queue.
+        let wait = (first * (1 << (tries - 1).min(10))).min(MAX_BACKOFF.max(first));
         wait + wait * (self.jitter % 64) as u32 / 256
     }
 

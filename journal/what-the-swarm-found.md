@@ -1,0 +1,70 @@
+# What the swarm and the simulator found
+
+The protocol passed its own scripted tests, and `incast`, `steps`, `starve`, `crash` and `overload` at their first
+simulated run. The question was what it would do in worlds that nobody had thought of.
+
+## Asking for more than the promises
+
+The lab's checkers cannot tell a good protocol from one that fails every call. So the swarm also demands success
+of every call that has no excuse, and of fresh calls after the faults. That choice found everything below: in the
+first 60,000 seeds, no seed had a wrong byte, a second execution, a late end, a leak or a panic, and 62 failed for an
+error without a reason, or for a stall. No limit, seed or draw of the swarm was changed to make a seed pass.
+
+| After | Failures in seeds 0 to 59,999 |
+|---|---|
+| the protocol as first written | 62 |
+| forgiving the nudge pacer's old debt; holding probes back | 11 |
+| letting each answer release two held probes; backing off a fixed resend timer too | 3 |
+| slowing the copies of a response; a floor under the answer to loss | 1 |
+| stating the least nudge rate in bytes | 0 |
+
+**Stalls of a second on an idle link.** A receiver that was not told its link's rate measured it from the nudges
+alone, charged the next nudges at that trickle, and kept the debt when the rate rose. My first mend, a floor of 16
+packets in each cycle, made a new failure: with jumbo frames on 3 Mbit/s the floor was more than the link.
+
+**Collapse under its own probes.** Each call had its own timer, capped at 40 ms. Once a queue was longer than
+that, every call probed, every probe brought a whole head again, and the queue outlived the load by seconds. One
+seed resent 1,135 heads for 397 calls without losing a packet. Now a call holds its probe while earlier calls are
+being answered, and a silent server gets four probes and then one in each wait. That alone was too timid: after a
+real loss of hundreds of calls it mended only a few in each wait, and seed 26840 stalled for 613 ms. Letting each
+answer release two more probes mended it.
+
+**10% loss at a 7 ms round trip** shrank the budget until 3 MB could not cross a 4 Gbit/s link in time. Loss alone
+no longer slows a lane below 100 Mbit/s. Marks and delay still do.
+
+## A load that fits, and got errors
+
+The table of scenarios runs `mixed` on links of 0.5 Gbit/s, and it had 7 errors. My first guess was that I had
+scaled the scenario badly. But replaying the trace through a plain FIFO gave a longest backlog of 1.33 s, so the load
+fits, and the fault was the protocol's. There were two.
+
+Data at a low level waited behind higher levels, was taken for lost, and was granted again; the next grant went to
+the low level, and waited too. Stale copies filled the port.
+
+| `mixed` at 0.5 Gbit/s, seed 1 | Credit taken back | Drops | Errors |
+|---|---|---|---|
+| before | 21,343 | 3,501 | 7 |
+| close the lower levels when the existing test for starvation fires | 16,538 | 6,985 | 8 |
+| close them when credit is taken back while any higher granted data arrived | 624 | 0 | 7 |
+| or while a sibling lane has work, since its data cannot be seen | 56 | 0 | 4 |
+| lanes grow their budgets in proportion to their shares | not noted | 0 | 3 |
+| and shares follow deadlines as well as backlogs | not noted | 0 | 0 |
+
+The first try failed because the stale queue is not starved outright: it drains slowly, and its packets are
+dropped as duplicates before the receiver learns anything from them. With one lane thread the last four errors were
+gone, which pointed at the sharing between lanes. The cost of closing the lower levels is that mid-size messages
+share a queue with shards until the backlog clears. That cost has not been measured.
+
+## Can the swarm fail?
+
+Bugs planted one at a time, and how many of seeds 0 to 2,999 caught each:
+
+| Bug | Seeds | Caught as |
+|---|---|---|
+| a request's number is not marked | 655 | two executions |
+| a cancellation that overtakes its request is not remembered | 17 | "not executed", but it ran |
+| a lost session reports "not executed" | 67 | the same |
+| the checksum is ignored | 94 | wrong bytes |
+| a sender's path is never freed | 2,816 | state left over |
+| a long-silent session is trusted | 46 | an error without a reason |
+| the deadline is 1.99 s, on a slow clock | 44 | a late end |
