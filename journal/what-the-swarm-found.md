@@ -32,6 +32,11 @@ answer release two more probes mended it.
 **10% loss at a 7 ms round trip** shrank the budget until 3 MB could not cross a 4 Gbit/s link in time. Loss alone
 no longer slows a lane below 100 Mbit/s. Marks and delay still do.
 
+**Seed 130354**, in a longer run, was the collapse again, behind an uplink of 2.5 Mbit/s. Slowing unanswered nudges
+further took the queue from 1.07 to 0.92 MB, did not mend it, and was dropped. The cap of 40 ms between probes applied
+even to sessions that had measured a longer round trip; without it for those, the queue was 0.78 MB and the seed passed.
+On links this slow the margin is still thin.
+
 ## A load that fits, and got errors
 
 The table of scenarios runs `mixed` on links of 0.5 Gbit/s, and it had 7 errors. My first guess was that I had
@@ -68,3 +73,6 @@ Bugs planted one at a time, and how many of seeds 0 to 2,999 caught each:
 | a sender's path is never freed | 2,816 | state left over |
 | a long-silent session is trusted | 46 | an error without a reason |
 | the deadline is 1.99 s, on a slow clock | 44 | a late end |
+
+An eighth, never taking credit back, made a lane spin, and the swarm took minutes a seed to say so. A timer that stays
+due is now a failure of its own, and 29 of the first 100 seeds catch that bug.

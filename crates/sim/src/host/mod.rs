@@ -133,10 +133,9 @@ impl Machine {
         {
             return;
         }
-        let (Self { host, incarnation, running_since_ns, .. }, clock) =
-            (&*self, script.hosts[lane.host.index()].clock);
-        let (host, incarnation, running_since_ns, now) =
-            (*host, *incarnation, *running_since_ns, clock.read(now_ns));
+        let Self { host, incarnation, running_since_ns, .. } = *self;
+        let clock = script.hosts[host.index()].clock;
+        let now = clock.read(now_ns);
         let mut context = Context {
             host,
             incarnation,

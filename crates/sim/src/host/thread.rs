@@ -12,6 +12,8 @@ use crate::network::{Batch, LaneKind, Packet};
 
 /// The most batches that one turn reads, and the most that it sends.
 const BATCHES_PER_TURN: usize = 64;
+/// A turn fires a few dozen timers, and no lane has this many turns' worth.
+const MAX_OVERDUE_TURNS: u32 = 100_000;
 
 /// One of the protocol's state machines, with what drives it.
 pub(super) trait Lane {
@@ -52,6 +54,7 @@ pub(super) struct Thread {
     stage: Stage,
     socket: VecDeque<Packet>,
     socket_bytes: usize,
+    overdue_turns: u32,
     /// Reaches the link once its cost has been spent.
     leaving: Option<Batch>,
 }
@@ -109,12 +112,15 @@ impl Thread {
         }
         let has_more =
             std::mem::take(&mut self.stage) == Stage::Sending { batches: 0 } || !self.socket.is_empty();
-        // At least a nanosecond passes, so that a timer which stays due cannot stop the clock.
-        if has_more {
-            Some(context.now_ns)
-        } else {
-            lane.next_due_ns(context).map(|at_ns| at_ns.max(context.now_ns + 1))
-        }
+        if has_more { Some(context.now_ns) } else { self.rest(context.now_ns, lane.next_due_ns(context)) }
+    }
+
+    /// A timer that is due already gets another turn a nanosecond later, but not for ever.
+    fn rest(&mut self, now_ns: u64, due_ns: Option<u64>) -> Option<u64> {
+        self.overdue_turns =
+            if due_ns.is_some_and(|at_ns| at_ns <= now_ns) { self.overdue_turns + 1 } else { 0 };
+        assert!(self.overdue_turns < MAX_OVERDUE_TURNS, "a timer stays due, so a real lane would spin");
+        due_ns.map(|at_ns| at_ns.max(now_ns + 1))
     }
 
     /// Reads the turn's packets. Returns false if it must first spend the cost of a batch.

@@ -19,13 +19,13 @@ const RECOVERY_NS: u64 = SECOND;
 
 pub(super) fn breaches(universe: &Universe, history: &History) -> Vec<String> {
     let verdicts = promises::rules(&universe.workload, history).into_iter();
-    // A stall is owed to the lab's faults alone, and the checker knows nothing of one-way cuts.
-    let binds = |promise| promise != "Moves" || universe.one_way_cuts.is_empty() && is_light(universe);
+    let is_light = is_light(universe);
+    // The checker knows nothing of one-way cuts, and some links here are so slow that a queue is itself a stall.
+    let binds = |promise| promise != "Moves" || universe.one_way_cuts.is_empty() && is_light;
     let broken = verdicts.filter(|verdict| verdict.status == Status::Broken && binds(verdict.promise));
     let mut breaches =
         Vec::from_iter(broken.map(|verdict| format!("{}: {}", verdict.promise, verdict.detail)));
 
-    let is_light = is_light(universe);
     let calls = universe.workload.trace.iter().zip(&history.calls).enumerate();
     let mut wrong = calls.filter(|&(number, (row, call))| {
         let is_owed = || number >= universe.first_fresh_row || is_light && is_easy(row, universe);
