@@ -65,8 +65,12 @@ fn flood(packets: usize, gap: Duration, ammunition: Ammunition) -> Aftermath {
 fn attack(target: SocketAddr, packets: usize, gap: Duration, mut ammunition: Ammunition) -> (usize, usize) {
     let sockets: Vec<_> = (0..PORTS).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
     sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
-    let answers =
-        |socket: &UdpSocket| std::iter::from_fn(|| socket.recv(&mut [0; 2_000]).ok()).sum::<usize>();
+    // Another program may still be calling whoever had one of these ports before.
+    let is_answer = |&(_, from): &(usize, SocketAddr)| from == target || from == bulk_address(target);
+    let answers = |socket: &UdpSocket| {
+        let arrived = std::iter::from_fn(|| socket.recv_from(&mut [0; 2_000]).ok());
+        arrived.filter(is_answer).map(|(bytes, _)| bytes).sum::<usize>()
+    };
     let (mut sent_bytes, mut answered_bytes) = (0, 0);
     for round in 0..packets / sockets.len() {
         for socket in &sockets {
