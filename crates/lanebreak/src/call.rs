@@ -10,16 +10,16 @@ use bytes::Bytes;
 use tracing::Span;
 
 use crate::CallError;
-use crate::lane::{Command, Lanes};
+use crate::lane::Lanes;
 use crate::names::Name;
-use crate::slot::Slot;
+use crate::slot::{Slot, Taken};
 use crate::{spans, wait};
 
 /// A call under way. It is a future, on any executor, and can also be waited for without one.
 ///
 /// It goes on whether or not it is polled. Dropping it cancels it.
 pub struct Call<T = Bytes> {
-    slot: Arc<Slot>,
+    slot: Taken,
     lanes: Arc<Lanes>,
     /// Told of a failure, so that it is looked up again.
     name: Option<Arc<Name>>,
@@ -36,7 +36,15 @@ impl<T> Call<T> {
         name: Option<Arc<Name>>,
         output: fn(Bytes, &Slot) -> T,
     ) -> Self {
-        Self { slot, lanes, name, output, cancel_on_drop: true, taken: false, span: Span::none() }
+        Self {
+            slot: Taken::new(slot),
+            lanes,
+            name,
+            output,
+            cancel_on_drop: true,
+            taken: false,
+            span: Span::none(),
+        }
     }
 
     pub(crate) fn within(mut self, span: Span) -> Self {
@@ -68,10 +76,8 @@ impl<T> Call<T> {
 
     /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler ran.
     pub fn cancel(&self) {
-        if !self.slot.has_ended()
-            && let Some((shard, handle)) = self.slot.cancel()
-        {
-            self.lanes.command(shard, Command::Cancel(handle));
+        if !self.slot.has_ended() {
+            self.lanes.cancel(&self.slot);
         }
     }
 
@@ -90,10 +96,11 @@ impl<T> Call<T> {
     }
 
     pub(crate) fn poll_ended(&self, context: &mut Context<'_>) -> Poll<()> {
-        if !self.slot.has_ended() {
-            self.slot.waker.register(context.waker());
+        if self.slot.has_ended() || self.slot.watch(context.waker()) {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
         }
-        if self.slot.has_ended() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     pub(crate) fn lanes(&self) -> &Lanes {

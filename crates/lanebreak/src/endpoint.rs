@@ -94,7 +94,31 @@ impl Endpoint {
         &self,
         calls: impl IntoIterator<Item = (P, M, B)>,
     ) -> Step {
-        calls.into_iter().map(|(peer, method, request)| self.call(peer, method, request)).collect()
+        let lanes = &self.inner.lanes;
+        let calls = calls.into_iter();
+        // One delivery for each express thread: a mailbox that is being polled costs several cache misses an item.
+        let mut mail: Vec<_> = lanes
+            .shards
+            .iter()
+            .map(|_| Vec::with_capacity(calls.size_hint().0 / lanes.shards.len()))
+            .collect();
+        let start = |(peer, method, request): (P, M, B)| {
+            let (peer, call, slot) =
+                (peer.to_peer(), self.new_call(method.into(), request.into()), Slot::take());
+            let Peer::Address(address) = peer else {
+                return self.submit(peer, slot, Some(call), |response, _| response);
+            };
+            let span = spans::call(peer, &call);
+            if let Some((shard, command)) = lanes.prepare(address, Some(call), Ending::new(slot.clone())) {
+                mail[shard].push(command);
+            }
+            Call::new(slot, lanes.clone(), None, |response, _| response).within(span)
+        };
+        let step = calls.map(start).collect();
+        for (shard, commands) in mail.into_iter().enumerate().filter(|(_, commands)| !commands.is_empty()) {
+            lanes.command(shard, Command::Step(commands));
+        }
+        step
     }
 
     /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result, which

@@ -184,7 +184,13 @@ impl Name {
         drop(state);
         for Waiting { call, ending, .. } in waiting {
             match &chosen {
-                Ok(address) => lanes.submit(*address, call, ending),
+                Ok(address) => {
+                    let slot = ending.slot().clone();
+                    lanes.submit(*address, call, ending);
+                    if slot.is_cancelled() {
+                        lanes.cancel(&slot);
+                    }
+                }
                 Err(failure) => ending.end(Err(failure.clone())),
             }
         }

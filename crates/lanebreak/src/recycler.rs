@@ -4,32 +4,42 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 const MAX_KEPT: usize = 4_096;
+/// How many of the oldest cells to try before allocating.
+const TRIES: usize = 4;
 
+/// Only for types that hold nothing of note once their users have done.
 pub(crate) struct Recycler<T> {
-    /// Oldest first. Some are still in use.
-    lent: VecDeque<Arc<T>>,
+    /// Reset as they were given back. The memory is then in this core's cache, and taking one waits for no other.
+    clean: Vec<Arc<T>>,
+    /// Oldest first. Others may still hold them.
+    shared: VecDeque<Arc<T>>,
 }
 
 impl<T: Default> Recycler<T> {
     pub const fn new() -> Self {
-        Self { lent: VecDeque::new() }
+        Self { clean: Vec::new(), shared: VecDeque::new() }
     }
 
-    /// A cell in its default state. Only for types that hold nothing of note once their users have done.
+    /// A cell in its default state.
     pub fn take(&mut self) -> Arc<T> {
-        for _ in 0..self.lent.len().min(4) {
-            let free =
-                self.lent.front_mut().and_then(Arc::get_mut).map(|cell| *cell = T::default()).is_some();
-            self.lent.rotate_left(1);
-            if let Some(cell) = self.lent.back().filter(|_| free) {
-                return cell.clone();
+        for _ in 0..TRIES {
+            match self.clean.pop() {
+                Some(cell) => return cell,
+                None => self.shared.pop_front().map(|cell| self.give_back(cell)),
+            };
+        }
+        self.clean.pop().unwrap_or_default()
+    }
+
+    /// Keeps a cell for when nobody else holds it.
+    pub fn give_back(&mut self, mut cell: Arc<T>) {
+        match Arc::get_mut(&mut cell) {
+            Some(contents) if self.clean.len() < MAX_KEPT => {
+                *contents = T::default();
+                self.clean.push(cell);
             }
+            None if self.shared.len() < MAX_KEPT => self.shared.push_back(cell),
+            _ => {}
         }
-        if self.lent.len() == MAX_KEPT {
-            self.lent.pop_front();
-        }
-        let cell = Arc::<T>::default();
-        self.lent.push_back(cell.clone());
-        cell
     }
 }

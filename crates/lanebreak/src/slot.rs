@@ -5,43 +5,60 @@
 use std::any::Any;
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::ops::Deref;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::task::Waker;
 
 use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal};
+use lanebreak_proto::{Doubt, Failure, Refusal};
 
 use crate::CallError;
 use crate::recycler::Recycler;
 
+/// What a lane writes comes first, so that ending a call moves few cache lines between cores.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Slot {
     /// Until this is set only the lanes touch `contents`, and after it only the waiter.
     ended: AtomicBool,
     /// Nobody will take the contents.
     abandoned: AtomicBool,
     cancelled: AtomicBool,
+    /// Whether there has been a waker to wake.
+    watched: AtomicBool,
+    contents: Mutex<Contents>,
+    waker: AtomicWaker,
     /// Set once the peer's name, if any, is resolved.
     pub peer: OnceLock<SocketAddr>,
-    /// Which express thread has the call, and by what handle.
-    started: OnceLock<(usize, CallHandle)>,
-    contents: Mutex<Contents>,
-    pub waker: AtomicWaker,
 }
 
 #[derive(Default)]
 struct Contents {
-    result: Option<Result<Bytes, CallError>>,
+    result: Option<Result<Bytes, Box<Failure>>>,
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
 }
 
+thread_local!(static SLOTS: RefCell<Recycler<Slot>> = const { RefCell::new(Recycler::new()) });
+
 impl Slot {
     pub fn take() -> Arc<Self> {
-        thread_local!(static SLOTS: RefCell<Recycler<Slot>> = const { RefCell::new(Recycler::new()) });
         SLOTS.try_with(|slots| slots.borrow_mut().take()).unwrap_or_default()
+    }
+
+    /// Tells this slot from every other that is in use.
+    pub fn key(self: &Arc<Self>) -> usize {
+        Arc::as_ptr(self).addr()
+    }
+
+    /// Has `waker` woken when the call ends. Returns whether it has already.
+    pub fn watch(&self, waker: &Waker) -> bool {
+        self.waker.register(waker);
+        self.watched.store(true, SeqCst);
+        self.ended.load(SeqCst)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -49,7 +66,8 @@ impl Slot {
     }
 
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {
-        self.has_ended().then(|| self.contents().result.take())?
+        let result = self.has_ended().then(|| self.contents().result.take())??;
+        Some(result.map_err(|failure| CallError { peer: self.peer.get().copied(), failure: *failure }))
     }
 
     /// A buffer that is filled just after its call has failed is dropped here.
@@ -64,22 +82,15 @@ impl Slot {
         self.contents().buffer.take()
     }
 
-    /// Asks that the call stop. Returns where to say so, unless the lane has yet to see the call and will find out then.
-    pub fn cancel(&self) -> Option<(usize, CallHandle)> {
+    /// Notes that the call should stop. Returns its peer, unless that is yet to be resolved.
+    pub fn cancel(&self) -> Option<SocketAddr> {
         self.cancelled.store(true, SeqCst);
         std::sync::atomic::fence(SeqCst);
-        self.started.get().copied()
+        self.peer.get().copied()
     }
 
     pub fn is_cancelled(&self) -> bool {
         self.cancelled.load(SeqCst)
-    }
-
-    /// The lane has the call. Returns whether it was cancelled meanwhile.
-    pub fn start(&self, shard: usize, handle: CallHandle) -> bool {
-        let _ = self.started.set((shard, handle));
-        std::sync::atomic::fence(SeqCst);
-        self.is_cancelled()
     }
 
     /// The waiter has gone. Whichever side is last empties the slot, which may not be used again for a long time.
@@ -101,14 +112,45 @@ impl Slot {
     }
 }
 
+/// The waiter's hold on a slot, which goes back to the thread's stock when this is dropped.
+pub(crate) struct Taken(Option<Arc<Slot>>);
+
+impl Taken {
+    pub fn new(slot: Arc<Slot>) -> Self {
+        Self(Some(slot))
+    }
+}
+
+impl Deref for Taken {
+    type Target = Arc<Slot>;
+
+    fn deref(&self) -> &Arc<Slot> {
+        self.0.as_ref().expect("it is held until this is dropped")
+    }
+}
+
+impl Drop for Taken {
+    fn drop(&mut self) {
+        // While the thread ends there is nowhere to keep it.
+        let _ = SLOTS.try_with(|slots| self.0.take().map(|slot| slots.borrow_mut().give_back(slot)));
+    }
+}
+
 /// The duty to end one call.
 pub(crate) struct Ending {
     slot: Arc<Slot>,
+    /// The protocol has the call, so it may have left.
+    started: bool,
 }
 
 impl Ending {
     pub fn new(slot: Arc<Slot>) -> Self {
-        Self { slot }
+        Self { slot, started: false }
+    }
+
+    pub fn started(mut self) -> Self {
+        self.started = true;
+        self
     }
 
     pub fn slot(&self) -> &Arc<Slot> {
@@ -127,23 +169,24 @@ impl Ending {
     fn fill(&self, result: Result<Bytes, Failure>) {
         let mut contents = self.slot.contents();
         contents.buffer.take_if(|_| result.is_err());
-        let peer = self.slot.peer.get().copied();
-        contents.result = Some(result.map_err(|failure| CallError { peer, failure }));
+        contents.result = Some(result.map_err(Box::new));
         drop(contents);
         self.slot.ended.store(true, SeqCst);
         if self.slot.abandoned.load(SeqCst) {
             self.slot.empty();
         }
-        self.slot.waker.wake();
+        if self.slot.watched.load(SeqCst) {
+            self.slot.waker.wake();
+        }
     }
 }
 
 impl Drop for Ending {
     fn drop(&mut self) {
         if !self.slot.has_ended() {
-            self.fill(Err(match self.slot.started.get() {
-                Some(_) => Failure::Unknown(Doubt::Closed),
-                None => Failure::NotExecuted(Refusal::Closed),
+            self.fill(Err(match self.started {
+                true => Failure::Unknown(Doubt::Closed),
+                false => Failure::NotExecuted(Refusal::Closed),
             }));
         }
     }

@@ -7,16 +7,17 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lanebreak_proto::{
-    Answer, CallHandle, Event, Express, Failure, Key, Keys, Method, NewCall, Refusal, RequestId, Time,
-    ToExpress,
+    Answer, CallHandle, Event, Express, Failure, Key, Keys, Method, NewCall, RequestId, Time, ToExpress,
 };
 use lanebreak_udp::{Inbox, Socket};
+
+use rustc_hash::FxHashMap;
 
 use super::wire::Wire;
 use super::{Lanes, Shard};
 use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
-use crate::slot::Ending;
+use crate::slot::{Ending, Slot};
 use crate::{Handler, Lane, Stats};
 
 const COMMANDS_PER_TURN: usize = 128;
@@ -32,7 +33,9 @@ const LINGER: Duration = Duration::from_millis(50);
 pub(crate) enum Command {
     Call(NewCall, Ending),
     Connect(SocketAddr, Ending),
-    Cancel(CallHandle),
+    /// Calls that were made together.
+    Step(Vec<Command>),
+    Cancel(Arc<Slot>),
     Answer(RequestId, Answer),
     FromBulk(ToExpress),
     Route(Method, Handler),
@@ -44,6 +47,8 @@ pub(super) struct ExpressLane {
     lanes: Arc<Lanes>,
     index: usize,
     express: Express<Ending>,
+    /// Our calls, by the keys of their slots. Kept here so that starting a call touches nothing that its caller does.
+    handles: FxHashMap<usize, CallHandle>,
     dispatcher: Dispatcher,
     meter: Meter,
     wire: Wire,
@@ -63,6 +68,7 @@ impl ExpressLane {
             wire: Wire::new(socket, settings.dscp, settings.express_polling),
             lanes,
             index,
+            handles: FxHashMap::default(),
             wire_bytes: 0,
             draining: Vec::new(),
             drained_at: Time(0),
@@ -133,12 +139,20 @@ impl ExpressLane {
         match command {
             Command::Call(call, ending) => {
                 self.meter.call_began(&call, &ending);
-                self.start(now, ending, |express, ending| express.call(now, call, ending))
+                self.start(ending, |express, ending| express.call(now, call, ending))
             }
             Command::Connect(peer, ending) => {
-                self.start(now, ending, |express, ending| express.connect(now, peer, ending))
+                self.start(ending, |express, ending| express.connect(now, peer, ending))
             }
-            Command::Cancel(call) => self.express.cancel(now, call),
+            Command::Step(calls) => {
+                warm(&calls);
+                calls.into_iter().for_each(|call| self.obey(now, call));
+            }
+            Command::Cancel(slot) => {
+                if let Some(&call) = self.handles.get(&slot.key()) {
+                    self.express.cancel(now, call);
+                }
+            }
             Command::Answer(id, answer) => {
                 self.dispatcher.answered(id);
                 self.answer(now, id, answer);
@@ -154,20 +168,9 @@ impl ExpressLane {
         }
     }
 
-    fn start(
-        &mut self,
-        now: Time,
-        ending: Ending,
-        begin: impl FnOnce(&mut Express<Ending>, Ending) -> CallHandle,
-    ) {
-        let slot = ending.slot().clone();
-        if slot.is_cancelled() {
-            return self.end(ending, Err(Failure::NotExecuted(Refusal::Cancelled)));
-        }
-        let handle = begin(&mut self.express, ending);
-        if slot.start(self.index, handle) {
-            self.express.cancel(now, handle);
-        }
+    fn start(&mut self, ending: Ending, begin: impl FnOnce(&mut Express<Ending>, Ending) -> CallHandle) {
+        let key = ending.slot().key();
+        self.handles.insert(key, begin(&mut self.express, ending.started()));
     }
 
     /// Acts on all that the protocol has to say, and sends all that it has to send.
@@ -224,6 +227,7 @@ impl ExpressLane {
     }
 
     fn end(&mut self, ending: Ending, result: Result<Bytes, Failure>) {
+        self.handles.remove(&ending.slot().key());
         self.meter.call_ended(&ending, &result);
         ending.end(result);
     }
@@ -243,6 +247,18 @@ impl ExpressLane {
             self.draining.drain(..).for_each(|ending| ending.end(Ok(Bytes::new())));
         }
     }
+}
+
+/// Reads the short requests of a step once. Their cache misses then overlap, instead of stalling each seal in turn.
+fn warm(calls: &[Command]) {
+    const LINE_BYTES: usize = 64;
+    const MOST_BYTES: usize = 2_048;
+    let bodies = calls
+        .iter()
+        .filter_map(|call| if let Command::Call(call, _) = call { Some(&call.body) } else { None });
+    let lines =
+        bodies.take(COMMANDS_PER_TURN).flat_map(|body| body.iter().take(MOST_BYTES).step_by(LINE_BYTES));
+    std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
 }
 
 /// The kernel stamps a packet by the wall clock, which can be stepped, so it is believed only up to `at_most`.

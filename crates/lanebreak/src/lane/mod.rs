@@ -29,7 +29,7 @@ use crate::memory::{Pool, Shelves};
 use crate::metrics::Latencies;
 use crate::names::unresolved;
 use crate::serve::{Queue, Routes};
-use crate::slot::Ending;
+use crate::slot::{Ending, Slot};
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
@@ -73,20 +73,40 @@ impl Shard {
 
 impl Lanes {
     /// Hands a call, or with `None` the wish for a session, to the thread that serves `peer`.
-    pub fn submit(&self, mut peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
+    pub fn submit(&self, peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
+        if let Some((shard, command)) = self.prepare(peer, call, ending) {
+            self.command(shard, command);
+        }
+    }
+
+    /// What [`Self::submit`] would say, and to which shard. `None` if the call has failed already.
+    pub fn prepare(
+        &self,
+        mut peer: SocketAddr,
+        call: Option<NewCall>,
+        ending: Ending,
+    ) -> Option<(usize, Command)> {
         peer.set_ip(peer.ip().to_canonical());
         let ending = ending.addressed_to(peer);
         if !self.can_reach(peer) {
-            return ending.end(Err(unresolved(
+            ending.end(Err(unresolved(
                 &peer.to_string(),
                 &format!("it cannot be called from {}", self.address),
             )));
+            return None;
         }
         let command = match call {
             Some(call) => Command::Call(NewCall { peer, ..call }, ending),
             None => Command::Connect(peer, ending),
         };
-        self.command(lanebreak_udp::shard_of(peer, self.shards.len()), command);
+        Some((lanebreak_udp::shard_of(peer, self.shards.len()), command))
+    }
+
+    /// Asks that a call stop. One that waits for its peer's name is stopped by whoever looks that up.
+    pub fn cancel(&self, slot: &Arc<Slot>) {
+        if let Some(peer) = slot.cancel() {
+            self.command(lanebreak_udp::shard_of(peer, self.shards.len()), Command::Cancel(slot.clone()));
+        }
     }
 
     pub fn can_reach(&self, peer: SocketAddr) -> bool {

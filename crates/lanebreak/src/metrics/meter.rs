@@ -65,14 +65,14 @@ impl Meter {
     pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
         if self.latencies.wanted.load(Relaxed) {
             let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
-            self.calls.insert(key(ending), Begun { at: call.issued, bytes });
+            self.calls.insert(ending.slot().key(), Begun { at: call.issued, bytes });
         }
     }
 
     #[inline]
     pub fn call_ended(&mut self, ending: &Ending, result: &Result<Bytes, Failure>) {
         if !self.calls.is_empty()
-            && let Some(begun) = self.calls.remove(&key(ending))
+            && let Some(begun) = self.calls.remove(&ending.slot().key())
         {
             begun.count(&self.latencies.calls, self.clock.now(), result.as_ref().ok());
         }
@@ -94,10 +94,6 @@ impl Meter {
             begun.count(&self.latencies.handlers, now, response);
         }
     }
-}
-
-fn key(ending: &Ending) -> usize {
-    Arc::as_ptr(ending.slot()).addr()
 }
 
 impl Begun {

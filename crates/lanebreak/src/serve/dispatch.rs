@@ -179,6 +179,7 @@ impl Dispatcher {
         }
 
         let cancellation = self.cancellations.take();
+        self.cancellations.give_back(cancellation.clone());
         self.unanswered.insert(id, cancellation.clone());
         request.cancellation = Some(cancellation.clone());
         // If the job is dropped unstarted, its runtime has shut down.

@@ -150,10 +150,8 @@ impl Incoming {
         self.buffer[piece.offset..end].copy_from_slice(data);
         self.have.insert(range);
         self.progress_at = now;
-        let whole_head = self
-            .have
-            .covers(&(0..self.head_bytes as u64))
-            .then(|| pool.lend(std::mem::take(&mut self.buffer)));
+        let whole_head =
+            self.have.covers(&(0..self.head_bytes as u64)).then(|| std::mem::take(&mut self.buffer).freeze());
         Ok(Progress { waited, whole_head })
     }
 }

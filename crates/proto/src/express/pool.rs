@@ -22,8 +22,19 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// An empty buffer with room for `bytes`.
+    /// An empty buffer with room for `bytes`, which is not zero. Fill it, and freeze it.
     pub fn take(&mut self, bytes: usize) -> BytesMut {
+        let mut handle = self.reclaim(bytes);
+        // Split before it is filled: counting the reference would otherwise wait for every byte to be stored.
+        let buffer = handle.split_off(0);
+        let (lent, capacity) = self.class(bytes);
+        if lent.len() * capacity < CLASS_BYTES {
+            lent.push_back(handle);
+        }
+        buffer
+    }
+
+    fn reclaim(&mut self, bytes: usize) -> BytesMut {
         let (lent, capacity) = self.class(bytes);
         for _ in 0..lent.len().min(TRIES) {
             let Some(mut buffer) = lent.pop_front() else { break };
@@ -37,23 +48,13 @@ impl Pool {
         BytesMut::with_capacity(capacity)
     }
 
-    /// Turns a buffer from [`Self::take`], filled with the bytes that were asked for, into a message.
-    pub fn lend(&mut self, mut buffer: BytesMut) -> Bytes {
-        let message = buffer.split().freeze();
-        let (lent, capacity) = self.class(message.len());
-        if lent.len() * capacity < CLASS_BYTES {
-            lent.push_back(buffer);
-        }
-        message
-    }
-
     pub fn copy(&mut self, data: &[u8]) -> Bytes {
         if data.is_empty() {
             return Bytes::new();
         }
         let mut buffer = self.take(data.len());
         buffer.extend_from_slice(data);
-        self.lend(buffer)
+        buffer.freeze()
     }
 
     fn class(&mut self, bytes: usize) -> (&mut VecDeque<BytesMut>, usize) {
