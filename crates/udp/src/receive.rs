@@ -1,4 +1,7 @@
 //! Receiving: many batches in one system call, into memory that is allocated once.
+//!
+//! The calls are made directly. The C library's wrappers make each a point at which a thread can be cancelled,
+//! which took a tenth of a polling thread's time.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -21,6 +24,7 @@ pub struct Inbox {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
     filled: usize,
+    asked: usize,
 }
 
 struct Slot {
@@ -91,7 +95,13 @@ impl Inbox {
             bytes: vec![0; slots * SLOT_BYTES],
             slots: (0..slots).map(|_| Slot::new()).collect(),
             filled: 0,
+            asked: 1,
         }
+    }
+
+    /// Whether the last receive took all that the socket had.
+    pub fn emptied_socket(&self) -> bool {
+        self.filled < self.asked
     }
 
     /// The batches of the last receive, in order of arrival.
@@ -102,18 +112,24 @@ impl Inbox {
 }
 
 impl Socket {
-    /// Replaces the contents of `inbox` with what has arrived, and returns the number of batches: 0 if none.
+    /// Replaces the contents of `inbox` with some of what has arrived, and returns the number of batches: 0 if none.
     pub fn receive(&self, inbox: &mut Inbox) -> io::Result<usize> {
-        inbox.filled = 0;
+        // After a poll that found nothing, the next batch is most likely alone. Asking for more would delay it by
+        // a second attempt, and every empty poll by making the headers.
+        inbox.asked = if std::mem::take(&mut inbox.filled) == 0 { 1 } else { inbox.slots.len() };
+        if inbox.asked == 1 {
+            inbox.filled = self.receive_one(&mut inbox.slots[0], &mut inbox.bytes[..SLOT_BYTES])?.into();
+            return Ok(inbox.filled);
+        }
         let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; MAX_SLOTS];
         let rooms = inbox.slots.iter_mut().zip(inbox.bytes.chunks_exact_mut(SLOT_BYTES));
         for (header, (slot, bytes)) in headers.iter_mut().zip(rooms) {
             header.write(libc::mmsghdr { msg_hdr: slot.header(bytes), msg_len: 0 });
         }
-        let (fd, slots) = (self.inner.as_raw_fd(), inbox.slots.len() as _);
+        let (fd, slots) = (self.inner.as_raw_fd(), inbox.slots.len());
         // SAFETY: the first `slots` headers are written, and each points at parts of `inbox` of its own.
         let result =
-            unsafe { libc::recvmmsg(fd, headers.as_mut_ptr().cast(), slots, 0, std::ptr::null_mut()) };
+            unsafe { libc::syscall(libc::SYS_recvmmsg, fd, headers.as_mut_ptr(), slots, 0, 0_usize) };
         inbox.filled = unless_empty(check(result))?.unwrap_or(0) as usize;
         for (slot, header) in inbox.slots[..inbox.filled].iter_mut().zip(&headers) {
             // SAFETY: there is a written header for every slot.
@@ -126,13 +142,16 @@ impl Socket {
     /// Receives one batch into memory that the caller can keep. Under 64 KiB of it may cut the batch short.
     pub fn receive_into<'a>(&self, bytes: &'a mut [u8]) -> io::Result<Option<Batch<'a>>> {
         let mut slot = Slot::new();
+        Ok(self.receive_one(&mut slot, bytes)?.then(|| slot.batch(bytes)))
+    }
+
+    /// Returns whether there was a batch.
+    fn receive_one(&self, slot: &mut Slot, bytes: &mut [u8]) -> io::Result<bool> {
         let mut header = slot.header(bytes);
         // SAFETY: `header` points at `slot` and `bytes`, which outlive the call.
-        let result = unsafe { libc::recvmsg(self.inner.as_raw_fd(), &mut header, 0) };
-        Ok(unless_empty(check(result))?.map(|length| {
-            slot.note_lengths(&header, length as usize);
-            slot.batch(bytes)
-        }))
+        let result = unsafe { libc::syscall(libc::SYS_recvmsg, self.inner.as_raw_fd(), &raw mut header, 0) };
+        let length = unless_empty(check(result))?;
+        Ok(length.inspect(|&length| slot.note_lengths(&header, length as usize)).is_some())
     }
 }
 

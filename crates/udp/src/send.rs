@@ -63,6 +63,7 @@ impl Socket {
         let mut ancillary = Ancillary::for_sending(envelope, bytes.len());
         let header = message_header(&mut address, &mut buffer, &mut ancillary.bytes[..ancillary.length]);
         // SAFETY: all that `header` points at outlives the call, and the kernel only reads it.
-        check(unsafe { libc::sendmsg(self.inner.as_raw_fd(), &header, 0) }).map(drop)
+        check(unsafe { libc::syscall(libc::SYS_sendmsg, self.inner.as_raw_fd(), &raw const header, 0) })
+            .map(drop)
     }
 }

@@ -60,7 +60,7 @@ impl BulkLane {
                     self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
                 }
             }
-            let grace = if batches < BATCHES_PER_TURN { Duration::ZERO } else { MAX_TIMER_DELAY };
+            let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
             if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {
                 self.bulk.handle_timeout(began);
                 self.wire.changed(now);

@@ -103,10 +103,10 @@ impl ExpressLane {
                 self.flush(shard);
                 worked = true;
             }
-            if batches < BATCHES_PER_TURN {
+            if inbox.emptied_socket() {
                 emptied_at = now;
             }
-            let grace = if batches < BATCHES_PER_TURN { Duration::ZERO } else { MAX_TIMER_DELAY };
+            let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
             if self.express.poll_timeout().is_some_and(|at| now >= at + grace) {
                 self.express.handle_timeout(now);
                 self.flush(shard);
