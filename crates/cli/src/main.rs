@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod compare;
 mod cp;
+mod doctor;
 mod host;
 mod interrupt;
 mod keys;
@@ -56,6 +57,8 @@ enum Command {
     Serve(serve::Arguments),
     /// Time calls to any running endpoint
     Ping(ping::Arguments),
+    /// Examine the path to any running endpoint, and say what to change
+    Doctor(doctor::Arguments),
     #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
     LabChild(lab_child::Arguments),
 }
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Command::Compare(arguments) => arguments.run(),
         Command::Cp(arguments) => arguments.run(),
         Command::Serve(arguments) => arguments.run(),
+        Command::Doctor(arguments) => arguments.run(),
         Command::Ping(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),
     };

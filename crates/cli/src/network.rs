@@ -1,6 +1,6 @@
 //! The settings of every command that talks to other hosts.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::Context;
 use lanebreak::{Builder, Endpoint};
@@ -67,9 +67,18 @@ impl ClientArguments {
     }
 
     pub fn bind(&self, builder: Builder, peer: SocketAddr) -> anyhow::Result<Endpoint> {
-        let any = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        Ok(builder.bind(self.bind.unwrap_or(SocketAddr::new(any, 0)))?)
+        Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?)
     }
+}
+
+/// An address on the interface that leads to `peer`, so that the endpoint takes its MTU and rate. Sends nothing.
+fn facing(peer: SocketAddr) -> anyhow::Result<SocketAddr> {
+    let any = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind(SocketAddr::new(any, 0))?;
+    socket.connect(peer).with_context(|| format!("this host has no route to {peer}"))?;
+    let mut address = socket.local_addr()?;
+    address.set_port(0);
+    Ok(address)
 }
 
 /// The address of `HOST:PORT`: IPv4 if it has both, as the library chooses.

@@ -1,0 +1,119 @@
+//! `lanebreak doctor`: examines the path to a running endpoint, and says in plain words what to change.
+//!
+//! Each check opens an endpoint of its own with one setting changed, and sees what gets through.
+
+mod hosts;
+mod path;
+mod priorities;
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use lanebreak::diagnosis::Inspection;
+use lanebreak::{Builder, CallError, Endpoint};
+
+use crate::network::{ClientArguments, resolve};
+
+/// What has not come back by then is taken for blocked.
+const PATIENCE: Duration = Duration::from_millis(700);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Any running endpoint
+    #[arg(value_name = "HOST:PORT")]
+    peer: String,
+    /// Skip the check of priorities, which fills the link to the peer for a second
+    #[arg(long)]
+    gentle: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut patient =
+            Patient { peer: resolve(&self.peer)?, client: &self.client, mtu: None, broken: false };
+        patient.examine(self.gentle)?;
+        Ok(if patient.broken { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    }
+}
+
+struct Patient<'a> {
+    peer: SocketAddr,
+    client: &'a ClientArguments,
+    /// The largest packet known to get through.
+    mtu: Option<usize>,
+    broken: bool,
+}
+
+impl Patient<'_> {
+    fn examine(&mut self, gentle: bool) -> anyhow::Result<()> {
+        let settings = self.inspect(|builder| builder, 0)?;
+        self.say("key", path::key(&settings, self.client.network.has_keys()));
+        let Ok(settings) = settings else { return Ok(()) };
+        self.say("ports", path::ports(self)?);
+        if self.broken {
+            return Ok(());
+        }
+        let (finding, mtu) = path::mtu(self, &settings)?;
+        self.say("MTU", finding);
+        self.mtu = Some(mtu);
+
+        let seen = self.inspect(|builder| builder, 500_000)??;
+        self.say("DSCP out", priorities::marks_out(self, settings.ours.dscp)?);
+        self.say("DSCP back", priorities::marks_back(&seen));
+        if !gentle {
+            self.say("priority", priorities::effect(self, settings.ours.dscp)?);
+        }
+        for (host, view) in [("this host", &seen.ours), ("the peer", &seen.theirs)] {
+            self.say("offloads", hosts::offloads(host, view));
+            self.say("buffers", hosts::buffers(host, view));
+            self.say("link", hosts::link(host, view));
+        }
+        Ok(())
+    }
+
+    fn say(&mut self, subject: &str, finding: Finding) {
+        self.broken |= matches!(finding, Finding::Broken(_));
+        println!("{subject:10}{finding}");
+    }
+
+    fn endpoint(&self, change: impl FnOnce(Builder) -> Builder) -> anyhow::Result<Endpoint> {
+        let builder = self.mtu.into_iter().fold(self.client.network.builder()?, Builder::mtu);
+        self.client.bind(change(builder), self.peer)
+    }
+
+    /// What both ends see of a ping of this length.
+    fn inspect(
+        &self,
+        change: impl FnOnce(Builder) -> Builder,
+        bytes: usize,
+    ) -> anyhow::Result<Result<Inspection, CallError>> {
+        let endpoint = self.endpoint(change)?;
+        Ok(endpoint.inspect(self.peer, || endpoint.ping(self.peer, vec![0; bytes]).wait().map(drop)))
+    }
+}
+
+enum Finding {
+    Good(String),
+    /// It could not be told.
+    Unclear(String),
+    /// Calls work, but slower than they could.
+    Poor(String),
+    /// Some calls fail.
+    Broken(String),
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (word, text) = match self {
+            Self::Good(text) => ("ok", text),
+            Self::Unclear(text) => ("unclear", text),
+            Self::Poor(text) => ("poor", text),
+            Self::Broken(text) => ("BROKEN", text),
+        };
+        write!(f, "{word:9}{text}")
+    }
+}
