@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll
     #[arg(long)]
     sleeping_hosts: bool,
+    /// Write the start of every delivered packet to DIR/rack-R-start-N.pcap. It slows the switches
+    #[arg(long)]
+    pcap: bool,
 }
 
 impl Arguments {
@@ -36,6 +39,7 @@ impl Arguments {
             tun: usual.tun || self.tun,
             lane_threads: self.lane_threads.into(),
             sleeping_hosts: self.sleeping_hosts,
+            pcap_folder: self.pcap.then(|| dir.clone()),
             ..usual
         };
         let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
@@ -59,6 +63,7 @@ impl ScenarioArguments {
             small_batches: transport == TransportName::Quic,
             lane_threads: 1,
             sleeping_hosts: false,
+            pcap_folder: None,
         }
     }
 }

@@ -38,7 +38,7 @@ impl Cluster {
         let reserve = if options.tun { AddressPlan::reserve_tun } else { AddressPlan::reserve };
         let (addresses, ports) = reserve(fabric(&workload.topology, !options.no_priorities))?;
         let racks = 0..addresses.fabric().racks;
-        let switches = racks.map(|rack| Switch::start(&addresses, rack, options.seed, load, placement));
+        let switches = racks.map(|rack| Switch::start(&addresses, rack, options, load, placement));
         let switches = switches.collect::<io::Result<_>>()?;
 
         let mut secret = [0; 32];

@@ -8,6 +8,7 @@ mod hosts;
 mod session;
 mod switches;
 
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use std::{fmt, io, panic, thread};
@@ -39,6 +40,8 @@ pub struct Options {
     pub lane_threads: usize,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
     pub sleeping_hosts: bool,
+    /// Where each switch writes a capture of the packets that it delivers.
+    pub pcap_folder: Option<PathBuf>,
 }
 
 /// The error of a run that was asked to stop. All its processes have ended.

@@ -9,6 +9,7 @@ use anyhow::bail;
 use lanebreak_switch::{self as switch, AddressPlan, Config, Panel, Threads};
 use rustix::process::Signal;
 
+use super::Options;
 use crate::child::{Child, Part, SwitchPlan};
 use crate::ledger::anonymous_file;
 use crate::placement::{Load, Placement, Seat, Thread, Waiting, waiting_of};
@@ -28,14 +29,15 @@ impl Switch {
     pub fn start(
         addresses: &AddressPlan,
         rack: usize,
-        seed: u64,
+        options: &Options,
         load: &Load,
         placement: &Placement,
     ) -> io::Result<Self> {
         let express = placement.lane_seats(Thread::SwitchExpress, rack, load.switch_express_threads(rack));
         let bulk = placement.lane_seats(Thread::SwitchBulk, rack, load.switch_bulk_threads(rack));
         let config = Config {
-            seed,
+            seed: options.seed,
+            pcap_folder: options.pcap_folder.clone(),
             express: threads(&express),
             bulk: threads(&bulk),
             ..Config::new(addresses.clone(), rack, path_of(&io::stdin()))

@@ -1,0 +1,120 @@
+-- Names Lanebreak's packets, and shows the fields that are not encrypted. docs/protocol.md is the specification.
+--
+-- Copy it to ~/.local/lib/wireshark/plugins/, or give tshark `-X lua_script:lanebreak.lua`.
+-- It takes ports 7400 and 7401, and guesses at others from a packet's first byte and length.
+
+local lanebreak = Proto("lanebreak", "Lanebreak")
+
+local TRAILER = 16
+
+-- Every field: its name after "lanebreak.", its length in bytes, and how to show it.
+local fields, sizes = {}, {}
+local function field(name, bytes, kind, label, ...)
+    sizes[name] = bytes
+    fields[name] = ProtoField[kind]("lanebreak." .. name, label, ...)
+end
+field("version", 1, "uint8", "Wire version")
+field("nonce", 16, "bytes", "Nonce")
+field("key", 4, "uint32", "Key ID (0 for none)", base.HEX)
+field("sent_at", 8, "uint64", "Caller's clock")
+field("previous", 8, "uint64", "Previous session", base.HEX)
+field("session", 8, "uint64", "Session", base.HEX)
+field("incarnation", 16, "bytes", "Server's incarnation")
+field("packet_bytes", 2, "uint16", "Largest packet")
+field("short_bytes", 2, "uint16", "Longest message without a grant")
+field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
+field("cutoff", 2, "uint16", "Priority cutoff")
+field("padding", 12, "bytes", "Padding")
+field("number", 8, "uint64", "Packet number")
+field("priority", 0, "uint8", "Priority", base.DEC, nil, 0x07)
+field("nudge", 0, "bool", "Nudge", 8, nil, 0x08)
+field("busy", 1, "bool", "Sender is busy", 8, nil, 0x10)
+field("tag", 8, "uint64", "Message tag", base.HEX)
+field("grant", 4, "uint32", "Grant")
+field("chunk", 4, "uint32", "Chunk")
+field("held_us", 2, "uint16", "Grant held (us)")
+field("body", 0, "bytes", "Sealed body")
+field("trailer", TRAILER, "bytes", "Trailer")
+
+-- Each kind of packet: its name, its fields in order, the length of its sealed body if it has a trailer, and the
+-- fields that go in its summary. The three flags of a bulk packet share one byte.
+local ANY = -1
+local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
+local BULK = "priority nudge busy tag grant chunk held_us"
+local kinds = {
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " padding", 0, "version key" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS, 0, "session" },
+    [0x03] = { "Reject", "version nonce", nil, "version" },
+    [0x04] = { "Reset", "session", nil, "session" },
+    [0x05] = { "From caller", "session number", ANY, "session number" },
+    [0x06] = { "From server", "session number", ANY, "session number" },
+    [0x10] = { "Grant", BULK, 16, "tag grant chunk priority" },
+    [0x11] = { "Done", BULK, 0, "tag" },
+    [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },
+    [0x13] = { "Busy", BULK, 0, "tag grant" },
+    [0x14] = { "Ready", BULK, 0, "tag grant" },
+}
+
+local names = {}
+for code, kind in pairs(kinds) do
+    names[code] = kind[1]
+    kind.header_bytes = 1
+    for name in kind[2]:gmatch("%S+") do
+        kind.header_bytes = kind.header_bytes + sizes[name]
+    end
+end
+field("kind", 1, "uint8", "Kind", base.HEX, names)
+lanebreak.fields = fields
+
+-- The packet's kind, if its length suits that. A capture may hold only a packet's start.
+local function kind_of(packet)
+    local kind = packet:len() > 0 and kinds[packet(0, 1):uint()]
+    if not kind or packet:len() < kind.header_bytes then
+        return nil
+    end
+    local rest, body = packet:reported_len() - kind.header_bytes, kind[3]
+    local fits = (body == nil and rest == 0) or (body == ANY and rest > TRAILER) or (body and rest == body + TRAILER)
+    return fits and kind or nil
+end
+
+local function summarize(name, range)
+    if name == "session" or name == "tag" or name == "key" then
+        return range:bytes():tohex(true)
+    end
+    return name == "priority" and range:bitfield(5, 3) or tostring(range:uint64())
+end
+
+function lanebreak.dissector(packet, info, root)
+    local kind = kind_of(packet)
+    if not kind then
+        return 0
+    end
+    local tree = root:add(lanebreak, packet(), "Lanebreak, " .. kind[1])
+    tree:add(fields.kind, packet(0, 1))
+    local at, ranges = 1, {}
+    for name in kind[2]:gmatch("%S+") do
+        ranges[name] = packet(at, math.max(sizes[name], 1))
+        tree:add(fields[name], ranges[name])
+        at = at + sizes[name]
+    end
+    local body_bytes = math.min(packet:len(), packet:reported_len() - TRAILER) - at
+    if body_bytes > 0 then
+        tree:add(fields.body, packet(at, body_bytes))
+    end
+    if kind[3] and packet:len() == packet:reported_len() then
+        tree:add(fields.trailer, packet(packet:len() - TRAILER))
+    end
+
+    local summary = kind[1]
+    for name in kind[4]:gmatch("%S+") do
+        summary = summary .. " " .. name .. "=" .. summarize(name, ranges[name])
+    end
+    info.cols.protocol = "Lanebreak"
+    info.cols.info = summary
+    return packet:len()
+end
+
+DissectorTable.get("udp.port"):add("7400-7401", lanebreak)
+lanebreak:register_heuristic("udp", function(packet, info, root)
+    return kind_of(packet) ~= nil and lanebreak.dissector(packet, info, root) > 0
+end)
