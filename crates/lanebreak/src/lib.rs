@@ -41,6 +41,10 @@ pub mod transfer;
 mod wait;
 mod workers;
 
+#[cfg(doctest)]
+#[doc = concat!(include_str!("../../../docs/transfers.md"), include_str!("../../../docs/deploying.md"))]
+struct Guides;
+
 pub use bytes::Bytes;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,

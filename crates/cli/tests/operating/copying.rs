@@ -1,0 +1,90 @@
+use std::fs;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// At the slow rate, a copy takes 8 s.
+const LENGTH: usize = 50_000_000;
+const SLOW: &str = "--link-gbps 0.05";
+
+/// Waits until a folder's draft has a few megabytes.
+fn wait_for_draft(site: &Site, folder: &str) {
+    eventually("a draft grows", || {
+        let mut files = fs::read_dir(site.path(folder)).unwrap().map(Result::unwrap);
+        files.any(|file| {
+            file.file_name().to_string_lossy().starts_with('.') && file.metadata().unwrap().len() > 5_000_000
+        })
+    });
+}
+
+#[test]
+fn a_file_is_copied_into_folders_at_either_end() {
+    let site = Site::new();
+    let ((_server, peer), sent) = (site.serve("127.0.0.1:0", ""), site.write_random("file", 3_000_000));
+    fs::create_dir(site.path("back")).unwrap();
+    assert_says(&site.run(&format!("cp file {peer}/a/"), 0), "copied 3.00 MB");
+    site.run(&format!("cp localhost:{}/a/file back", peer.port()), 0);
+    assert!(fs::read(site.path("back/file")).unwrap() == sent);
+}
+
+#[test]
+fn mistakes_get_errors_that_say_how_to_mend_them() {
+    let site = Site::new();
+    let (_server, peer) = site.serve("127.0.0.1:0", "--read-only");
+    site.write_random("served/file", 1);
+    for (words, advice) in [
+        ("cp a b".into(), "HOST:PORT/PATH"),
+        (format!("cp absent {peer}/a"), "cannot read absent"),
+        (format!("cp served {peer}/a"), "only a regular file"),
+        (format!("cp keys {peer}/a"), "read-only"),
+        (format!("cp {peer}/absent a"), "no object named \"absent\""),
+        (format!("cp {peer}/../keys a"), "inside the served folder"),
+        (format!("cp {peer}/file absent/a"), "absent/a: No such file"),
+        (format!("cp {peer}/file a --no-key"), "the same LANEBREAK_KEY_FILE"),
+        ("ping nonsense".into(), "give HOST:PORT"),
+        ("serve absent".into(), "cannot serve absent"),
+        (format!("serve served --listen {peer}"), "its port and the next"),
+    ] {
+        assert_says(&site.run(&words, 1), advice);
+    }
+}
+
+#[test]
+fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
+    let site = Site::new();
+    let ((server, peer), sent) = (site.serve("127.0.0.1:0", ""), site.write_random("file", LENGTH));
+    let mut copy = site.start(&format!("cp file {peer}/file {SLOW}"));
+    wait_for_draft(&site, "served");
+    drop(server);
+    let killed = Instant::now();
+    assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
+    assert!(killed.elapsed() < Duration::from_secs(2), "{:?}", killed.elapsed());
+    assert_eq!(copy.wait().code(), Some(1));
+
+    let _server = site.serve(&peer.to_string(), "");
+    let copy = site.start(&format!("cp file {peer}/file {SLOW}"));
+    std::thread::sleep(Duration::from_millis(300));
+    drop(copy);
+    assert!(!site.path("served/file").exists());
+    assert_says(&site.run(&format!("cp file {peer}/file"), 0), "had arrived before");
+    assert!(fs::read(site.path("served/file")).unwrap() == sent);
+}
+
+#[test]
+fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
+    let site = Site::new();
+    let ((server, peer), sent) = (site.serve("127.0.0.1:0", SLOW), site.write_random("served/file", LENGTH));
+    let mut copy = site.start(&format!("cp {peer}/file file"));
+    wait_for_draft(&site, ".");
+    server.signal(Signal::STOP);
+    let stopped = Instant::now();
+    assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
+    assert!(stopped.elapsed() < Duration::from_secs(2), "{:?}", stopped.elapsed());
+    assert!(!site.path("file").exists());
+
+    let (_server, peer) = site.serve("127.0.0.1:0", "");
+    assert_says(&site.run(&format!("cp {peer}/file file"), 0), "had arrived before");
+    assert!(fs::read(site.path("file")).unwrap() == sent);
+}

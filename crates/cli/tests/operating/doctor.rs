@@ -1,0 +1,114 @@
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lanebreak::{Builder, Endpoint, Key};
+use lanebreak_switch::model::Fabric;
+use lanebreak_switch::{AddressPlan, Config, Panel, run_until};
+
+use crate::relay::Relay;
+use crate::support::*;
+
+fn bind(builder: Builder) -> Endpoint {
+    builder.bind("127.0.0.1:0").unwrap()
+}
+
+/// What the doctor says through a hop with these MTUs.
+fn through_relay(mtus: [usize; 2], code: i32) -> String {
+    let site = Site::new();
+    let server = bind(site.builder());
+    let relay = Relay::start(server.address(), mtus);
+    site.run(&format!("doctor {} --gentle", relay.address), code)
+}
+
+/// What the doctor says across an uplink that is much slower than the hosts' links, so that a queue forms there.
+fn through_switches(priorities: bool) -> String {
+    let fabric =
+        Fabric { hosts_per_rack: 1, uplink_bits_per_second: 20_000_000, priorities, ..Fabric::default() };
+    let (site, (plan, _ports), stop) =
+        (Site::new(), AddressPlan::reserve(fabric).unwrap(), AtomicBool::new(false));
+    let _server = site.builder().bind(plan.bind_address(1)).unwrap();
+    let mut doctor =
+        site.command(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)));
+    let output = std::thread::scope(|scope| {
+        for rack in 0..2 {
+            let (config, stop) = (Config::new(plan.clone(), rack, site.path(&rack.to_string())), &stop);
+            Panel::create(&config.panel, &fabric, rack).unwrap();
+            scope.spawn(move || run_until(&config, |_| {}, stop).unwrap());
+        }
+        let output = doctor.output();
+        stop.store(true, Relaxed);
+        output.unwrap()
+    });
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn a_sound_path_gets_a_clean_bill() {
+    let site = Site::new();
+    let server = bind(site.builder().link_gbps(25.0));
+    let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
+    for line in
+        ["key       ok", "ports     ok", "MTU       ok", "DSCP out  ok", "DSCP back ok", "paced to 25 Gbit/s"]
+    {
+        assert_says(&said, line);
+    }
+    assert_says(&said, "offloads  ok       On the peer");
+}
+
+#[test]
+fn a_wrong_key_and_a_dead_peer_are_told_apart() {
+    let site = Site::new();
+    let server = bind(site.builder().keys(Key::generate()));
+    assert_says(&site.run(&format!("doctor {}", server.address()), 1), "does not hold our key");
+    server.close();
+    let _silent = std::net::UdpSocket::bind(server.address()).unwrap();
+    assert_says(&site.run(&format!("doctor {}", server.address()), 1), "Nothing answers");
+}
+
+#[test]
+fn a_hop_that_clears_dscp_is_found_in_both_directions() {
+    let said = through_relay([1_500, 1_500], 0);
+    assert_says(&said, "56 arrives as 0");
+    assert_says(&said, "DSCP back poor");
+}
+
+#[test]
+fn a_hop_with_a_small_mtu_is_measured() {
+    assert_says(&through_relay([1_420, 1_420], 1), "Use --mtu 1420,");
+}
+
+#[test]
+fn a_firewall_on_the_bulk_port_is_named() {
+    assert_says(&through_relay([1_500, 0], 1), "Short calls work and long ones do not");
+}
+
+#[test]
+fn a_peer_without_offloads_is_named() {
+    let site = Site::new();
+    let server = bind(site.builder().without_offloads());
+    assert_says(
+        &site.run(&format!("doctor {} --gentle", server.address()), 0),
+        "On the peer, packets leave one by one",
+    );
+}
+
+#[test]
+fn socket_buffers_are_judged_by_what_the_kernel_allows() {
+    let site = Site::new();
+    let server = bind(site.builder());
+    let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
+    let Ok(allowed) = std::fs::read_to_string("/proc/sys/net/core/rmem_max") else { return };
+    assert_eq!(
+        said.contains("net.core.rmem_max"),
+        allowed.trim().parse::<u64>().unwrap() < 4 << 20,
+        "{said}"
+    );
+}
+
+#[test]
+fn a_switch_with_priority_queues_is_told_from_one_without() {
+    let (with, without) = (through_switches(true), through_switches(false));
+    println!("{with}{without}");
+    assert_says(&with, "priority  ok");
+    assert_says(&without, "priority  unclear");
+}

@@ -1,0 +1,9 @@
+//! The commands that an operator uses, as real processes.
+
+mod copying;
+mod doctor;
+mod documents;
+mod relay;
+mod service;
+mod support;
+mod wireshark;

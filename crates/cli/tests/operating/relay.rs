@@ -1,0 +1,43 @@
+//! A bad hop between one client and one server.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// It always clears DSCP.
+pub struct Relay {
+    pub address: SocketAddr,
+    _running: Arc<()>,
+}
+
+impl Relay {
+    /// Passes IP packets of up to these lengths, on the express port and on the bulk port.
+    pub fn start(server: SocketAddr, mtus: [usize; 2]) -> Self {
+        let pair = || {
+            let first = UdpSocket::bind("127.0.0.1:0").ok()?;
+            let second = UdpSocket::bind(("127.0.0.1", first.local_addr().ok()?.port() + 1)).ok()?;
+            Some([first, second])
+        };
+        let sockets = std::iter::repeat_with(pair).flatten().next().unwrap();
+        let relay = Self { address: sockets[0].local_addr().unwrap(), _running: Arc::new(()) };
+        let client = Arc::new(std::sync::Mutex::new(server));
+        for ((lane, socket), mtu) in (0..).zip(sockets).zip(mtus) {
+            let (running, client, mut packet) = (Arc::downgrade(&relay._running), client.clone(), [0; 2_000]);
+            let on_lane = move |address: SocketAddr| SocketAddr::new(address.ip(), address.port() + lane);
+            socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+            std::thread::spawn(move || {
+                while running.strong_count() > 0 {
+                    let Ok((length, from)) = socket.recv_from(&mut packet) else { continue };
+                    if lane == 0 && from != server {
+                        *client.lock().unwrap() = from;
+                    }
+                    let to = if from == on_lane(server) { *client.lock().unwrap() } else { server };
+                    if length + 28 <= mtu {
+                        socket.send_to(&packet[..length], on_lane(to)).unwrap();
+                    }
+                }
+            });
+        }
+        relay
+    }
+}
