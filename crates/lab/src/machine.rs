@@ -69,7 +69,7 @@ impl Machine {
     /// The fraction of a built-in scenario's link rate and load that this machine can be asked to carry.
     pub fn scale(&self) -> f64 {
         match self.cores.len() {
-            cores if !self.can_poll() => cores.min(CORES_TO_POLL) as f64 / 40.0,
+            cores if !self.can_poll() => cores.min(CORES_TO_POLL) as f64 / 80.0,
             cores if cores < CORES_FOR_FULL_SCALE => cores as f64 / 32.0,
             _ => 1.0,
         }

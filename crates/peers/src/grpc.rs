@@ -59,7 +59,7 @@ impl Transport for Grpc {
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
-        let lanes = Lanes::start(plan)?;
+        let lanes = Lanes::start_wide(plan)?;
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
             let incoming = TcpIncoming::from(TcpSettings::PLAIN.listen(lane.at(plan.address()))?);

@@ -9,8 +9,8 @@ use lanebreak_lab::{HostPlan, Request, Seat, Server, Waiting};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// A host that moves much bulk may spread it over this many threads.
-const BUSY_BULK_THREADS: usize = 4;
+/// A busy host may spread a lane over this many threads.
+const BUSY_THREADS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
@@ -35,8 +35,18 @@ impl Lane {
 pub struct Lanes([Handle; 2]);
 
 impl Lanes {
+    /// With one thread for short calls, as Lanebreak has.
     pub fn start(plan: &HostPlan) -> io::Result<Self> {
-        Ok(Self([express_runtime(plan.express[0].clone())?, bulk_runtime(plan)?]))
+        Ok(Self([single_runtime(plan.express[0].clone())?, bulk_runtime(plan)?]))
+    }
+
+    /// For a transport whose calls cost so much that one thread cannot make a busy caller's. Such a host
+    /// gets an ordinary Tokio runtime.
+    pub fn start_wide(plan: &HostPlan) -> io::Result<Self> {
+        if !plan.busy_caller {
+            return Self::start(plan);
+        }
+        Ok(Self([wide_runtime(&plan.express[0], &plan.pool, BUSY_THREADS)?, bulk_runtime(plan)?]))
     }
 }
 
@@ -48,7 +58,7 @@ impl Index<Lane> for Lanes {
     }
 }
 
-fn express_runtime(seat: Seat) -> io::Result<Handle> {
+fn single_runtime(seat: Seat) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name("express".into()).spawn(move || {
@@ -70,12 +80,15 @@ async fn idle(waiting: Waiting) {
     }
 }
 
-/// A busy host's threads may use the pool as well as its own bulk core, which is more than Lanebreak may.
 fn bulk_runtime(plan: &HostPlan) -> io::Result<Handle> {
-    let threads = if plan.bulk[0] == plan.pool { 1 } else { BUSY_BULK_THREADS };
-    let seat = Seat { cores: [&plan.bulk[0].cores[..], &plan.pool.cores].concat(), waiting: Waiting::Sleeps };
+    wide_runtime(&plan.bulk[0], &plan.pool, if plan.bulk[0] == plan.pool { 1 } else { BUSY_THREADS })
+}
+
+/// Its threads may use the pool as well as the lane's own core, which is more than Lanebreak may.
+fn wide_runtime(own: &Seat, pool: &Seat, threads: usize) -> io::Result<Handle> {
+    let seat = Seat { cores: [&own.cores[..], &pool.cores].concat(), waiting: Waiting::Sleeps };
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name("bulk").on_thread_start(move || seat.take());
+    builder.worker_threads(threads).on_thread_start(move || seat.take());
     Ok(Box::leak(Box::new(builder.enable_all().build()?)).handle().clone())
 }
 

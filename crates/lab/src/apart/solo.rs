@@ -96,6 +96,7 @@ impl Solo {
         let cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let seat = Seat { cores, waiting: Waiting::Sleeps };
         Ok(HostPlan {
+            busy_caller: false,
             host: self.host,
             incarnation,
             transport: self.transport.clone(),

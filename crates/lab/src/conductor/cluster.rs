@@ -52,6 +52,7 @@ impl Cluster {
                 warm: options.warm,
                 network: Network::Racks(addresses.clone()),
                 secret,
+                busy_caller: load.is_busy_caller(host),
                 express: placement.lane_seats(Thread::Express, host, load.lane_threads(host)),
                 bulk: placement.lane_seats(Thread::Bulk, host, load.lane_threads(host)),
                 issuer: placement.seat(Thread::Issuer(host)).clone(),

@@ -48,6 +48,8 @@ pub struct HostPlan {
     pub network: Network,
     /// The run's secret, from which each transport makes its keys.
     pub secret: [u8; 32],
+    /// Whether it issues tens of thousands of calls a second.
+    pub busy_caller: bool,
     /// One for each thread that carries short calls.
     pub express: Vec<Seat>,
     /// As many again, for the threads that carry long messages.
@@ -85,6 +87,7 @@ impl HostPlan {
         let server = Server::start(ledger, page, self.incarnation, checker.clone())?;
 
         // A successor is made ready while the host is still down, so that it comes back on time.
+        T::prepare();
         page.status.prepared.raise(self.incarnation);
         page.status.admitted.wait_for(self.incarnation);
         let transport = T::start(self, server).with_context(|| format!("host {} cannot start", self.host))?;

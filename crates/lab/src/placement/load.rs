@@ -117,8 +117,16 @@ impl Load {
 
     /// How many threads each of this host's lanes should have.
     pub fn lane_threads(&self, host: usize) -> usize {
-        let calls = self.hosts.get(host).map_or(0, |traffic| traffic.calls);
-        if self.per_second(calls) >= BUSY_CALLS { self.busy_lane_threads } else { 1 }
+        if self.is_busy(self.hosts.get(host)) { self.busy_lane_threads } else { 1 }
+    }
+
+    /// Whether this host issues so many calls that it may need more than one thread for them.
+    pub fn is_busy_caller(&self, host: usize) -> bool {
+        self.is_busy(self.issued.get(host))
+    }
+
+    fn is_busy(&self, traffic: Option<&Traffic>) -> bool {
+        traffic.is_some_and(|traffic| self.per_second(traffic.calls) >= BUSY_CALLS)
     }
 
     /// How many express threads this rack's switch should have.

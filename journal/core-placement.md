@@ -1,0 +1,55 @@
+# Which thread runs on which core
+
+**The problem.** `steps` has 80 hosts and two switches, with some 90 threads that a short call may wait for, on 32
+cores. A step waits for the slowest of 36 calls, so one badly placed thread sets the result. The lab must also run
+traces that nobody has seen, so the placement has to come from the trace and not from a table.
+
+**The design** (`crates/lab/src/placement`). Add up the calls and bulk bytes through each thread. Heavy bulk threads
+get a core each. Threads on the path of short calls poll on the express cores, and yield if they share. All else
+sleeps in a pool. It is fixed for the run, so lone, quiet and flood are alike.
+
+Figures are in microseconds, from single runs of the first round of `steps`, warm, on 28 cores (the other four were
+in use). The same settings gave lone medians from 207 to 316 on different runs, so only large differences count.
+
+| Who shares with whom | lone P50 | quiet P99 | flood P99 |
+|---|---|---|---|
+| **Least sum of calls times threads on a core** | 242 | 810 | 784 |
+| Equal calls on each core | 231 | 731 | 854 |
+| Equal numbers of threads on each core | 340 | 2,084 | 1,272 |
+| The busiest ten poll, and the rest sleep | 459 | 4,471 | 3,313 |
+
+The first two cannot be told apart. The first is kept because it does not crowd without limit.
+
+| Express threads in each switch | lone P50 | quiet P99 | flood P99 |
+|---|---|---|---|
+| 1 | 306 | 1,341 | 751 |
+| 2 | 242 | 810 | 784 |
+| 3 | 228, 210 | 623, 750 | 742, 559 |
+
+The switch is only the instrument, so it gets a thread for each 10,000 calls a second, up to four.
+
+Two threads in each of host 0's lanes gave flood P99s of 426 to 736, but goodput of 7.5 to 8.2 Gbit/s where one gave
+8.0 to 8.6. The default stays one; `--lane-threads` tries more.
+
+**Other programs were the tail.** The first whole run had a P99.9 of 6 to 10 ms, in the lone phase too. Nearly all
+the slow calls went to the six hosts on one core, once a second. Something else on the machine was waking there, and
+with 27 of 32 cores spinning it was never moved to an idle one. As we read the scheduler, it looks for an idle core
+only near the last one, and not at all on a machine that full. So the pool is now a quarter of the cores, spread among
+the others, though that leaves fewer for the servers.
+
+Wrong guess: that a background job under `SCHED_IDLE` is harmless. With autogroups each terminal session has an equal
+share, and the lab's is spread over all its cores; such a job took steps from 0.2 ms to over 100, with timeouts.
+Spreading the pool then made it worse (P99 2,185), by putting pollers on the cores that such jobs had been confined
+to. Now the lab watches the cores for 200 ms first, puts the busy ones in the pool, and says that the machine was not idle.
+
+| Whole runs of `lanebreak lab steps`, 32 cores | lone P50 | quiet P99 | flood P99 | flood P99.9 |
+|---|---|---|---|---|
+| First: a pool of 5 neighbours, 2 switch threads | 222 | 766 | 713 | 5,918 |
+| A spread pool of 8, background jobs on polling cores | 303 | 2,110 | 2,185 | 4,760 |
+| The same, with their cores in the pool | 225 | 573 | 566 | 954 |
+
+**What is left** is not placement. In a lone step the first handler starts 50 us after the step does and the last
+at about 200: one thread sends and receives all 36 calls, and at 1,250 steps a second they queue for it.
+
+**Small machines.** Under 8 cores nothing polls. On two cores `incast` at 5% of its load used 70% of both, and failed
+when a compiler shared them, so the scale there is now 2.5%.
