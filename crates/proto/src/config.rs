@@ -20,7 +20,7 @@ pub struct Config {
     pub mtu: usize,
     /// The link's rate, if known. Senders pace to it, and receivers start from it.
     pub link: Option<Rate>,
-    /// What the bulk socket can hold. No more is granted at once.
+    /// What the bulk socket can hold. If that is little, no more is granted at once.
     pub socket_bytes: usize,
     /// The memory for long messages that are arriving. One peer may use half.
     pub memory_bytes: usize,

@@ -45,6 +45,8 @@ pub(crate) struct LongMessage {
     /// What the express lane carries itself.
     pub head_bytes: usize,
     pub deadline: Time,
+    /// The least that the session has seen. It is older than the message, so no queue of the message's is in it.
+    pub round_trip: Duration,
 }
 
 #[derive(Debug)]

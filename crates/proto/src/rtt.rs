@@ -13,7 +13,7 @@ pub(crate) struct Rtt {
 
 impl Rtt {
     pub fn new(first: Duration) -> Self {
-        Self { smoothed_ns: nanos(first), variation_ns: nanos(first) / 2 }
+        Self { smoothed_ns: nanos(first), variation_ns: nanos(first) / 4 }
     }
 
     pub fn sample(&mut self, sample: Duration) {

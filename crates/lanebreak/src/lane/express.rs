@@ -53,6 +53,7 @@ pub(super) struct ExpressLane {
     meter: Meter,
     wire: Wire,
     wire_bytes: u64,
+    has_more_to_send: bool,
     /// Those who wait for the drain to end, and when it will if no call is left by then.
     draining: Vec<Ending>,
     drained_at: Time,
@@ -70,6 +71,7 @@ impl ExpressLane {
             index,
             handles: FxHashMap::default(),
             wire_bytes: 0,
+            has_more_to_send: false,
             draining: Vec::new(),
             drained_at: Time(0),
         }
@@ -100,6 +102,8 @@ impl ExpressLane {
                         self.express.handle_stale_packet(arrived, waited, batch.from, packet);
                     }
                 }
+            }
+            if batches > 0 || self.has_more_to_send {
                 self.flush(shard);
                 worked = true;
             }
@@ -114,7 +118,7 @@ impl ExpressLane {
             }
             self.check_drained(now);
             self.wire.publish(now, &shard.express_stats, || stats(&self.express));
-            if worked {
+            if worked || self.has_more_to_send {
                 self.wire.worked(now);
             } else {
                 let drained_at = (!self.draining.is_empty()).then_some(self.drained_at);
@@ -125,6 +129,9 @@ impl ExpressLane {
         }
         self.express.close(clock.now());
         self.flush(shard);
+        while self.has_more_to_send {
+            self.flush(shard);
+        }
     }
 
     /// Returns whether there were any.
@@ -173,7 +180,8 @@ impl ExpressLane {
         self.handles.insert(key, begin(&mut self.express, ending.started()));
     }
 
-    /// Acts on all that the protocol has to say, and sends all that it has to send.
+    /// Acts on all that the protocol has to say, and sends a turn's worth. Then the socket is read again, so that
+    /// others' calls do not wait for the whole of a wide step of ours.
     fn flush(&mut self, shard: &Shard) {
         let mut dispatched = false;
         loop {
@@ -188,7 +196,11 @@ impl ExpressLane {
         while let Some(handoff) = self.express.poll_handoff() {
             shard.bulk.post(handoff);
         }
-        while let Some(transmit) = self.express.poll_transmit(&mut self.wire.buffer) {
+        self.has_more_to_send = true;
+        for _ in 0..BATCHES_PER_TURN {
+            let Some(transmit) = self.express.poll_transmit(&mut self.wire.buffer) else {
+                return self.has_more_to_send = false;
+            };
             // With megabytes already waiting to leave, dropping is what the next hop would do.
             self.wire.send(&transmit);
             self.wire_bytes += transmit.wire_bytes() as u64;

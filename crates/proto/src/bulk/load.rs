@@ -2,12 +2,17 @@
 //!
 //! Each lane knows only its own messages, and a few sums from its siblings. Lanes share in proportion to their
 //! backlogs, weighted by how near the deadlines are. So together they serve about as one lane would, which
-//! takes the earliest deadline first when time is short.
+//! takes the earliest deadline first when time is short, and else the shortest message.
 
 use std::iter::Sum;
 
+use super::plan::Rank;
+use crate::MAX_MESSAGE_BYTES;
+
 /// However little a lane has to do, it may use this part of the link.
 const MIN_SHARE: f64 = 0.125;
+/// A lane's pressure passes its backlog by this much when its messages have used about a tenth of their time.
+const CALM_PRESSURE: f64 = 1.25;
 
 /// What a bulk lane tells its siblings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,16 +29,37 @@ pub(super) struct Demand {
     pub bytes: u64,
     /// The same, or more when deadlines are near: see [`Plan::pressure`](super::plan::Plan::pressure).
     pressure: u64,
+    /// What is left of the message that it serves first, or less if that is urgent. Zero if there is none.
+    leading_bytes: u64,
 }
 
 impl Demand {
     pub fn new(bytes: usize, pressure: usize) -> Self {
-        Self { bytes: bytes as u64, pressure: if bytes == 0 { 0 } else { pressure.max(bytes) as u64 } }
+        Self {
+            bytes: bytes as u64,
+            pressure: if bytes == 0 { 0 } else { pressure.max(bytes) as u64 },
+            leading_bytes: 0,
+        }
+    }
+
+    /// The same, with the rank of the message that the lane serves first.
+    pub fn led_by(self, rank: Option<Rank>) -> Self {
+        Self { leading_bytes: rank.map_or(0, |rank| rank.bytes().clamp(1, MAX_MESSAGE_BYTES) as u64), ..self }
+    }
+
+    /// Whether its first message ranks far ahead of theirs, and theirs have time to wait for it (rule A1).
+    fn is_ahead_of(self, others: Self) -> bool {
+        let can_wait = (others.pressure as f64) < others.bytes as f64 * CALM_PRESSURE;
+        can_wait && self.leading_bytes > 0 && self.leading_bytes < others.leading_bytes / 2
     }
 
     /// The part of the link to use now.
     pub fn share(self, others: Self) -> f64 {
-        part(self.pressure, others.pressure).max(MIN_SHARE)
+        match (self.is_ahead_of(others), others.is_ahead_of(self)) {
+            (true, _) => 1.0 - MIN_SHARE,
+            (_, true) => MIN_SHARE,
+            _ => part(self.pressure, others.pressure).max(MIN_SHARE),
+        }
     }
 
     /// The part of its budget that the lane may use: less than all, while a sibling's deadlines are nearer.
@@ -54,18 +80,27 @@ fn part(own: u64, others: u64) -> f64 {
 
 impl Load {
     /// How many numbers a load is. Threads can pass it as that many atomics: it need not be read all at once.
-    pub const WORDS: usize = 5;
+    pub const WORDS: usize = 7;
 
     /// The load as plain numbers.
     pub fn to_words(self) -> [u64; Self::WORDS] {
         let Self { inbound, outbound, received_bytes } = self;
-        [inbound.bytes, inbound.pressure, outbound.bytes, outbound.pressure, received_bytes]
+        [
+            inbound.bytes,
+            inbound.pressure,
+            inbound.leading_bytes,
+            outbound.bytes,
+            outbound.pressure,
+            outbound.leading_bytes,
+            received_bytes,
+        ]
     }
 
     /// The inverse of [`Self::to_words`].
     pub fn from_words(words: [u64; Self::WORDS]) -> Self {
-        let demand = |at: usize| Demand { bytes: words[at], pressure: words[at + 1] };
-        Self { inbound: demand(0), outbound: demand(2), received_bytes: words[4] }
+        let demand =
+            |at: usize| Demand { bytes: words[at], pressure: words[at + 1], leading_bytes: words[at + 2] };
+        Self { inbound: demand(0), outbound: demand(3), received_bytes: words[6] }
     }
 }
 

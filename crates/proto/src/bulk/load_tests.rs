@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::load::Demand;
-use super::plan::{Claim, Plan};
+use super::plan::{Claim, Plan, Urgency};
 use crate::units::{Rate, Time};
 
 /// The demand of a lane with one message, on a link of 125 MB a second.
@@ -25,4 +25,12 @@ fn a_small_backlog_that_is_nearly_due_takes_the_link_but_the_other_lane_still_ex
 #[test]
 fn a_message_that_cannot_make_its_deadline_does_not_take_the_link() {
     assert!(lane(10_000_000, 20).share(lane(100_000_000, 1_900)) < 0.2);
+}
+
+/// Rule B4.
+#[test]
+fn a_lane_with_a_short_message_gets_the_link_from_one_with_a_long_backlog() {
+    let lane = |bytes| Demand::new(bytes, 0).led_by(Some(Urgency::Relaxed.rank(bytes, Time::NEVER)));
+    let (short, long) = (lane(300_000), lane(16_000_000));
+    assert!(short.share(long) > 0.8 && long.share(short) < 0.2);
 }

@@ -16,6 +16,7 @@ mod sender;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use self::receiver::Receiver;
 use self::sender::Sender;
@@ -41,6 +42,7 @@ struct Identity {
     deadline: Time,
     /// When the lane learned of it.
     began: Time,
+    round_trip: Duration,
     data: Cipher,
     grants: Cipher,
 }
@@ -54,6 +56,7 @@ impl Identity {
             layout: Layout::of(message),
             deadline: message.deadline,
             began: now,
+            round_trip: message.round_trip,
             data: message.secret.cipher(Purpose::Data(message.id)),
             grants: message.secret.cipher(Purpose::Grants(message.id)),
         }

@@ -37,6 +37,12 @@ pub(super) enum Urgency {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank(usize, Time);
 
+impl Rank {
+    pub fn bytes(self) -> usize {
+        self.0
+    }
+}
+
 impl Urgency {
     pub fn rank(self, remaining_bytes: usize, deadline: Time) -> Rank {
         let bytes = match self {

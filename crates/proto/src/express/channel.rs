@@ -1,11 +1,13 @@
 //! One end of a session as a secure path for packets: keys, packet numbers and the replay window.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
 use crate::crypto::{Cipher, KeyId, Purpose, ReplayWindow, Secret};
 use crate::handoff::{Leg, LongMessage, MessageId};
+use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
 
@@ -29,6 +31,7 @@ pub(super) struct Channel {
     /// What the peer allows us to send.
     pub theirs: Terms,
     secret: Secret,
+    least_round_trip: Duration,
     /// Each with its epoch. Made when needed: an expanded key is most of a session's memory.
     sealer: Option<(u64, Cipher)>,
     opener: Option<(u64, Cipher)>,
@@ -47,11 +50,29 @@ impl Channel {
     ) -> Self {
         let (key, secret) = keyed;
         let seen = ReplayWindow::default();
-        Self { side, id, peer, key, ours, theirs, secret, sealer: None, opener: None, next_number: 0, seen }
+        Self {
+            side,
+            id,
+            peer,
+            key,
+            ours,
+            theirs,
+            secret,
+            least_round_trip: MAX_RTT,
+            sealer: None,
+            opener: None,
+            next_number: 0,
+            seen,
+        }
     }
 
     pub fn packet_bytes(&self) -> usize {
         self.ours.packet_bytes.get().min(self.theirs.packet_bytes.get()).into()
+    }
+
+    /// Takes note of a time that was at least one round trip.
+    pub fn on_round_trip(&mut self, time: Duration) {
+        self.least_round_trip = self.least_round_trip.min(time);
     }
 
     /// Fills in the header and trailer of `packet`, and seals what lies between.
@@ -114,6 +135,7 @@ impl Channel {
             length,
             head_bytes: if we_send_it { self.theirs } else { self.ours }.head_bytes(length),
             deadline,
+            round_trip: self.least_round_trip,
         })
     }
 }

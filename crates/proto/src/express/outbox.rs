@@ -1,7 +1,8 @@
 //! What waits to be sent, and its packing into as few packets and sends as can be.
 //!
 //! Higher priorities leave first, which makes a sender serve its shorter messages first. Frames for one session
-//! that are waiting together share packets; nothing is ever held back to wait for company.
+//! that are waiting together share packets; nothing is ever held back to wait for company. Within a priority
+//! answers go before our own calls, so that a busy host delays its own steps and not those of everyone who calls it.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -19,6 +20,8 @@ use crate::wire::{self, Dropped, SessionHeader, Transmit};
 const LOOKAHEAD: usize = 64;
 /// A send ends with the packet that passes this, so that it does not hold up the next for long.
 const BATCH_BYTES: usize = 16_000;
+/// After this many sends of the server's, the caller gets one, so that it never starves.
+const ANSWERS_PER_CALL: usize = 7;
 /// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
 const MAX_HANDSHAKES: usize = 16_384;
 
@@ -30,8 +33,10 @@ struct Waiting {
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// A queue for each priority. `None` is a frame that left early; it is never at the front.
-    frames: [VecDeque<Option<Waiting>>; Priority::COUNT],
+    /// A queue for each priority and side. `None` is a frame that left early; it is never at the front.
+    frames: [[VecDeque<Option<Waiting>>; 2]; Priority::COUNT],
+    /// How many of the latest sends were the server's.
+    answers_in_a_row: usize,
     handshakes: VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>,
 }
 
@@ -43,7 +48,7 @@ impl Outbox {
 
     /// Queues a frame, which is cut into several if its data needs more than one packet.
     pub fn push(&mut self, channel: &Channel, frame: Frame, data: Bytes, priority: Priority) {
-        self.frames[priority.level()].push_back(Some(Waiting {
+        self.frames[priority.level()][channel.side as usize].push_back(Some(Waiting {
             owner: (channel.side, channel.id),
             frame,
             data,
@@ -66,13 +71,14 @@ impl Outbox {
 
     /// Whose frame is next.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
-        Some(self.frames[self.top()?.level()].front()?.as_ref()?.owner)
+        let (priority, side) = self.next_queue()?;
+        Some(self.frames[priority.level()][side as usize].front()?.as_ref()?.owner)
     }
 
     /// Drops the next frame, whose session is gone.
     pub fn skip_frame(&mut self) {
-        if let Some(priority) = self.top() {
-            let queue = &mut self.frames[priority.level()];
+        if let Some((priority, side)) = self.next_queue() {
+            let queue = &mut self.frames[priority.level()][side as usize];
             queue[0] = None;
             trim(queue);
         }
@@ -80,8 +86,9 @@ impl Outbox {
 
     /// Writes the next frame, which is `channel`'s, and those of `channel` that can go with it.
     pub fn write_frames(&mut self, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
-        let priority = self.top().expect("`next_session` found a frame");
-        let queue = &mut self.frames[priority.level()];
+        let (priority, side) = self.next_queue().expect("`next_session` found a frame");
+        self.answers_in_a_row = if side == Side::Server { self.answers_in_a_row + 1 } else { 0 };
+        let queue = &mut self.frames[priority.level()][side as usize];
         let owner = (channel.side, channel.id);
         let mut batch = Batch { channel, buffer, start: 0, end: size_of::<SessionHeader>() };
         let mut others = 0;
@@ -98,9 +105,14 @@ impl Outbox {
         batch.finish(priority)
     }
 
-    fn top(&self) -> Option<Priority> {
-        let level = self.frames.iter().rposition(|queue| !queue.is_empty())?;
-        Some(Priority::from_low_bits(level as u8))
+    fn next_queue(&self) -> Option<(Priority, Side)> {
+        let level = self.frames.iter().rposition(|sides| sides.iter().any(|queue| !queue.is_empty()))?;
+        let order = match self.answers_in_a_row < ANSWERS_PER_CALL {
+            true => [Side::Server, Side::Caller],
+            false => [Side::Caller, Side::Server],
+        };
+        let side = order.into_iter().find(|&side| !self.frames[level][side as usize].is_empty())?;
+        Some((Priority::from_low_bits(level as u8), side))
     }
 }
 

@@ -11,9 +11,11 @@ use super::Context;
 use crate::network::{Batch, LaneKind, Packet};
 
 /// The most batches that one turn reads, and the most that it sends.
-const BATCHES_PER_TURN: usize = 64;
+const BATCHES_PER_TURN: usize = 16;
 /// A turn fires a few dozen timers, and no lane has this many turns' worth.
 const MAX_OVERDUE_TURNS: u32 = 100_000;
+/// How much of its own a bulk socket may have in the host's queue: what Linux makes of the library's setting.
+const BULK_SEND_BUFFER_BYTES: usize = 256 << 10;
 
 /// One of the protocol's state machines, with what drives it.
 pub(super) trait Lane {
@@ -57,6 +59,8 @@ pub(super) struct Thread {
     overdue_turns: u32,
     /// Reaches the link once its cost has been spent.
     leaving: Option<Batch>,
+    /// The bulk batches in the host's queue: when each will have left, and its size.
+    unsent: VecDeque<(u64, usize)>,
 }
 
 impl Thread {
@@ -89,7 +93,8 @@ impl Thread {
     ) -> Option<u64> {
         let after_cost_ns = context.now_ns + context.script.workload.topology.packet_cost_ns;
         if let Some(batch) = self.leaving.take() {
-            context.network.send(&batch, context.agenda);
+            let gone_ns = context.network.send(&batch, context.agenda);
+            self.unsent.extend((L::KIND == LaneKind::Bulk).then(|| (gone_ns, batch.wire_bytes())));
         }
         if self.is_idle() {
             lane.take_orders(context);
@@ -102,6 +107,10 @@ impl Thread {
             }
             lane.act(context);
             self.stage = Stage::Sending { batches: BATCHES_PER_TURN };
+        }
+        if let Some(room_ns) = self.blocked_until(context.now_ns) {
+            self.stage = Stage::Idle;
+            return Some(if self.socket.is_empty() { room_ns } else { context.now_ns });
         }
         if let Stage::Sending { batches: batches @ 1.. } = &mut self.stage
             && let Some(transmit) = lane.poll_transmit(context, buffer)
@@ -121,6 +130,13 @@ impl Thread {
             if due_ns.is_some_and(|at_ns| at_ns <= now_ns) { self.overdue_turns + 1 } else { 0 };
         assert!(self.overdue_turns < MAX_OVERDUE_TURNS, "a timer stays due, so a real lane would spin");
         due_ns.map(|at_ns| at_ns.max(now_ns + 1))
+    }
+
+    /// When the send buffer will next have more room, if it is full.
+    fn blocked_until(&mut self, now_ns: u64) -> Option<u64> {
+        self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= now_ns));
+        let bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
+        self.unsent.front().filter(|_| bytes >= BULK_SEND_BUFFER_BYTES).map(|&(gone_ns, _)| gone_ns)
     }
 
     /// Reads the turn's packets. Returns false if it must first spend the cost of a batch.

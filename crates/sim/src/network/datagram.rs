@@ -69,7 +69,7 @@ impl Datagram {
 
 /// What a lane hands to its link in one send.
 pub(crate) struct Batch {
-    from: Host,
+    pub from: Host,
     lane: LaneKind,
     transmit: Transmit,
     bytes: Rc<[u8]>,

@@ -8,7 +8,7 @@ mod depths;
 
 use fastrand::Rng;
 use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Port};
-use lanebreak_workload::{Counters, Host, PortSamples};
+use lanebreak_workload::{Counters, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
 pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
@@ -92,15 +92,19 @@ impl<'a> Network<'a> {
         self.switch_is_dead[rack as usize] = is_dead;
     }
 
-    pub fn send(&mut self, batch: &Batch, agenda: &mut Agenda) {
+    /// Puts a batch in its host's queue. Returns about when that will have been sent.
+    pub fn send(&mut self, batch: &Batch, agenda: &mut Agenda) -> u64 {
+        let port = PortId(Hop::FromHost, batch.from.0);
         for packet in batch.packets() {
             assert!(
                 packet.ip_bytes <= self.fabric.mtu,
                 "a packet of {} bytes exceeds the MTU",
                 packet.ip_bytes
             );
-            self.enqueue(PortId(Hop::FromHost, packet.cargo.from.0), packet, agenda);
+            self.enqueue(port, packet, agenda);
         }
+        let queued_bits = 8 * self.line(port).port.depth_bytes();
+        agenda.now_ns() + queued_bits * SECOND / self.fabric.link_bits_per_second
     }
 
     /// Moves on the packet that has come down `port`'s cable. Returns it if it has reached its host.

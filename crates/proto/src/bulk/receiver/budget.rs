@@ -12,9 +12,11 @@ use crate::units::{Rate, Time};
 
 /// The queue that keeps the link full while a thread is late. A quarter of a 1 MB port.
 const HEADROOM_BYTES: usize = 256_000;
+/// A socket this large is no limit. It need only hold the queue, not all that is on its way along a long path.
+const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 96_000;
 const MIN_PACKETS: usize = 4;
-/// A standing queue may add this much delay, or one round trip if that is more.
+/// A standing queue may add this much delay, or an eighth of a round trip if that is more.
 const TARGET_DELAY: Duration = Duration::from_micros(300);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
@@ -24,6 +26,8 @@ const LOSS_FLOOR_GBPS: f64 = 0.1;
 const GAIN: f64 = 0.125;
 /// After this many rounds with no sign of congestion, growth turns from additive to multiplicative.
 const CALM_ROUNDS: u32 = 8;
+/// How many rounds under the least budget give any queue of ours the time to drain.
+const VAIN_ROUNDS: u32 = 32;
 /// The shortest time over which a delivery rate is measured.
 const RATE_SPAN: Duration = Duration::from_millis(1);
 
@@ -50,6 +54,7 @@ pub(super) struct Budget {
     /// Below this the window doubles each round.
     doubling_until: usize,
     calm_rounds: u32,
+    vain_rounds: u32,
     marked_part: f64,
     lost_part: f64,
     round: Round,
@@ -68,10 +73,15 @@ impl Budget {
             fixed: config.tuning.fixed_budget_bytes,
             stated_rate: config.goodput(),
             packet_bytes: config.mtu,
-            socket_bytes: config.socket_bytes,
+            socket_bytes: if config.socket_bytes < AMPLE_SOCKET_BYTES {
+                config.socket_bytes
+            } else {
+                usize::MAX
+            },
             window: FIRST_BYTES,
             doubling_until: usize::MAX,
             calm_rounds: 0,
+            vain_rounds: 0,
             marked_part: 1.0,
             lost_part: 0.0,
             round: Round::default(),
@@ -118,6 +128,12 @@ impl Budget {
         Some((rate, rate.time_for(HEADROOM_BYTES)))
     }
 
+    /// Whether the delay has stayed high under the least budget. Then it is no queue of ours: the path is longer
+    /// than it was thought to be.
+    pub fn has_cut_in_vain(&self) -> bool {
+        self.vain_rounds >= VAIN_ROUNDS
+    }
+
     pub fn set_share(&mut self, share: f64) {
         self.share = share;
     }
@@ -161,13 +177,16 @@ impl Budget {
         let total = (round.received + round.lost).max(1) as f64;
         self.marked_part += GAIN * (round.marked as f64 / total - self.marked_part);
         self.lost_part += GAIN * (round.lost as f64 / total - self.lost_part);
-        let (delay, target) = (round.least_delay.unwrap_or_default(), TARGET_DELAY.max(base));
+        let (delay, target) = (round.least_delay.unwrap_or_default(), TARGET_DELAY.max(base / 8));
 
         let by_marks = if round.marked > 0 { 1.0 - self.marked_part / 2.0 } else { 1.0 };
         let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
-        let is_lossy = round.lost > 0 && self.lost_part > TOLERATED_LOSS;
+        let is_burst = round.lost > 2 * self.packet_bytes && round.lost as f64 > TOLERATED_LOSS * total;
+        let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
         let by_loss =
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
+        let is_vain = by_delay < 1.0 && self.window <= MIN_PACKETS * self.packet_bytes;
+        self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
         let cut = by_marks.min(by_delay).min(by_loss);
         if cut < 1.0 {
             self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);

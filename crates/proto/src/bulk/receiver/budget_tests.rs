@@ -51,3 +51,13 @@ fn marks_or_a_standing_queue_shrink_it_but_not_to_nothing_and_it_grows_back() {
         assert!(driver.rounds(1_000, false, Duration::ZERO) >= full * 9 / 10);
     }
 }
+
+/// Rule B2.
+#[test]
+fn a_delay_that_the_least_budget_does_not_cure_is_put_down_to_distance() {
+    let mut driver = Driver::grown(Config::default());
+    driver.rounds(20, false, Duration::from_millis(5));
+    assert!(!driver.0.has_cut_in_vain());
+    driver.rounds(40, false, Duration::from_millis(5));
+    assert!(driver.0.has_cut_in_vain());
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::rtt::{MAX_RTT, Rtt};
+use crate::rtt::Rtt;
 use crate::units::{Priority, Time};
 
 /// The least wait for a silent sender, beyond its path's round trip. Waiting too little costs few duplicates,
@@ -12,6 +12,8 @@ const MIN_SILENCE: Duration = Duration::from_micros(500);
 const FIRST_RTT: Duration = Duration::from_millis(1);
 /// The most that a sender is waited for, unless answers are known to take longer.
 pub(super) const MAX_SILENCE: Duration = Duration::from_millis(20);
+/// Full packets and another thread may make a path seem this much longer than its session found it.
+const SLOWER_THAN_SESSION: Duration = Duration::from_micros(100);
 const MIN_REORDER: Duration = Duration::from_micros(50);
 
 #[derive(Debug)]
@@ -40,16 +42,18 @@ impl Delays {
         }
     }
 
-    /// Takes a grant's round trip, of which the sender took `held`. Returns the path's new base round trip.
-    pub fn on_answer(&mut self, total: Duration, held: Duration, base: Option<Duration>) -> Duration {
-        let rtt = total.saturating_sub(held).clamp(Duration::from_micros(1), MAX_RTT);
+    /// The base round trip of a path whose first grant took `rtt`, and whose session has seen `session_rtt`.
+    /// A queue must not be taken for distance, or the budget would let it grow.
+    pub fn first_base(&self, rtt: Duration, session_rtt: Duration) -> Duration {
+        let unqueued = rtt.saturating_sub(self.queueing.smoothed()).max(self.least);
+        unqueued.min(rtt).min(session_rtt + SLOWER_THAN_SESSION)
+    }
+
+    /// Takes the time that a grant took in all, and without its sender's part, on a path of `base` round trip.
+    pub fn on_answer(&mut self, total: Duration, rtt: Duration, base: Duration) {
         self.least = self.least.min(rtt);
-        // A path first seen through our own queue must not take that queue for distance, or the queue would grow.
-        let base =
-            base.unwrap_or_else(|| rtt.saturating_sub(self.queueing.smoothed()).max(self.least)).min(rtt);
         self.queueing.sample(rtt - base);
         self.waiting.sample(total.saturating_sub(base));
-        base
     }
 
     pub fn on_data(&mut self, now: Time, priority: Priority) {

@@ -13,13 +13,19 @@ fn a_silent_sender_is_waited_for_longer_each_time_up_to_a_limit() {
 /// Rule G7.
 #[test]
 fn slow_answers_lengthen_the_wait_but_are_not_taken_for_distance() {
-    let mut delays = Delays::new(None);
-    let base = delays.on_answer(20 * US, Duration::ZERO, None);
-    for _ in 0..100 {
-        assert_eq!(delays.on_answer(3_000 * US, Duration::ZERO, Some(base)), base);
-    }
+    let (mut delays, base) = (Delays::new(None), 20 * US);
+    delays.on_answer(base, base, base);
+    (0..100).for_each(|_| delays.on_answer(3_000 * US, 3_000 * US, base));
     assert!(delays.silence(Some(base), 0) >= 2_990 * US);
-    assert!(delays.on_answer(3_000 * US, Duration::ZERO, None) < 100 * US);
+    assert!(delays.first_base(3_000 * US, 3_000 * US) < 100 * US);
+}
+
+/// Rule B2.
+#[test]
+fn a_path_first_seen_through_a_queue_is_hardly_longer_than_its_session_found_it() {
+    let delays = Delays::new(None);
+    assert!(delays.first_base(800 * US, 20 * US) < 200 * US);
+    assert_eq!(delays.first_base(5_000 * US, 5_000 * US), 5_000 * US);
 }
 
 /// Rule G6.

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use super::inbound::Ask;
+use super::inbound::{Ask, Inbound};
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
 
+use crate::bulk::plan::Urgency;
 use crate::units::{Priority, Rate, Time};
 
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
@@ -29,6 +30,11 @@ impl Receiver {
         if self.messages.is_empty() {
             return self.admission.spoil_sample();
         }
+        if let Some(&(rank, key)) = self.candidates.first()
+            && self.leader().is_none_or(|leader| rank < leader.rank())
+        {
+            self.leader = Some(key);
+        }
         self.budget.set_share(self.demand().share(shared.siblings.inbound));
         self.send_nudges(now, shared);
         while let Some(&(_, key)) = self.candidates.first()
@@ -41,7 +47,7 @@ impl Receiver {
 
     /// Gives the best candidate one grant, or takes it off the list. Returns whether another could have one now.
     fn grant_to(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> bool {
-        let patience = self.patience(key);
+        let (patience, priority) = (self.patience(key), self.level_for(key));
         let budget_bytes =
             (self.budget.bytes() as f64 * self.demand().deference(shared.siblings.inbound)) as usize;
         let message = &mut self.messages[key];
@@ -61,7 +67,10 @@ impl Receiver {
             self.budget.on_limited();
             return true;
         }
-        if self.total.credit_bytes > 0 && self.total.credit_bytes + bytes > budget_bytes {
+        // Credit that longer messages hold may wait in the port for a long time, so some of it does not count.
+        let ahead: usize = self.credit_by_level[message.priority().level()..].iter().sum();
+        let excused = (self.total.credit_bytes - ahead).min(budget_bytes / 2);
+        if ahead > 0 && self.total.credit_bytes - excused + bytes > budget_bytes {
             self.budget.on_limited();
             return false;
         }
@@ -87,13 +96,25 @@ impl Receiver {
             }
             message.storage.reserve(length, &mut *shared.memory);
         }
-        let priority = if self.lower_levels_clogged { Priority::TOP_SCHEDULED } else { message.priority() };
         let granted = message.grant(now, Ask { count, priority, nudge: false, patience }, shared);
         if let Some((rate, _)) = pace {
             self.grant_pacer.charge(now, granted, rate);
         }
         self.settle(key);
         true
+    }
+
+    /// The level for a message's next grant (rule G4). One that is short of time is not raised above the rest.
+    /// Those that rank behind it are lowered, which has the same effect here and none on other receivers.
+    fn level_for(&self, key: InboundKey) -> Priority {
+        if self.lower_levels_clogged {
+            return Priority::TOP_SCHEDULED;
+        }
+        let message = &self.messages[key];
+        let pressed = self
+            .leader()
+            .filter(|leader| leader.urgency >= Urgency::Pressed && leader.rank() < message.rank());
+        pressed.map_or(Priority::TOP, Inbound::priority).min(message.priority())
     }
 
     /// Lets the messages that were waiting for memory try again.

@@ -12,8 +12,9 @@ use crate::wire::bulk::Grant;
 /// A message that has had no new byte for nearly this long is nudged. The promise's aim is 100 ms.
 pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(56);
 /// Scheduled data rides the top scheduled level, one lower for each of these that its message is longer than.
-/// The level goes by length, not by rank, so that it seldom changes under packets that are already queued.
-const CUTOFFS_BYTES: [usize; 2] = [200_000, 2_000_000];
+/// The level goes by length, not by rank, so that it never changes under packets that are already queued. Nor do
+/// loss or urgency raise it: a receiver that rose above a queue would no longer feel it, and would starve it.
+const CUTOFFS_BYTES: [usize; 3] = [200_000, 1_000_000, 5_000_000];
 
 pub(super) struct Inbound {
     pub identity: Identity,
@@ -68,24 +69,29 @@ impl Inbound {
         self.ledger.missing() * self.identity.layout.chunk_bytes
     }
 
+    pub fn rank(&self) -> Rank {
+        self.urgency.rank(self.remaining_bytes(), self.identity.deadline)
+    }
+
+    /// Whether its sender is neither silent nor busy.
+    pub fn is_answering(&self) -> bool {
+        self.strikes == 0 && !self.parked
+    }
+
     /// What the receiver's totals and lists should include of it now.
     pub fn booking(&self) -> Booked {
-        let wants_credit =
-            self.ledger.ungranted() > 0 && self.strikes == 0 && !self.parked && !self.short_of_memory;
+        let wants_credit = self.ledger.ungranted() > 0 && self.is_answering() && !self.short_of_memory;
         Booked {
             credit_bytes: self.ledger.credit() * self.identity.layout.chunk_bytes,
             held_bytes: self.storage.held_bytes(),
             buffers: matches!(self.storage, Storage::Reserved(..)).into(),
             remaining_bytes: self.remaining_bytes(),
-            rank: wants_credit.then(|| self.urgency.rank(self.remaining_bytes(), self.identity.deadline)),
+            rank: wants_credit.then(|| self.rank()),
         }
     }
 
-    /// The level for its next grant (rule G4).
+    /// The level that its length earns it.
     pub fn priority(&self) -> Priority {
-        if self.urgency >= Urgency::Pressed || self.ledger.has_lost() {
-            return Priority::TOP_SCHEDULED;
-        }
         Priority::TOP_SCHEDULED
             .lowered(CUTOFFS_BYTES.iter().filter(|&&cutoff| self.identity.layout.length > cutoff).count())
     }

@@ -78,10 +78,6 @@ impl Ledger {
         self.in_open_grants - usize::from(self.oldest().is_some_and(|grant| grant.nudge))
     }
 
-    pub fn has_lost(&self) -> bool {
-        self.lost.pieces() > 0
-    }
-
     pub fn oldest(&self) -> Option<&OpenGrant> {
         self.open.front()
     }

@@ -54,7 +54,7 @@ proptest! {
             let count = |is: fn(&&Place) -> bool| places.iter().filter(is).count();
             prop_assert_eq!(ledger.missing(), count(|place| **place != Place::Arrived));
             prop_assert_eq!(ledger.credit(), count(|place| matches!(place, Place::Granted(_))));
-            prop_assert_eq!(ledger.has_lost(), places.contains(&Place::Lost));
+            prop_assert_eq!(ledger.lost.pieces() > 0, places.contains(&Place::Lost));
         }
     }
 }

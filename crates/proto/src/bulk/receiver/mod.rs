@@ -34,6 +34,7 @@ use super::{Buffer, Identity, Shared};
 use crate::Stall;
 use crate::config::Config;
 use crate::handoff::{MessageId, Report};
+use crate::rtt::MAX_RTT;
 use crate::timers::Timers;
 use crate::units::{Priority, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
@@ -53,9 +54,13 @@ pub(super) struct Receiver {
     /// The message that the latest packets were for. It is settled once for the whole batch.
     unsettled: Option<InboundKey>,
     nudges: VecDeque<InboundKey>,
+    /// The best message that has been a candidate, for as long as it is moving.
+    leader: Option<InboundKey>,
     short_of_memory: Vec<InboundKey>,
     /// Sums over all messages.
     total: Booked,
+    /// The credit of the messages whose lengths put them at each level.
+    credit_by_level: [usize; Priority::COUNT],
     /// How many messages want credit, whether or not their senders have room.
     wanting: usize,
     /// When credit was last taken back. A sender not heard from since may be silent for the same reason.
@@ -89,7 +94,9 @@ impl Receiver {
             nudges: VecDeque::new(),
             short_of_memory: Vec::new(),
             total: Booked::default(),
+            credit_by_level: [0; Priority::COUNT],
             wanting: 0,
+            leader: None,
             doubt_at: Time(0),
             tried_scheduled_at: Time(0),
             lower_levels_clogged: false,
@@ -181,11 +188,18 @@ impl Receiver {
             self.delays.on_reordering();
         }
         if let Arrival::First(issued) | Arrival::Late(Some(issued)) = arrival {
-            let base = self.delays.on_answer(now - issued, header.held(), path.base_rtt);
+            let rtt = (now - issued).saturating_sub(header.held()).clamp(Duration::from_micros(1), MAX_RTT);
+            let base = match path.base_rtt {
+                Some(_) if self.budget.has_cut_in_vain() => rtt,
+                Some(base) => base.min(rtt),
+                None => self.delays.first_base(rtt, message.identity.round_trip),
+            };
             path.base_rtt = Some(base);
             path.on_answer(now, issued);
+            // A nudge passes the queues that other grants wait in, so it tells only of the path.
             if !header.is_nudge() {
-                self.budget.on_answer(now, issued, base, (now - issued).saturating_sub(header.held() + base));
+                self.delays.on_answer(now - issued, rtt, base);
+                self.budget.on_answer(now, issued, base, rtt - base);
             }
         }
         match header.sender_is_busy() {
@@ -256,7 +270,8 @@ impl Receiver {
         let message = &mut self.messages[key];
         let old = std::mem::replace(&mut message.booked, new);
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
-        for credit_bytes in [&mut self.total.credit_bytes, &mut path.credit_bytes] {
+        let at_level = &mut self.credit_by_level[message.priority().level()];
+        for credit_bytes in [&mut self.total.credit_bytes, &mut path.credit_bytes, at_level] {
             *credit_bytes = *credit_bytes + new.credit_bytes - old.credit_bytes;
         }
         for held_bytes in [&mut self.total.held_bytes, &mut path.held_bytes] {
@@ -301,7 +316,11 @@ impl Receiver {
     }
 
     pub fn demand(&self) -> Demand {
-        Demand::new(self.total.remaining_bytes, self.pressure)
+        Demand::new(self.total.remaining_bytes, self.pressure).led_by(self.leader().map(Inbound::rank))
+    }
+
+    fn leader(&self) -> Option<&Inbound> {
+        self.messages.get(self.leader?).filter(|message| message.is_answering())
     }
 
     pub fn budget_bytes(&self) -> usize {

@@ -11,6 +11,9 @@ use crate::bulk::Shared;
 use crate::timers::TIMERS_PER_TURN;
 use crate::units::{GrantNumber, Priority, Time};
 
+/// A level that has been silent for less may just have a long queue. Leaving it would starve that queue for good.
+const CLOGGED_AFTER: Duration = Duration::from_millis(5);
+
 impl Receiver {
     pub fn handle_timeout(&mut self, now: Time, shared: &mut Shared) {
         self.settle_all();
@@ -56,15 +59,18 @@ impl Receiver {
         {
             let message = &mut self.messages[key];
             let priority = message.ledger.oldest().map_or(Priority::TOP, |grant| grant.priority);
-            if now < since + MAX_SILENCE && self.delays.is_starved(now, priority, wait) {
+            let is_starved = now < since + MAX_SILENCE && self.delays.is_starved(now, priority, wait);
+            // What a sibling lane receives is not seen here, and may ride any level.
+            let may_be_passed = shared.siblings.inbound.bytes > 0 && priority < Priority::TOP_SCHEDULED;
+            if is_starved || (may_be_passed && now < since + CLOGGED_AFTER) {
                 // Its chunks are most likely in the port, behind higher levels.
                 let booking = message.booking();
                 self.timers.set(key, &mut message.due, (now + wait).min(message.identity.deadline));
                 return self.book(key, booking);
             }
-            // What a sibling lane receives is not seen here, and may ride any level.
-            let was_passed = self.delays.was_passed(priority, since) || shared.siblings.inbound.bytes > 0;
-            self.lower_levels_clogged |= was_passed && priority < Priority::TOP_SCHEDULED;
+            let was_passed = may_be_passed || self.delays.was_passed(priority, since);
+            let is_shut = now >= self.delays.served_at(priority).max(message.identity.began) + CLOGGED_AFTER;
+            self.lower_levels_clogged |= was_passed && is_shut;
             self.reclaim(now, key, since, shared);
         }
         let message = &mut self.messages[key];
@@ -79,9 +85,10 @@ impl Receiver {
         let message = &mut self.messages[key];
         if message.ledger.credit() > 1 {
             self.doubt_at = now;
-            if self.delays.served_at(Priority::TOP_SCHEDULED) <= silent_since {
-                self.budget.on_silence();
-            }
+        }
+        let level = message.ledger.oldest().map_or(Priority::TOP, |grant| grant.priority);
+        if message.ledger.credit() > 0 && self.delays.served_at(level) <= silent_since {
+            self.budget.on_silence();
         }
         shared.counters.credit_reclaimed += u64::from(message.ledger.credit() > 0);
         message.ledger.void_from(GrantNumber(0));

@@ -40,6 +40,8 @@ pub(super) struct Flight {
     probes: u32,
     /// A probe is out, so one `Missing` may be answered.
     asked: bool,
+    /// The server has said that it lacks some of the request.
+    was_lost: bool,
     /// Set once we want the call stopped: what to report if it did not run.
     cancelled: Option<Refusal>,
 }
@@ -85,6 +87,7 @@ impl Flight {
             into_withdrawn: false,
             probes: 0,
             asked: false,
+            was_lost: false,
             cancelled: None,
         };
         flight.send_request(now, None, session, shared);
@@ -144,7 +147,7 @@ impl Flight {
     /// Moves on from what the server had said before.
     fn advance(&mut self, reply: Reply, session: &mut Session) {
         if let Reply::Silence = std::mem::replace(&mut self.reply, reply) {
-            session.unread_bytes -= self.request.bytes() + CALL_OVERHEAD_BYTES;
+            session.on_read(self.request.bytes() + CALL_OVERHEAD_BYTES);
         }
     }
 
@@ -159,6 +162,7 @@ impl Flight {
         match (says, &self.reply) {
             (Says::Missing(gap), Reply::Silence) if self.asked && self.cancelled.is_none() => {
                 self.asked = false;
+                session.on_loss();
                 self.send_request(now, Some(gap), session, shared);
             }
             (Says::Working, Reply::Silence | Reply::Overdue) => self.advance(Reply::Working, session),
@@ -192,6 +196,7 @@ impl Flight {
         }
         let round_trip = (now - self.sent_at).saturating_sub(held);
         session.rtt.sample(round_trip);
+        session.channel.on_round_trip(round_trip);
         match self.probes {
             0 => Some(Lesson::NoProbe),
             // Waiting longer would not have spared a slow handler its probe.
@@ -287,7 +292,8 @@ impl<T> Caller<T> {
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
         session.prove(flight.sent_at);
-        session.news.hear(now, seq);
+        flight.was_lost |= matches!(says, Says::Missing(_));
+        session.news.hear(now, seq, flight.was_lost);
         let ending = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);

@@ -28,11 +28,11 @@ pub(super) struct News {
 }
 
 impl News {
-    /// The server has said something about call `seq`.
-    pub fn hear(&mut self, now: Time, seq: Seq) {
+    /// The server has said something about call `seq`. Only a call that was never lost shows a moving queue.
+    pub fn hear(&mut self, now: Time, seq: Seq, was_lost: bool) {
         self.unanswered = 0;
         self.forget(seq);
-        if seq >= self.unheard {
+        if seq >= self.unheard && !was_lost {
             (self.unheard, self.advanced_at) = (seq.next(), now);
         }
     }

@@ -35,7 +35,10 @@ impl Patience {
 
     /// The wait before the next probe, after `probes` that have not brought the answer.
     pub fn before_probe(&mut self, rtt: Rtt, probes: u32) -> Duration {
-        let first = rtt.upper().max(rtt.smoothed() * 2).max(Duration::from_nanos(self.floor_ns));
+        // Where loss is rare, a probe that goes unanswered too is most likely in a queue, which more would lengthen.
+        let later_floor_ns = (self.floor_ns * self.floor_ns / MIN_FLOOR_NS).min(MAX_FLOOR_NS);
+        let floor = Duration::from_nanos(if probes == 0 { self.floor_ns } else { later_floor_ns });
+        let first = rtt.upper().max(rtt.smoothed() * 2).max(floor);
         self.back_off(self.fixed.unwrap_or(first), probes)
     }
 

@@ -21,6 +21,10 @@ const REST_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// The most of our heads that the server may have yet to read, so that a burst cannot overrun its socket.
 const WINDOW_BYTES: usize = 256 << 10;
+/// Lost requests shrink that, down to this, so that callers that fill a link wait at home and not in its port.
+const MIN_WINDOW_BYTES: usize = 16 << 10;
+/// It then grows by about this much each time that all of it has been read.
+const WINDOW_STEP_BYTES: usize = 2 << 10;
 /// What a call costs that window beyond its head.
 pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
 /// When this many calls have ended above an open one, the server is told, so that it can free them.
@@ -35,6 +39,7 @@ pub(super) struct Session {
     pub due: Time,
     /// Of heads sent that the server has not shown it has.
     pub unread_bytes: usize,
+    window_bytes: usize,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
     used_at: Time,
@@ -47,13 +52,15 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Time, channel: Channel, hello_sent_at: Time) -> Self {
+    pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time) -> Self {
+        channel.on_round_trip(now - hello_sent_at);
         Self {
             channel,
             rtt: Rtt::new(now - hello_sent_at),
             news: News::default(),
             due: Time::NEVER,
             unread_bytes: 0,
+            window_bytes: WINDOW_BYTES,
             proven_at: Some(hello_sent_at),
             used_at: now,
             next: Seq(0),
@@ -73,7 +80,19 @@ impl Session {
     }
 
     pub fn has_room(&self) -> bool {
-        self.unread_bytes < WINDOW_BYTES
+        self.unread_bytes < self.window_bytes
+    }
+
+    /// The server has shown that it has this much more of our heads, or they no longer matter.
+    pub fn on_read(&mut self, bytes: usize) {
+        self.unread_bytes -= bytes;
+        self.window_bytes =
+            WINDOW_BYTES.min(self.window_bytes + WINDOW_STEP_BYTES * bytes / self.window_bytes);
+    }
+
+    /// A request's head had to be sent again (rule R8).
+    pub fn on_loss(&mut self) {
+        self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes - self.window_bytes / 4);
     }
 
     pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {

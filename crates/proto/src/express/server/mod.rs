@@ -2,6 +2,7 @@
 //!
 //! This file keeps the table of sessions. `session` serves the calls of one.
 
+mod invitations;
 mod marks;
 mod served;
 mod session;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
+use self::invitations::Invitations;
 use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::{Channel, Side};
@@ -45,6 +47,7 @@ struct Common {
     draining: bool,
     /// Slow calls just answered, and when to tell their callers so.
     notices: VecDeque<(Time, RequestId)>,
+    invitations: Invitations,
 }
 
 pub(super) struct Server {
@@ -154,6 +157,10 @@ impl Server {
             return Err(Dropped::Stray);
         };
         let mut body = session.channel.open(&packet, scratch)?;
+        if session.hello_nonce.is_some() {
+            // A caller's first frame follows our welcome at once.
+            session.channel.on_round_trip(now - session.heard_at);
+        }
         session.heard_at = now;
         self.timers.advance(id, &mut session.due, now + SWEEP_EVERY);
         confirm(&mut self.unconfirmed, session);
@@ -166,7 +173,20 @@ impl Server {
                 dropped.count(&mut turn.shared.counters);
             }
         }
+        self.invite(now, shared);
         Ok(())
+    }
+
+    /// Tells as many callers as there is room for that their requests are missing.
+    fn invite<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        for _ in 0..TIMERS_PER_TURN {
+            let Some(id) = self.common.invitations.open_one(now) else { return };
+            let session = self.sessions.get(&id.session);
+            match session.and_then(|session| Some((&session.channel, session.lacks(id.seq)?))) {
+                Some((channel, gap)) => shared.outbox.say(channel, id.seq, Says::Missing(gap)),
+                None => self.common.invitations.close_one(now),
+            }
+        }
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
@@ -194,6 +214,7 @@ impl Server {
     }
 
     pub fn handle_timeout<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        self.invite(now, shared);
         for _ in 0..TIMERS_PER_TURN {
             if let Some(&(_, id)) = self.common.notices.front().filter(|&&(at, _)| at <= now) {
                 self.common.notices.pop_front();
@@ -210,7 +231,8 @@ impl Server {
 
     pub fn next_timeout(&mut self) -> Time {
         let notice = self.common.notices.front().map_or(Time::NEVER, |&(at, _)| at);
-        notice.min(self.timers.next(|id| Some(self.sessions.get(&id)?.due)))
+        let review = self.timers.next(|id| Some(self.sessions.get(&id)?.due));
+        notice.min(review).min(self.common.invitations.due())
     }
 
     fn review_session<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {

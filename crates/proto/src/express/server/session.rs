@@ -141,6 +141,9 @@ impl Session {
         let Some(head) = progress.whole_head else { return Ok(()) };
 
         (self.calls[at].arrived, self.calls[at].again) = (turn.now, piece.again);
+        if piece.again {
+            turn.common.invitations.close_one(turn.now);
+        }
         if head.len() == piece.length {
             self.dispatch(at, target, head, turn);
         } else {
@@ -248,8 +251,9 @@ impl Session {
     fn tell<T>(&mut self, seq: Seq, gap: Gap, turn: &mut Turn<'_, T>) {
         let says = match self.position(seq).map(|at| (at, &self.calls[at].stage)) {
             None if self.marks.is_marked(seq) => Says::Verdict(Verdict::Forgotten),
-            None => Says::Missing(Gap::ALL),
-            Some((_, Stage::Arriving(_, head))) => Says::Missing(head.gap()),
+            None | Some((_, Stage::Arriving(..))) => {
+                return turn.common.invitations.wait(self.request_id(seq));
+            }
             Some((at, Stage::InBulk(_) | Stage::Running { .. })) => {
                 self.calls[at].told_working = true;
                 Says::Working
@@ -264,6 +268,14 @@ impl Session {
             Some((_, Stage::Judged(verdict))) => Says::Verdict(*verdict),
         };
         turn.shared.outbox.say(&self.channel, seq, says);
+    }
+
+    /// What has yet to come of a request's head, if anything.
+    pub fn lacks(&self, seq: Seq) -> Option<Gap> {
+        match self.position(seq).map(|at| &self.calls[at].stage) {
+            Some(Stage::Arriving(_, head)) => Some(head.gap()),
+            _ => (!self.marks.is_marked(seq)).then_some(Gap::ALL),
+        }
     }
 
     fn send_response<T>(&mut self, at: usize, lacking: Option<Gap>, turn: &mut Turn<'_, T>) {
