@@ -1,10 +1,7 @@
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use lanebreak::{Builder, Endpoint, Key};
 use lanebreak_switch::model::Fabric;
-use lanebreak_switch::{AddressPlan, Config, Panel, run_until};
 
+use crate::rack::Racks;
 use crate::relay::Relay;
 use crate::support::*;
 
@@ -24,22 +21,10 @@ fn through_relay(mtus: [usize; 2], code: i32) -> String {
 fn through_switches(priorities: bool) -> String {
     let fabric =
         Fabric { hosts_per_rack: 1, uplink_bits_per_second: 20_000_000, priorities, ..Fabric::default() };
-    let (site, (plan, _ports), stop) =
-        (Site::new(), AddressPlan::reserve(fabric).unwrap(), AtomicBool::new(false));
-    let _server = site.builder().bind(plan.bind_address(1)).unwrap();
-    let mut doctor =
-        site.command(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)));
-    let output = std::thread::scope(|scope| {
-        for rack in 0..2 {
-            let (config, stop) = (Config::new(plan.clone(), rack, site.path(&rack.to_string())), &stop);
-            Panel::create(&config.panel, &fabric, rack).unwrap();
-            scope.spawn(move || run_until(&config, |_| {}, stop).unwrap());
-        }
-        let output = doctor.output();
-        stop.store(true, Relaxed);
-        output.unwrap()
-    });
-    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    let site = Site::new();
+    let racks = Racks::start(&site, fabric);
+    let (plan, _server) = (&racks.plan, site.builder().bind(racks.plan.bind_address(1)).unwrap());
+    site.run(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)), 0)
 }
 
 #[test]
@@ -107,8 +92,6 @@ fn socket_buffers_are_judged_by_what_the_kernel_allows() {
 
 #[test]
 fn a_switch_with_priority_queues_is_told_from_one_without() {
-    let (with, without) = (through_switches(true), through_switches(false));
-    println!("{with}{without}");
-    assert_says(&with, "priority  ok");
-    assert_says(&without, "priority  unclear");
+    assert_says(&through_switches(true), "priority  ok");
+    assert_says(&through_switches(false), "priority  unclear");
 }

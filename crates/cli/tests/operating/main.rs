@@ -3,6 +3,8 @@
 mod copying;
 mod doctor;
 mod documents;
+mod faults;
+mod rack;
 mod relay;
 mod service;
 mod support;

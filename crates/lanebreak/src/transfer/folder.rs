@@ -91,14 +91,20 @@ impl FileDraft {
         options.read(true).write(true).create(true).custom_flags(libc::O_NOFOLLOW);
         let file = folder.open_with(&hidden_name, &options)?.into_std();
         file.try_lock()?;
+        let held = file.metadata()?.len().min(length);
+        let draft = Self { folder, file, hidden_name, name: name.into(), held };
         // Whoever had the lock until now may have made this file the object.
-        let metadata = file.metadata()?;
-        if !folder.symlink_metadata(&hidden_name).is_ok_and(|named| named.ino() == metadata.ino()) {
+        if !draft.is_in_place()? {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        let held = metadata.len().min(length);
-        file.set_len(held)?;
-        Ok(Box::new(Self { folder, file, hidden_name, name: name.into(), held }))
+        draft.file.set_len(held)?;
+        Ok(Box::new(draft))
+    }
+
+    /// Whether the hidden name still leads to our file.
+    fn is_in_place(&self) -> io::Result<bool> {
+        let ours = self.file.metadata()?.ino();
+        Ok(self.folder.symlink_metadata(&self.hidden_name).is_ok_and(|named| named.ino() == ours))
     }
 }
 
@@ -119,6 +125,9 @@ impl Draft for FileDraft {
 
     fn commit(self: Box<Self>) -> io::Result<()> {
         self.file.sync_all()?;
+        if !self.is_in_place()? {
+            return Err(io::Error::other("its draft was deleted meanwhile; send it again"));
+        }
         self.folder.rename(&self.hidden_name, &self.folder, &self.name)?;
         self.folder.open(".")?.sync_all()
     }

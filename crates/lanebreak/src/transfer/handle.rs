@@ -33,7 +33,8 @@ pub struct Progress {
 #[must_use = "dropping a transfer cancels it"]
 pub struct Transfer<T> {
     job: Arc<Job<T>>,
-    failed: bool,
+    /// Once the result has been taken, whether it was an error.
+    failed: Option<bool>,
 }
 
 type Work<T> = Box<dyn FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send>;
@@ -80,14 +81,14 @@ impl<T: Send + 'static> Transfer<T> {
             waiter: AtomicWaker::new(),
         });
         job.spawn();
-        Self { job, failed: false }
+        Self { job, failed: None }
     }
 
     /// After an error has been taken, goes on from where it stopped; otherwise does nothing.
     ///
     /// Starting the same transfer afresh does as well, except for a pull into memory, whose draft is in here.
     pub fn resume(&mut self) {
-        if std::mem::take(&mut self.failed) {
+        if self.failed.take_if(|failed| *failed).is_some() {
             self.job.controls.cancelled.store(false, SeqCst);
             self.job.spawn();
         }
@@ -95,15 +96,20 @@ impl<T: Send + 'static> Transfer<T> {
 }
 
 impl<T> Transfer<T> {
-    /// Blocks this thread until the transfer ends. The result is given only once.
+    /// Blocks this thread until the transfer ends.
+    ///
+    /// # Panics
+    ///
+    /// If the result has been taken already, and the transfer not [resumed](Self::resume) since.
     pub fn wait(&mut self) -> Result<T, TransferError> {
+        assert!(self.failed.is_none(), "a transfer gives its result only once");
         wait::block_on(Polling::Briefly, |context| self.poll_result(context))
     }
 
     /// The result, once, if the transfer has ended.
     pub fn try_result(&mut self) -> Option<Result<T, TransferError>> {
         let result = self.job.result().take()?;
-        self.failed = result.is_err();
+        self.failed = Some(result.is_err());
         Some(result)
     }
 
