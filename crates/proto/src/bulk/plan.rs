@@ -20,6 +20,7 @@ const PRESSED_BELOW: f64 = 0.4;
 const CRITICAL_BELOW: f64 = 0.1;
 /// To be moved to the back is to fail, so a message that only just seems not to fit is given its chance.
 const BENEFIT_OF_DOUBT: f64 = 1.05;
+
 /// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
 const CAUTION: f64 = 0.92;
 
@@ -93,7 +94,7 @@ impl<K: Copy + Ord> Plan<K> {
 
     /// How long to leave before planning again, so that planning stays a small part of the work.
     pub fn good_for(&self) -> Duration {
-        PLAN_EVERY.max(Duration::from_micros(5) * self.claims.len() as u32)
+        PLAN_EVERY.max(Duration::from_micros(2) * self.claims.len() as u32)
     }
 
     /// How urgent each message is, if the link gives `rate`.

@@ -3,6 +3,8 @@
 //! Every message is let in, since only trying tells what the link can do. The refusals come a tenth of a second
 //! later, if the overload is still there.
 
+use std::time::Duration;
+
 use super::Receiver;
 use crate::bulk::Shared;
 use crate::bulk::capacity::Capacity;
@@ -11,14 +13,22 @@ use crate::bulk::plan::{Claim, PLAN_EVERY, Plan};
 use crate::handoff::Report;
 use crate::units::Time;
 
-/// How many plans in a row, each after a full sample of the link, must show an overload.
-const OVERLOADED_PLANS: u32 = 10;
+/// For how long the link must be seen full, and still too slow, before anything is refused.
+const OVERLOADED_FOR: Duration = Duration::from_millis(100);
+/// An overload that comes back within this time of a refusal has never ended, and needs no new proof.
+const OVERLOAD_LINGERS: Duration = Duration::from_millis(100);
+
+/// In a lasting overload every message would finish at its last moment, and its call just too late. So each then has
+/// to be in this much earlier.
+const OVERLOAD_MARGIN: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct Admission {
     due: Option<Time>,
     capacity: Capacity,
-    overloaded_plans: u32,
+    planned_at: Time,
+    overloaded_for: Duration,
+    refusing_until: Time,
 }
 
 impl Admission {
@@ -33,19 +43,37 @@ impl Admission {
     pub fn spoil_sample(&mut self) {
         self.capacity.spoil();
     }
+
+    /// Takes what a plan has found, after a full sample of the link or not. Returns whether to refuse what does not fit.
+    fn judge(&mut self, now: Time, overloaded: bool, sampled: bool) -> bool {
+        let since_last = now - std::mem::replace(&mut self.planned_at, now);
+        self.overloaded_for = match (overloaded, sampled) {
+            (false, _) => Duration::ZERO,
+            (true, false) => self.overloaded_for,
+            // A plan that came late saw a pause, not a link.
+            (true, true) => self.overloaded_for + since_last.min(OVERLOADED_FOR / 4),
+        };
+        let refuse = overloaded && (self.overloaded_for >= OVERLOADED_FOR || now < self.refusing_until);
+        if refuse {
+            (self.overloaded_for, self.refusing_until) = (Duration::ZERO, now + OVERLOAD_LINGERS);
+        }
+        refuse
+    }
 }
 
 impl Receiver {
     pub(super) fn plan(&mut self, now: Time, shared: &mut Shared) {
         // A message whose sender is silent or busy is no load on the link, and not ours to refuse.
         let claims = self.messages.iter().filter(|(_, message)| message.strikes < 2 && !message.parked);
+        let margin = if now < self.admission.refusing_until { OVERLOAD_MARGIN } else { Duration::ZERO };
         let plan = Plan::new(
             now,
             claims.map(|(key, message)| Claim {
                 key,
                 bytes: message.remaining_bytes(),
                 began: message.identity.began,
-                deadline: message.identity.deadline,
+                deadline: message.identity.deadline
+                    - margin.min((message.identity.deadline - message.identity.began) / 64),
             }),
         );
         let admission = &mut self.admission;
@@ -62,10 +90,8 @@ impl Receiver {
         let best = admission.capacity.best(stated).map(|rate| rate.times(share));
 
         let misfits = best.map(|rate| plan.misfits(rate)).unwrap_or_default();
-        admission.overloaded_plans =
-            if misfits.is_empty() { 0 } else { admission.overloaded_plans + u32::from(sampled) };
-        if let Some(rate) = best.filter(|_| admission.overloaded_plans >= OVERLOADED_PLANS) {
-            admission.overloaded_plans = 0;
+        let refuse = admission.judge(now, !misfits.is_empty(), sampled);
+        if let Some(rate) = best.filter(|_| refuse) {
             let retry_after = plan.retry_after(rate);
             for message in
                 misfits.into_iter().filter_map(|key| self.remove(now, key, shared)).collect::<Vec<_>>()

@@ -153,7 +153,7 @@ impl Receiver {
         let patience = self.patience(key);
         let message = &mut self.messages[key];
         let path = self.paths.get_mut(&message.identity.peer).filter(|_| message.ledger.oldest().is_none());
-        let allowed = path.map_or(Err(now), |path| path.take_nudge(now));
+        let allowed = path.map_or(Err(now), |path| path.take_nudge(now, now - message.progress_at));
         message.nudge_at = allowed.err().unwrap_or(now);
         let mut bytes = 0;
         if allowed.is_ok() {

@@ -71,10 +71,11 @@ impl Path {
         self.grid.at_or_before(now + NUDGE_AFTER)
     }
 
-    /// Counts a nudge as sent, or says when to ask again.
-    pub fn take_nudge(&mut self, now: Time) -> Result<(), Time> {
+    /// Counts a nudge as sent, or says when to ask again: the sooner, the longer its message has `waited`.
+    pub fn take_nudge(&mut self, now: Time, waited: Duration) -> Result<(), Time> {
         if self.nudges_clear_at > now + NUDGE_FORGIVEN_AFTER * UNANSWERED_NUDGES {
-            return Err(self.grid.at_or_before(now + NUDGE_GRID));
+            return Err(self.grid.at_or_before(now + NUDGE_GRID + NUDGE_GRID / 8)
+                - (waited / 4_096).min(NUDGE_GRID / 16));
         }
         self.nudges_clear_at = self.nudges_clear_at.max(now) + NUDGE_FORGIVEN_AFTER;
         Ok(())
