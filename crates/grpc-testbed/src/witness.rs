@@ -22,7 +22,7 @@ pub enum Ending {
 }
 
 /// One execution.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Record {
     /// From the request's `call` metadata.
     pub call: u64,
@@ -32,6 +32,8 @@ pub struct Record {
     pub notes_given: u64,
     /// Whether a note was out of order or had wrong bytes.
     pub spoilt: bool,
+    /// When it started.
+    pub began: Instant,
     /// How and when it ended.
     pub ended: Option<(Ending, Instant)>,
 }
@@ -71,7 +73,14 @@ impl Witness {
     fn begin(&self, metadata: &MetadataMap) -> Execution {
         let call = metadata.get("call").map_or(0, |call| call.to_str().unwrap().parse().unwrap());
         let mut records = self.0.lock().unwrap();
-        records.push(Record { call, ..Record::default() });
+        records.push(Record {
+            call,
+            notes_read: 0,
+            notes_given: 0,
+            spoilt: false,
+            began: Instant::now(),
+            ended: None,
+        });
         Execution { witness: self.clone(), index: records.len() - 1 }
     }
 }

@@ -3,23 +3,22 @@
 //! Every failure reaches the client as a gRPC status. A reset stream would leave its library to guess one.
 
 use std::convert::Infallible;
-use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::{Request, Response};
-use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tonic::Status;
 use tower::ServiceExt;
 
+use super::whole_messages::WholeMessages;
 use super::{CONNECTION_WINDOW_BYTES, HEADER_LIST_BYTES, STREAM_WINDOW_BYTES, STREAMS_PER_CONNECTION};
-use crate::{Channel, ResponseBody, wire};
+use crate::{Channel, ResponseBody};
 
 /// `accept` fails when the process is out of files. That passes, but not at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
@@ -74,33 +73,11 @@ async fn serve(socket: TcpStream, channel: Channel, mut stop: watch::Receiver<()
     let _ = connection.await;
 }
 
-async fn forward(channel: Channel, request: Request<Incoming>) -> Result<Response<Forwarded>, Infallible> {
-    Ok(match channel.oneshot(request).await {
-        Ok(response) => response.map(|body| Forwarded(Some(body))),
-        Err(status) => status.into_http(),
-    })
-}
-
-/// A response's body, in which a failure becomes trailers.
-#[derive(Default)]
-struct Forwarded(Option<ResponseBody>);
-
-impl Body for Forwarded {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
-        let as_trailers = |status| Frame::trailers(wire::trailers_of(&status));
-        Pin::new(body)
-            .poll_frame(context)
-            .map(|frame| frame.map(|frame| Ok(frame.unwrap_or_else(as_trailers))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.0.as_ref().is_none_or(Body::is_end_stream)
-    }
+async fn forward(
+    channel: Channel,
+    request: Request<Incoming>,
+) -> Result<Response<WholeMessages<ResponseBody>>, Infallible> {
+    let response =
+        channel.oneshot(request).await.map_or_else(Status::into_http, |response| response.map(Some));
+    Ok(response.map(WholeMessages::new))
 }

@@ -5,7 +5,10 @@
 //! ```
 
 mod inlet;
+#[cfg(test)]
+mod tests;
 mod upstream;
+mod whole_messages;
 
 pub use self::inlet::Inlet;
 pub use self::upstream::Upstream;

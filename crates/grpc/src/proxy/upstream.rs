@@ -1,21 +1,25 @@
 //! The sidecar beside a server: a `tower` service that passes each request on over HTTP/2.
 //!
-//! It says "not executed" only of a request that was never written, or that the server refused unread.
+//! It says "not executed" only of a request that was never written, or that the server refused unread. It never
+//! resets a stream with `CANCEL`, which a tonic server shows to its handler as the clean end of the requests.
 
-use std::error::Error;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use h2::client::SendRequest;
+use h2::{Reason, RecvStream, SendStream};
 use http::uri::{Authority, InvalidUri, Scheme};
 use http::{Request, Response, Uri};
-use hyper::body::Incoming;
-use hyper::client::conn::http2::{self, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use http_body::{Body as _, Frame};
 use tokio::net::TcpStream;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
+use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
@@ -30,7 +34,7 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Upstream {
     address: Authority,
-    connection: Arc<Mutex<Option<SendRequest<Body>>>>,
+    connection: Arc<Mutex<Option<SendRequest<Bytes>>>>,
 }
 
 impl Upstream {
@@ -39,18 +43,27 @@ impl Upstream {
         Ok(Self { address: address.parse()?, connection: Arc::default() })
     }
 
-    async fn forward(self, mut request: Request<Body>) -> Result<Response<Incoming>, BoxError> {
-        let unreachable = |why: BoxError| {
-            status::not_executed(format_args!("the gRPC server at {} cannot be reached: {why}", self.address))
+    async fn forward(self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        let (mut head, body) = request.into_parts();
+        let starting = async {
+            head.uri = self.absolute(&head.uri)?;
+            let mut connection = timeout(CONNECT_WITHIN, self.connection()).await??;
+            Ok::<_, BoxError>(connection.send_request(Request::from_parts(head, ()), false)?)
         };
-        *request.uri_mut() = self.absolute(request.uri()).map_err(|error| unreachable(error.into()))?;
-        let connected = timeout(CONNECT_WITHIN, self.connection()).await;
-        let mut connection = connected.unwrap_or_else(|late| Err(late.into())).map_err(unreachable)?;
-        connection.try_send_request(request).await.map_err(|mut failure| {
-            let unsent = failure.take_message().is_some();
-            let error = failure.into_error();
-            if unsent || was_refused(&error) { unreachable(error.into()).into() } else { error.into() }
-        })
+        let (response, requests) = starting.await.map_err(|error| self.not_reached(error))?;
+        let (wanted, keeping) = oneshot::channel();
+        tokio::spawn(send_or_reset(body, requests, wanted));
+        match response.await {
+            Ok(response) => Ok(response.map(|stream| Body::new(Responses { stream, _keeping: keeping }))),
+            Err(error) if error.reason() == Some(Reason::REFUSED_STREAM) => {
+                Err(self.not_reached(error.into()))
+            }
+            Err(error) => Err(broke_off(error)),
+        }
+    }
+
+    fn not_reached(&self, why: BoxError) -> Status {
+        status::not_executed(format_args!("the gRPC server at {} cannot be reached: {why}", self.address))
     }
 
     /// The server sees the authority that the client gave, if it gave one.
@@ -61,18 +74,21 @@ impl Upstream {
         Uri::from_parts(parts)
     }
 
-    async fn connection(&self) -> Result<SendRequest<Body>, BoxError> {
+    async fn connection(&self) -> Result<SendRequest<Bytes>, BoxError> {
         let mut kept = self.connection.lock().await;
-        if let Some(sender) = kept.as_ref().filter(|sender| !sender.is_closed()) {
-            return Ok(sender.clone());
+        if let Some(sender) = kept.clone()
+            && let Ok(sender) = sender.ready().await
+        {
+            return Ok(sender);
         }
         let socket = TcpStream::connect(self.address.as_str()).await?;
         socket.set_nodelay(true)?;
-        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        let (sender, connection) = h2::client::Builder::new()
+            .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_header_list_size(HEADER_LIST_BYTES)
-            .handshake(TokioIo::new(socket))
+            .enable_push(false)
+            .handshake(socket)
             .await?;
         tokio::spawn(connection);
         Ok(kept.insert(sender).clone())
@@ -80,11 +96,11 @@ impl Upstream {
 }
 
 impl tower::Service<Request<Body>> for Upstream {
-    type Response = Response<Incoming>;
-    type Error = BoxError;
-    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
+    type Response = Response<Body>;
+    type Error = Status;
+    type Future = BoxFuture<'static, Result<Self::Response, Status>>;
 
-    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), BoxError>> {
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Status>> {
         Poll::Ready(Ok(()))
     }
 
@@ -93,7 +109,71 @@ impl tower::Service<Request<Body>> for Upstream {
     }
 }
 
-fn was_refused(error: &hyper::Error) -> bool {
-    let cause = error.source().and_then(|cause| cause.downcast_ref::<h2::Error>());
-    cause.and_then(h2::Error::reason) == Some(h2::Reason::REFUSED_STREAM)
+/// Holds `stream` for as long as its response is wanted, since h2 sends `CANCEL` for a stream that nobody holds.
+async fn send_or_reset(body: Body, mut stream: SendStream<Bytes>, mut wanted: oneshot::Sender<()>) {
+    tokio::select! {
+        Err(_) = send(body, &mut stream) => {}
+        () = wanted.closed() => {}
+    }
+    // This sends nothing if both directions have ended.
+    stream.send_reset(Reason::INTERNAL_ERROR);
+}
+
+/// Fails only if `body` does. If the server stops reading, its response says why.
+async fn send(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
+    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
+        if let Ok(data) = frame?.into_data()
+            && send_data(data, stream).await.is_none()
+        {
+            return Ok(());
+        }
+    }
+    let _ = stream.send_data(Bytes::new(), true);
+    Ok(())
+}
+
+/// No faster than the server's window allows. `None` if it will take no more.
+async fn send_data(mut data: Bytes, stream: &mut SendStream<Bytes>) -> Option<()> {
+    while !data.is_empty() {
+        stream.reserve_capacity(data.len());
+        while stream.capacity() == 0 {
+            poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        }
+        let piece = data.split_to(stream.capacity().min(data.len()));
+        stream.send_data(piece, false).ok()?;
+    }
+    Some(())
+}
+
+struct Responses {
+    stream: RecvStream,
+    _keeping: oneshot::Receiver<()>,
+}
+
+impl http_body::Body for Responses {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        let stream = &mut self.stream;
+        let frame = match ready!(stream.poll_data(context)) {
+            Some(Ok(data)) => {
+                stream.flow_control().release_capacity(data.len()).map(|()| Some(Frame::data(data)))
+            }
+            Some(Err(error)) => Err(error),
+            None => ready!(stream.poll_trailers(context)).map(|trailers| trailers.map(Frame::trailers)),
+        };
+        Poll::Ready(frame.map_err(broke_off).transpose())
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.stream.is_end_stream()
+    }
+}
+
+fn broke_off(error: h2::Error) -> Status {
+    status::unknown(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
 }

@@ -18,8 +18,7 @@ use crate::status;
 use crate::timing::{Deadline, HOLD, Heard, SILENCE};
 use crate::wire::{self, Chunk, StreamId, Turn};
 
-/// A handler whose requests were cut short runs for this long more, to read that they were. Were a proxy's handler
-/// dropped first, its server would be told `CANCEL`, which tonic takes for the requests' clean end.
+/// A handler whose requests were cut short runs for this long more, to read that they were.
 const LAST_WORD: Duration = Duration::from_millis(50);
 
 /// Why a client must give a stream up.
