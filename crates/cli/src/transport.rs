@@ -4,7 +4,7 @@ use std::fmt;
 
 use clap::ValueEnum;
 use lanebreak_lab::{Classic, Lanebreak, Transport};
-use lanebreak_peers::{Grpc, Quic, Tcp, TcpDscp};
+use lanebreak_peers::{Grpc, GrpcOverLanebreak, Quic, Tcp, TcpDscp};
 
 /// Work that can be done over any transport.
 pub trait WithTransport {
@@ -26,6 +26,8 @@ pub enum TransportName {
     TcpDscp,
     /// gRPC by tonic
     Grpc,
+    /// The same tonic service over Lanebreak
+    GrpcLanebreak,
     /// QUIC by quinn, with a stream for each call
     Quic,
 }
@@ -38,6 +40,7 @@ impl TransportName {
             Self::Tcp => work.run::<Tcp>(),
             Self::TcpDscp => work.run::<TcpDscp>(),
             Self::Grpc => work.run::<Grpc>(),
+            Self::GrpcLanebreak => work.run::<GrpcOverLanebreak>(),
             Self::Quic => work.run::<Quic>(),
         }
     }

@@ -12,7 +12,7 @@ mod quic;
 mod sockets;
 mod tcp;
 
-pub use grpc::Grpc;
+pub use grpc::{Grpc, GrpcOverLanebreak};
 pub use quic::Quic;
 pub use tcp::{Tcp, TcpDscp};
 

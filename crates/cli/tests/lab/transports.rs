@@ -17,7 +17,7 @@ fn calls_steps_and_slow_handlers() -> Workload {
 
 #[test]
 fn the_transports_over_udp_need_no_privilege_cold_or_warm() {
-    for transport in ["lanebreak", "classic", "quic"] {
+    for transport in ["lanebreak", "classic", "quic", "grpc-lanebreak"] {
         assert_all_ok(&run(&calls_steps_and_slow_handlers(), &["--transport", transport]));
         assert_all_ok(&run(
             &calls_steps_and_slow_handlers(),

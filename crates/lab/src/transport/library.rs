@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use lanebreak::{CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
+use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
 use lanebreak_workload::Outcome;
 
 use super::{Call, Reply, Request, Transport};
@@ -21,17 +21,9 @@ pub type Classic = Library<true>;
 /// See [`Lanebreak`] and [`Classic`].
 pub struct Library<const CLASSIC: bool>(Endpoint);
 
-impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
-    type Call = LibraryCall;
-
-    const REPORTS_STALLS: bool = true;
-
-    /// A process's first random bytes take 30 ms, which would otherwise be added to every outage.
-    fn prepare() {
-        Key::generate();
-    }
-
-    fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+impl<const CLASSIC: bool> Library<CLASSIC> {
+    /// A host's endpoint, but for its handlers.
+    pub fn builder(plan: &HostPlan, server: &'static Server) -> Builder {
         let (seats, network) = (plan.clone(), plan.network.clone());
         let mut builder = Endpoint::builder();
         if let Some(fabric) = plan.network.fabric() {
@@ -49,10 +41,23 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
             })
             .on_stall(move |Stall { peer, length }| {
                 server.note_stall(network.host_at(peer).expect("only hosts have the key"), length);
-            })
-            .handle_others(handler(server));
-        let builder = if CLASSIC { builder.tuning(Tuning::classic()) } else { builder };
-        Ok(Self(builder.bind(plan.address())?))
+            });
+        if CLASSIC { builder.tuning(Tuning::classic()) } else { builder }
+    }
+}
+
+impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
+    type Call = LibraryCall;
+
+    const REPORTS_STALLS: bool = true;
+
+    /// A process's first random bytes take 30 ms, which would otherwise be added to every outage.
+    fn prepare() {
+        Key::generate();
+    }
+
+    fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+        Ok(Self(Self::builder(plan, server).handle_others(handler(server)).bind(plan.address())?))
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {

@@ -1,29 +1,22 @@
-//! gRPC by tonic: one unary method, whose messages are plain bytes. It is what generated code would do, without
-//! the cost of protobuf. Each peer gets a channel for short calls and another for bulk, so that a short call
+//! The service over HTTP/2. Each peer gets a channel for short calls and another for bulk, so that a short call
 //! never waits behind a shard in one TCP stream.
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
-use bytes::{Buf, BufMut, Bytes};
 use lanebreak_lab::{HostPlan, Request, Server, Transport};
 use rustc_hash::FxHashMap;
-use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::{BoxFuture, Service, http};
-use tonic::server::UnaryService;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Response, Status, body::Body};
 
+use super::{Handler, call};
 use crate::call::Call;
-use crate::lanes::{Lane, Lanes, answer};
+use crate::lanes::{Lane, Lanes};
 use crate::sockets::{TcpSettings, tune_kernel};
 
-const METHOD: &str = "/lab.Host/Call";
-const ROW_HEADER: &str = "row";
 /// HTTP/2's defaults suit the web. These never hold back a rack's link.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -89,13 +82,7 @@ impl Transport for Grpc {
             self.endpoint(address).connect_with_connector_lazy(self.connector(address))
         };
         let channel = self.channels().entry(address).or_insert_with(open).clone();
-        Call::spawn(&self.lanes, lane, async move {
-            let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(usize::MAX);
-            let mut message = tonic::Request::new(request.body);
-            message.metadata_mut().insert(ROW_HEADER, request.row.into());
-            client.ready().await?;
-            Ok(client.unary(message, http::uri::PathAndQuery::from_static(METHOD), Raw).await?.into_inner())
-        })
+        Call::spawn(&self.lanes, lane, call(channel, request))
     }
 }
 
@@ -117,75 +104,5 @@ impl Service<http::Uri> for Connector {
     fn call(&mut self, _: http::Uri) -> Self::Future {
         let connecting = TcpSettings::PLAIN.connect(self.from.ip(), self.to);
         Box::pin(async { connecting.await.map(Self::Response::new) })
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Handler(&'static Server);
-
-impl Service<http::Request<Body>> for Handler {
-    type Response = http::Response<Body>;
-    type Error = Infallible;
-    type Future = BoxFuture<Self::Response, Infallible>;
-
-    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let (handler, mut grpc) =
-            (*self, tonic::server::Grpc::new(Raw).max_decoding_message_size(usize::MAX));
-        Box::pin(async move { Ok(grpc.unary(handler, request).await) })
-    }
-}
-
-impl UnaryService<Bytes> for Handler {
-    type Response = Bytes;
-    type Future = BoxFuture<Response<Bytes>, Status>;
-
-    fn call(&mut self, request: tonic::Request<Bytes>) -> Self::Future {
-        let server = self.0;
-        Box::pin(async move {
-            let row = request.metadata().get(ROW_HEADER).and_then(|row| row.to_str().ok()?.parse().ok());
-            let row = row.ok_or_else(|| Status::invalid_argument("no row"))?;
-            Ok(Response::new(answer(server, row, request.into_inner()).await))
-        })
-    }
-}
-
-/// Messages are their bytes.
-struct Raw;
-
-impl Codec for Raw {
-    type Encode = Bytes;
-    type Decode = Bytes;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self
-    }
-}
-
-impl Encoder for Raw {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn encode(&mut self, message: Bytes, buffer: &mut EncodeBuf) -> Result<(), Status> {
-        buffer.put(message);
-        Ok(())
-    }
-}
-
-impl Decoder for Raw {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf) -> Result<Option<Bytes>, Status> {
-        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
     }
 }

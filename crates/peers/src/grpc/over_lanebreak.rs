@@ -1,0 +1,60 @@
+//! The service over Lanebreak, on the same two runtimes as over HTTP/2, and on no more cores: the runtime for
+//! short calls takes turns with the express lane on its seat.
+
+use std::net::SocketAddr;
+
+use lanebreak::{Endpoint, Method};
+use lanebreak_grpc::Channel;
+use lanebreak_lab::{HostPlan, Lanebreak, Request, Server, Transport, Waiting};
+
+use super::{Handler, call};
+use crate::call::Call;
+use crate::lanes::{Lane, Lanes};
+
+/// gRPC over Lanebreak, with keys on.
+pub struct GrpcOverLanebreak {
+    lanes: Lanes,
+    endpoint: Endpoint,
+}
+
+/// Each runtime has a gRPC server of its own.
+fn method(lane: Lane) -> Method {
+    Method(lane as u64)
+}
+
+impl Transport for GrpcOverLanebreak {
+    type Call = Call;
+
+    const REPORTS_STALLS: bool = true;
+
+    fn prepare() {
+        Lanebreak::prepare();
+    }
+
+    fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
+        let mut plan = plan.clone();
+        if plan.express[0].waiting == Waiting::Polls {
+            plan.express[0].waiting = Waiting::Yields;
+        }
+        let (lanes, mut builder) = (Lanes::start_wide(&plan)?, Lanebreak::builder(&plan, server));
+        for lane in Lane::ALL {
+            let _in_runtime = lanes[lane].enter();
+            builder = builder.handle(method(lane), lanebreak_grpc::Server::new(Handler(server)).handler());
+        }
+        Ok(Self { lanes, endpoint: builder.bind(plan.address())? })
+    }
+
+    fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
+        Ok(peers.iter().try_for_each(|&peer| self.endpoint.connect(peer).wait())?)
+    }
+
+    fn call(&self, request: Request) -> Call {
+        let lane = Lane::of(&request);
+        let channel = Channel::new(&self.endpoint, request.address).with_method(method(lane));
+        Call::spawn(&self.lanes, lane, call(channel, request))
+    }
+
+    fn kernel_drops(&self) -> u64 {
+        self.endpoint.stats().kernel_drops
+    }
+}
