@@ -13,6 +13,7 @@ mod lab_child;
 mod merge;
 mod network;
 mod ping;
+mod proxy;
 mod scenario;
 mod serve;
 mod service;
@@ -59,6 +60,9 @@ enum Command {
     Ping(ping::Arguments),
     /// Examine the path to any running endpoint, and say what to change
     Doctor(doctor::Arguments),
+    /// Carry gRPC over Lanebreak, with a sidecar beside the client and another beside the server
+    #[command(subcommand)]
+    Proxy(proxy::Arguments),
     #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
     LabChild(lab_child::Arguments),
 }
@@ -79,6 +83,7 @@ fn main() -> ExitCode {
         Command::Serve(arguments) => arguments.run(),
         Command::Doctor(arguments) => arguments.run(),
         Command::Ping(arguments) => arguments.run(),
+        Command::Proxy(arguments) => arguments.run(),
         Command::LabChild(arguments) => arguments.run(),
     };
     result.unwrap_or_else(|error| {

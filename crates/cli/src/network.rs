@@ -23,7 +23,7 @@ pub struct NetworkArguments {
     #[arg(long)]
     no_offloads: bool,
     /// Use no key: anyone who can reach the port can call, and anyone on the path can read
-    #[arg(long)]
+    #[arg(long, visible_alias = "without-keys")]
     no_key: bool,
 }
 
@@ -72,7 +72,7 @@ impl ClientArguments {
 }
 
 /// An address on the interface that leads to `peer`, so that the endpoint takes its MTU and rate. Sends nothing.
-fn facing(peer: SocketAddr) -> anyhow::Result<SocketAddr> {
+pub fn facing(peer: SocketAddr) -> anyhow::Result<SocketAddr> {
     let any = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind(SocketAddr::new(any, 0))?;
     socket.connect(peer).with_context(|| format!("this host has no route to {peer}"))?;

@@ -30,6 +30,16 @@ impl ServiceArguments {
     /// Says that `endpoint` is ready, and keeps it running until SIGTERM or Ctrl-C. Returns once it has drained.
     /// A second such signal ends the process at once.
     pub fn run(&self, endpoint: &Endpoint) -> anyhow::Result<()> {
+        self.run_and_finish(endpoint, endpoint.address(), || ())
+    }
+
+    /// The same for a service at `address` whose work spans calls: `finish` ends that before the endpoint drains.
+    pub fn run_and_finish(
+        &self,
+        endpoint: &Endpoint,
+        address: SocketAddr,
+        finish: impl FnOnce(),
+    ) -> anyhow::Result<()> {
         let stopping = Arc::<AtomicBool>::default();
         for signal in [SIGTERM, SIGINT] {
             signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
@@ -39,11 +49,12 @@ impl ServiceArguments {
         if let Some(address) = self.metrics {
             eprintln!("metrics at http://{}/metrics", serve_metrics(address, endpoint.metrics())?);
         }
-        eprintln!("listening on {}", endpoint.address());
+        eprintln!("listening on {address}");
         for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
             self.reload_keys(endpoint);
         }
         eprintln!("draining");
+        finish();
         endpoint.drain().wait().into_iter().try_for_each(|drained| Ok(drained?))
     }
 

@@ -1,0 +1,81 @@
+//! `lanebreak proxy in` and `lanebreak proxy out`: gRPC over Lanebreak for programs that know nothing of it.
+
+use std::process::ExitCode;
+
+use anyhow::Context;
+use lanebreak_grpc::proxy::{Inlet, Upstream};
+use lanebreak_grpc::{Channel, METHOD, Server};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+
+use crate::network::{facing, resolve};
+use crate::service::ServiceArguments;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Beside gRPC clients: take their calls over HTTP/2, and make them over Lanebreak
+    In(In),
+    /// In front of a gRPC server: take calls over Lanebreak, and make them over HTTP/2
+    Out(Out),
+}
+
+#[derive(clap::Args)]
+pub struct In {
+    /// The TCP address that clients connect to, without TLS. Whoever reaches it calls with your key
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// Where `proxy out`, or a tonic server over Lanebreak, listens
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: String,
+    #[command(flatten)]
+    service: ServiceArguments,
+}
+
+#[derive(clap::Args)]
+pub struct Out {
+    /// The UDP address to serve on. The next port is used too
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The TCP address of the gRPC server, without TLS
+    #[arg(long, value_name = "HOST:PORT")]
+    upstream: String,
+    #[command(flatten)]
+    service: ServiceArguments,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let runtime = Runtime::new()?;
+        let _in_runtime = runtime.enter();
+        match self {
+            Self::In(arguments) => arguments.run(&runtime)?,
+            Self::Out(arguments) => arguments.run(&runtime)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl In {
+    fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
+        let endpoint = self.service.builder()?.bind(facing(resolve(&self.peer)?)?)?;
+        let advice = || format!("cannot listen on TCP {}; give a free HOST:PORT of this host", self.listen);
+        let listener = runtime.block_on(TcpListener::bind(&self.listen)).with_context(advice)?;
+        let (address, (stop, stopped)) = (listener.local_addr()?, oneshot::channel::<()>());
+        let inlet = Inlet::new(listener, Channel::new(&endpoint, &self.peer));
+        let serving = runtime.spawn(inlet.serve_with_shutdown(async { _ = stopped.await }));
+        self.service.run_and_finish(&endpoint, address, || {
+            drop(stop);
+            runtime.block_on(serving).expect("accepting connections does not panic");
+        })
+    }
+}
+
+impl Out {
+    fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
+        resolve(&self.upstream)?;
+        let server = Server::new(Upstream::new(&self.upstream)?);
+        let endpoint = self.service.builder()?.handle(METHOD, server.handler()).bind(&self.listen)?;
+        self.service.run_and_finish(&endpoint, endpoint.address(), || runtime.block_on(server.drain()))
+    }
+}
