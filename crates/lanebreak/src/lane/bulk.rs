@@ -7,6 +7,7 @@ use std::time::Duration;
 use lanebreak_proto::{Bulk, Config, Load, Time, Transmit};
 use lanebreak_udp::{Ecn, Inbox, Socket};
 
+use super::staleness::Staleness;
 use super::wire::Wire;
 use super::{Command, Lanes, Shard};
 use crate::memory::Pool;
@@ -44,11 +45,13 @@ impl BulkLane {
         let lanes = self.lanes.clone();
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        let mut staleness = Staleness::new(clock.now());
         while !shard.bulk.is_closed() {
             let began = clock.now();
             self.yield_to_express(began);
             let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
             let (now, mut worked) = (clock.now(), batches > 0);
+            let wait_of = staleness.waits(now);
             // Mail first: the order to send a message was posted before any grant for it could be made.
             while let Some(handoff) = shard.bulk.take() {
                 self.bulk.handle_handoff(now, handoff);
@@ -56,9 +59,13 @@ impl BulkLane {
             }
             for batch in inbox.iter_mut() {
                 lanes.settings.watch.see(Lane::Bulk, &self.wire.socket, &batch);
+                let waited = wait_of(batch.arrived);
                 for packet in batch.bytes.chunks(batch.segment_bytes) {
-                    self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
+                    self.bulk.handle_stale_packet(now, waited, packet, batch.ecn == Ecn::Ce);
                 }
+            }
+            if batches < BATCHES_PER_TURN {
+                staleness.emptied(began);
             }
             let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
             if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{
@@ -13,6 +13,7 @@ use lanebreak_udp::{Inbox, Socket};
 
 use rustc_hash::FxHashMap;
 
+use super::staleness::Staleness;
 use super::wire::Wire;
 use super::{Lanes, Shard};
 use crate::metrics::Meter;
@@ -24,8 +25,6 @@ const COMMANDS_PER_TURN: usize = 128;
 const BATCHES_PER_TURN: usize = 16;
 /// Timers wait while the socket has more, since the answer may be in it. But not for longer than this.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
-/// Less time than this in the socket is not counted against a request.
-const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(1);
 /// A drained server stays this long after its last call, in case that call's response was lost.
 const LINGER: Duration = Duration::from_millis(50);
 
@@ -81,7 +80,7 @@ impl ExpressLane {
         let lanes = self.lanes.clone();
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
-        let mut emptied_at = clock.now();
+        let mut staleness = Staleness::new(clock.now());
         while !shard.express.is_closed() {
             let mut worked = self.take_commands(shard);
             if worked {
@@ -93,11 +92,11 @@ impl ExpressLane {
             if batches > 0 {
                 // A route or a drain that was asked for before these packets were sent must apply to them.
                 self.take_commands(shard);
-                let read_at = (now - emptied_at > NEGLIGIBLE_WAIT).then(SystemTime::now);
                 let arrived = clock.now();
+                let wait_of = staleness.waits(arrived);
                 for batch in inbox.iter_mut() {
                     lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
-                    let waited = time_in_socket(batch.arrived, read_at, arrived - emptied_at);
+                    let waited = wait_of(batch.arrived);
                     for packet in batch.bytes.chunks(batch.segment_bytes) {
                         self.express.handle_stale_packet(arrived, waited, batch.from, packet);
                     }
@@ -108,7 +107,7 @@ impl ExpressLane {
                 worked = true;
             }
             if inbox.emptied_socket() {
-                emptied_at = now;
+                staleness.emptied(now);
             }
             let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
             if self.express.poll_timeout().is_some_and(|at| now >= at + grace) {
@@ -271,11 +270,6 @@ fn warm(calls: &[Command]) {
     let lines =
         bodies.take(COMMANDS_PER_TURN).flat_map(|body| body.iter().take(MOST_BYTES).step_by(LINE_BYTES));
     std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
-}
-
-/// The kernel stamps a packet by the wall clock, which can be stepped, so it is believed only up to `at_most`.
-fn time_in_socket(stamp: Option<SystemTime>, read_at: Option<SystemTime>, at_most: Duration) -> Duration {
-    stamp.and_then(|stamp| read_at?.duration_since(stamp).ok()).unwrap_or_default().min(at_most)
 }
 
 fn stats(express: &Express<Ending>) -> Stats {

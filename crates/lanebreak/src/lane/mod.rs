@@ -7,6 +7,7 @@ mod bulk;
 mod express;
 mod mailbox;
 mod sockets;
+mod staleness;
 mod wire;
 
 use std::io;

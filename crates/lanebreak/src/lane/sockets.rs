@@ -33,14 +33,11 @@ fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<Vec<(Socket, So
             ..Options::default()
         };
         Socket::bind_group(address, &options, settings.lane_threads, port_offset)
+            .and_then(|sockets| sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| sockets))
             .map_err(|source| BindError::Socket { address, source })
     };
     let express = group(address, BUFFER_BYTES, 0)?;
     let address = express[0].local_addr();
-    express
-        .iter()
-        .try_for_each(Socket::stamp_arrivals)
-        .map_err(|source| BindError::Socket { address, source })?;
     if address.port() == u16::MAX {
         return Err(BindError::Socket { address, source: io::ErrorKind::AddrNotAvailable.into() });
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanebreak_proto::{MAX_BATCH_BYTES, Priority, Time, Transmit};
 use lanebreak_udp::{Ecn, Envelope, Socket};
@@ -14,6 +14,10 @@ use crate::{Polling, Stats};
 const POLL_FOR: Duration = Duration::from_micros(150);
 /// Waking takes about this long, so a nearer timer is polled for.
 const WAKING: Duration = Duration::from_micros(20);
+/// A yield that takes this long gave a whole time slice to another thread. A lane that sleeps is woken much sooner.
+const CROWDED_YIELD: Duration = Duration::from_micros(500);
+/// After such a yield, a lane does without polling for this long.
+const CROWDED_FOR: Duration = Duration::from_millis(100);
 const PUBLISH_EVERY: Duration = Duration::from_millis(1);
 
 pub(super) struct Wire {
@@ -23,6 +27,7 @@ pub(super) struct Wire {
     dscp: [u8; Priority::COUNT],
     polling: Polling,
     worked_at: Time,
+    crowded_until: Time,
     /// When the published numbers should next be brought up to date, if they are stale.
     publish_at: Option<Time>,
     failed_sends: u64,
@@ -31,7 +36,16 @@ pub(super) struct Wire {
 impl Wire {
     pub fn new(socket: Socket, dscp: [u8; Priority::COUNT], polling: Polling) -> Self {
         let buffer = Box::new([0; MAX_BATCH_BYTES]);
-        Self { socket, buffer, dscp, polling, worked_at: Time(0), publish_at: None, failed_sends: 0 }
+        Self {
+            socket,
+            buffer,
+            dscp,
+            polling,
+            worked_at: Time(0),
+            crowded_until: Time(0),
+            publish_at: None,
+            failed_sends: 0,
+        }
     }
 
     /// Sends from the buffer. Returns `false` if the socket is full. Any other failure is as good as a loss.
@@ -85,13 +99,20 @@ impl Wire {
     ) {
         match self.polling {
             Polling::Forever => {}
-            Polling::Briefly if now >= self.worked_at + POLL_FOR => {
+            Polling::Briefly if now >= self.worked_at + POLL_FOR || now < self.crowded_until => {
                 let left = due().into_iter().chain(self.publish_at).min().map(|at| at - now);
                 if left.is_none_or(|left| left > WAKING) {
                     mailbox.sleep(&self.socket, blocked, left);
                 }
             }
-            Polling::Briefly | Polling::Yielding => std::thread::yield_now(),
+            Polling::Briefly => {
+                let began = Instant::now();
+                std::thread::yield_now();
+                if began.elapsed() > CROWDED_YIELD {
+                    self.crowded_until = now + CROWDED_FOR;
+                }
+            }
+            Polling::Yielding => std::thread::yield_now(),
         }
     }
 }

@@ -161,12 +161,17 @@ impl Bulk {
 
     /// Takes one UDP payload. `marked` is whether a switch set its ECN field to "congestion experienced".
     pub fn handle_packet(&mut self, now: Time, packet: &[u8], marked: bool) {
+        self.handle_stale_packet(now, Duration::ZERO, packet, marked);
+    }
+
+    /// Takes one that has `waited` in the socket. That is a host's delay, which a smaller budget would not mend.
+    pub fn handle_stale_packet(&mut self, now: Time, waited: Duration, packet: &[u8], marked: bool) {
         let shared = &mut self.shared;
         shared.counters.packets_received += 1;
         let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
-            kind::DATA => self.receiver.handle_data(now, &packet, marked, shared),
+            kind::DATA => self.receiver.handle_data(now, &packet, (marked, waited), shared),
             kind::BUSY | kind::READY => self.receiver.handle_signal(now, &packet, shared),
-            kind::GRANT => self.sender.handle_grant(now, &packet),
+            kind::GRANT => self.sender.handle_grant(now - waited, &packet),
             kind::DONE => self.sender.handle_done(&packet, shared),
             _ => Err(Dropped::Malformed),
         });

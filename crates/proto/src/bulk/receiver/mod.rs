@@ -145,7 +145,7 @@ impl Receiver {
         &mut self,
         now: Time,
         packet: &Packet<'_>,
-        marked: bool,
+        (marked, waited): (bool, Duration),
         shared: &mut Shared,
     ) -> Result<(), Dropped> {
         let header = packet.header;
@@ -167,7 +167,7 @@ impl Receiver {
         shared.counters.chunks_marked += u64::from(marked);
         shared.counters.chunks_late += u64::from(matches!(arrival, Arrival::Late(_)));
         self.budget.on_data(packet.body.len(), marked);
-        self.learn(now, key, header, arrival, marked);
+        self.learn(now, key, header, arrival, marked, waited);
 
         if self.messages[key].ledger.missing() == 0
             && let Some(Inbound { identity, ledger, storage, .. }) = self.remove(now, key, shared)
@@ -179,7 +179,15 @@ impl Receiver {
     }
 
     /// Takes from a chunk what it shows about its sender and its path.
-    fn learn(&mut self, now: Time, key: InboundKey, header: &Header, arrival: Arrival, marked: bool) {
+    fn learn(
+        &mut self,
+        now: Time,
+        key: InboundKey,
+        header: &Header,
+        arrival: Arrival,
+        marked: bool,
+        waited: Duration,
+    ) {
         let message = &mut self.messages[key];
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
         path.on_data(marked);
@@ -188,7 +196,9 @@ impl Receiver {
             self.delays.on_reordering();
         }
         if let Arrival::First(issued) | Arrival::Late(Some(issued)) = arrival {
-            let rtt = (now - issued).saturating_sub(header.held()).clamp(Duration::from_micros(1), MAX_RTT);
+            let rtt = (now - issued)
+                .saturating_sub(header.held() + waited)
+                .clamp(Duration::from_micros(1), MAX_RTT);
             let base = match path.base_rtt {
                 Some(_) if self.budget.has_cut_in_vain() => rtt,
                 Some(base) => base.min(rtt),
