@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::news::PROBES_PER_ANSWER;
 use super::patience::{Lesson, Patience};
-use super::session::{CALL_OVERHEAD_BYTES, Session};
+use super::session::Session;
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::bulk::Buffer;
 use crate::express::head::{Incoming, Outgoing};
@@ -30,6 +30,8 @@ pub(super) struct Flight {
     deadline: Time,
     sent_at: Time,
     request: Outgoing,
+    /// What it takes of its session's window until the server is heard from.
+    charge_bytes: usize,
     /// The bulk lane has the rest of the request.
     sending: bool,
     reply: Reply,
@@ -40,7 +42,7 @@ pub(super) struct Flight {
     probes: u32,
     /// A probe is out, so one `Missing` may be answered.
     asked: bool,
-    /// The server has said that it lacks some of the request.
+    /// Some of the request or of the response has had to be sent again.
     was_lost: bool,
     /// Set once we want the call stopped: what to report if it did not run.
     cancelled: Option<Refusal>,
@@ -72,7 +74,6 @@ impl Flight {
         let seq = session.number(handle);
         let request =
             Outgoing::new(call.body, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
-        session.unread_bytes += request.bytes() + CALL_OVERHEAD_BYTES;
         let flight = Self {
             session: session.channel.id,
             seq,
@@ -80,6 +81,7 @@ impl Flight {
             one_way: call.one_way,
             deadline,
             sent_at: now,
+            charge_bytes: session.charge(request.bytes()),
             sending: request.is_long(),
             request,
             reply: Reply::Silence,
@@ -147,7 +149,7 @@ impl Flight {
     /// Moves on from what the server had said before.
     fn advance(&mut self, reply: Reply, session: &mut Session) {
         if let Reply::Silence = std::mem::replace(&mut self.reply, reply) {
-            session.on_read(self.request.bytes() + CALL_OVERHEAD_BYTES);
+            session.refund(self.charge_bytes);
         }
     }
 
@@ -162,7 +164,6 @@ impl Flight {
         match (says, &self.reply) {
             (Says::Missing(gap), Reply::Silence) if self.asked && self.cancelled.is_none() => {
                 self.asked = false;
-                session.on_loss();
                 self.send_request(now, Some(gap), session, shared);
             }
             (Says::Working, Reply::Silence | Reply::Overdue) => self.advance(Reply::Working, session),
@@ -292,13 +293,17 @@ impl<T> Caller<T> {
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
         session.prove(flight.sent_at);
-        flight.was_lost |= matches!(says, Says::Missing(_));
+        if matches!(says, Says::Missing(_) | Says::Response { piece: Piece { again: true, .. }, .. }) {
+            flight.was_lost = true;
+            session.on_loss(seq);
+        }
         session.news.hear(now, seq, flight.was_lost);
         let ending = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);
             }
             flight.probes = 0;
+            session.response_bytes = piece.length;
             flight.add_response(now, (piece, data, failed), session, shared)?
         } else {
             flight.asked &= says != Says::Working;

@@ -21,12 +21,14 @@ const REST_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// The most of our heads that the server may have yet to read, so that a burst cannot overrun its socket.
 const WINDOW_BYTES: usize = 256 << 10;
-/// Lost requests shrink that, down to this, so that callers that fill a link wait at home and not in its port.
+/// Losses shrink that, down to this, so that callers that fill a link wait at home and not in its port.
 const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// It then grows by about this much each time that all of it has been read.
 const WINDOW_STEP_BYTES: usize = 2 << 10;
 /// What a call costs that window beyond its head.
-pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
+const CALL_OVERHEAD_BYTES: usize = 256;
+/// It also costs as much as the latest response, up to this, since responses can fill a port too.
+const MAX_RESPONSE_CHARGE_BYTES: usize = 2_048;
 /// When this many calls have ended above an open one, the server is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
 /// The most ranges in one such telling.
@@ -37,9 +39,13 @@ pub(super) struct Session {
     pub rtt: Rtt,
     pub news: News,
     pub due: Time,
-    /// Of heads sent that the server has not shown it has.
-    pub unread_bytes: usize,
+    /// The length of the latest response.
+    pub response_bytes: usize,
+    /// Charged for calls that the server has not shown it has.
+    unread_bytes: usize,
     window_bytes: usize,
+    /// The first call to leave since the window last shrank.
+    shrunk_at: Seq,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
     used_at: Time,
@@ -59,8 +65,10 @@ impl Session {
             rtt: Rtt::new(now - hello_sent_at),
             news: News::default(),
             due: Time::NEVER,
+            response_bytes: 0,
             unread_bytes: 0,
             window_bytes: WINDOW_BYTES,
+            shrunk_at: Seq(0),
             proven_at: Some(hello_sent_at),
             used_at: now,
             next: Seq(0),
@@ -83,16 +91,26 @@ impl Session {
         self.unread_bytes < self.window_bytes
     }
 
-    /// The server has shown that it has this much more of our heads, or they no longer matter.
-    pub fn on_read(&mut self, bytes: usize) {
+    /// Takes room in the window for a call with so long a head. Returns how much.
+    pub fn charge(&mut self, head_bytes: usize) -> usize {
+        let bytes = head_bytes + CALL_OVERHEAD_BYTES + self.response_bytes.min(MAX_RESPONSE_CHARGE_BYTES);
+        self.unread_bytes += bytes;
+        bytes
+    }
+
+    /// The server has shown that it has a call, or the call no longer matters.
+    pub fn refund(&mut self, bytes: usize) {
         self.unread_bytes -= bytes;
         self.window_bytes =
             WINDOW_BYTES.min(self.window_bytes + WINDOW_STEP_BYTES * bytes / self.window_bytes);
     }
 
-    /// A request's head had to be sent again (rule R8).
-    pub fn on_loss(&mut self) {
-        self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes - self.window_bytes / 4);
+    /// Something of call `seq` had to be sent again. Calls that were under way together count once (rule R8).
+    pub fn on_loss(&mut self, seq: Seq) {
+        if seq >= self.shrunk_at {
+            self.shrunk_at = self.next;
+            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes - self.window_bytes / 3);
+        }
     }
 
     pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {
