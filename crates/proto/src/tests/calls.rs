@@ -168,3 +168,19 @@ fn a_cut_shorter_than_the_deadline_is_ridden_out() {
     assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     network.assert_nothing_is_left();
 }
+
+/// Rule O6.
+#[test]
+fn acks_for_the_calls_around_a_slow_one_leave_it_alone() {
+    let mut network = warm(2);
+    let mut slow = Vec::new();
+    for _ in 0..3 {
+        slow.push(network.call(0, 1, HOLD, payload(10)));
+        (0..300).for_each(|_| network.echo(0, 1, 10));
+    }
+    for (_, request) in network.executed.iter().filter(|(_, request)| request.method == HOLD) {
+        network.hosts[1].express.answer(network.now, request.id, Answer::Response(payload(3)));
+    }
+    assert!(network.cancelled.is_empty());
+    assert!(slow.into_iter().all(|call| network.finish(call) == Ok(payload(3))));
+}

@@ -154,3 +154,17 @@ fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {
     assert!(network.finish(next).is_ok());
     assert!(network.now - began < 100 * MS, "{:?}", network.now - began);
 }
+
+/// Rule B1. Each port here is one queue, so a short call's time tells how much is in it.
+#[test]
+fn however_many_send_at_once_less_than_half_a_port_is_queued() {
+    let mut network = Network::new(32);
+    network.echo(31, 0, 10);
+    let shard = payload(1_000_000);
+    let calls: Vec<_> = (1..=30).map(|host| network.call(host, 0, SINK, shard.clone())).collect();
+    while !calls.iter().all(|&call| network.has_ended(call)) {
+        let began = network.now;
+        network.echo(31, 0, 10);
+        assert!(Rate::from_gbps(10.0).bytes_in(network.now - began) < 500_000, "{:?}", network.now - began);
+    }
+}

@@ -138,3 +138,17 @@ fn a_grant_that_comes_again_is_not_served_again() {
     }
     assert_eq!(latest(&network, kind::DATA).count(), 3);
 }
+
+/// Rule O4. An honest caller follows the verdict with an ack, which marks the number too, but may be lost.
+#[test]
+fn a_cancellation_alone_keeps_a_later_request_from_running() {
+    let mut network = Network::new(1);
+    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    member.say(&mut network, Frame { seq: Seq(0), says: Says::Cancel }, &[]);
+    for wait in [MS, 5_000 * MS] {
+        network.run(wait);
+        member.say(&mut network, request(0, 0, MAX_TIMEOUT), &[]);
+    }
+    network.run(MS);
+    assert!(network.executed.is_empty());
+}
