@@ -1,0 +1,28 @@
+//! A buffer that comes back even from a call that failed, so that the call can be made again.
+
+use futures_channel::oneshot::{self, Receiver, Sender};
+
+pub(super) struct Lease<B>(Option<(B, Sender<B>)>);
+
+impl<B> Lease<B> {
+    /// The receiver gets the buffer when the lease is dropped.
+    pub fn new(buffer: B) -> (Self, Receiver<B>) {
+        let (home, returned) = oneshot::channel();
+        (Self(Some((buffer, home))), returned)
+    }
+}
+
+impl<B: AsMut<[u8]>> AsMut<[u8]> for Lease<B> {
+    fn as_mut(&mut self) -> &mut [u8] {
+        self.0.as_mut().map_or(&mut [], |(buffer, _)| buffer.as_mut())
+    }
+}
+
+impl<B> Drop for Lease<B> {
+    fn drop(&mut self) {
+        if let Some((buffer, home)) = self.0.take() {
+            // If nobody waits for it any more, it is dropped here.
+            let _ = home.send(buffer);
+        }
+    }
+}

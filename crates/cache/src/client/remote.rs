@@ -1,0 +1,161 @@
+//! One server, as a client sees it.
+//!
+//! Every operation begins with one short call about all its keys, which has little patience. So a dead server is
+//! found out before any value waits two seconds for it, and a miss never touches a buffer.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::health::Health;
+use super::lease::Lease;
+use super::streams::Streams;
+use crate::{Error, wire};
+
+/// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
+/// there are. A 10 Gbit/s link moves it in a ninth of a second.
+const WINDOW_BYTES: usize = 128 << 20;
+/// However large or small the values, this many are in flight.
+const WINDOW_VALUES: (usize, usize) = (2, 64);
+
+/// Keys that fit one list, each with what goes with it.
+pub(super) type Batch<K, T> = Vec<(K, T)>;
+/// The outer error is the whole batch's.
+type Answers<T> = Result<Vec<Result<T, Error>>, Error>;
+
+pub(super) struct Remote {
+    name: String,
+    seed: u64,
+    streams: Arc<Streams>,
+    health: Health,
+}
+
+impl Remote {
+    pub fn new(name: &str, streams: Arc<Streams>) -> Self {
+        Self {
+            name: name.into(),
+            seed: xxh3_64(name.as_bytes()),
+            health: Health::new(streams.patience),
+            streams,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// How much this server wants `key`. Every client of every version must work it out alike.
+    pub fn bid(&self, key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, self.seed)
+    }
+
+    pub async fn exists<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
+        let lengths = self.ask(wire::LOOK_UP, list(&batch), u32::from_be_bytes).await?;
+        Ok(lengths.into_iter().map(|length| Ok(length > 0)).collect())
+    }
+
+    pub async fn delete<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
+        self.ask(wire::DELETE, list(&batch), |[found]| Ok(found == 1)).await
+    }
+
+    pub async fn get<K: AsRef<[u8]>, B: AsMut<[u8]> + Send + 'static>(
+        &self,
+        batch: Batch<K, B>,
+    ) -> Answers<Option<B>> {
+        let lengths =
+            self.ask(wire::LOOK_UP, list(&batch), |length| u32::from_be_bytes(length) as usize).await?;
+        let largest = lengths.iter().copied().max();
+        let loads = batch
+            .into_iter()
+            .zip(lengths)
+            .map(|((key, buffer), length)| self.load(Bytes::copy_from_slice(key.as_ref()), buffer, length));
+        Ok(in_window(loads.collect(), largest).await)
+    }
+
+    pub async fn set<K: AsRef<[u8]>>(&self, batch: Batch<K, Bytes>) -> Answers<()> {
+        let tickets =
+            self.ask(wire::OFFER, list(&batch), |ticket| Method(u64::from_be_bytes(ticket))).await?;
+        let largest = batch.iter().map(|(_, value)| value.len()).max();
+        let stores = batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(ticket, value));
+        Ok(in_window(stores.collect(), largest).await)
+    }
+
+    /// The short call about a list of `count` keys. Its response has `N` bytes for each.
+    async fn ask<const N: usize, T>(
+        &self,
+        method: Method,
+        (list, count): (Bytes, usize),
+        read: fn([u8; N]) -> T,
+    ) -> Result<Vec<T>, Error> {
+        let response = self.persist(|| self.streams.impatient.call(&self.name, method, list.clone())).await?;
+        if response.len() != N * count {
+            return Err(Error::NotACache(self.name.clone()));
+        }
+        Ok(response.as_chunks().0.iter().copied().map(read).collect())
+    }
+
+    async fn store(&self, ticket: Method, value: Bytes) -> Result<(), Error> {
+        if value.is_empty() {
+            return Err(Error::EmptyValue);
+        }
+        let stream = self.streams.next();
+        self.persist(|| stream.call(&self.name, ticket, value.clone())).await?;
+        Ok(())
+    }
+
+    async fn load<B>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error>
+    where
+        B: AsMut<[u8]> + Send + 'static,
+    {
+        if length == 0 || length != buffer.as_mut().len() {
+            return Ok(None);
+        }
+        let stream = self.streams.next();
+        let load_into = async |buffer| {
+            let (lease, returned) = Lease::new(buffer);
+            let loaded = self.attempt(|| stream.call_into(&self.name, wire::GET, key.clone(), lease)).await;
+            let loaded = loaded.map(|(_lease, length)| length);
+            (loaded, returned.await.expect("a lease always returns its buffer"))
+        };
+        let (mut loaded, mut buffer) = load_into(buffer).await;
+        if loaded.as_ref().is_err_and(means_restarted) {
+            (loaded, buffer) = load_into(buffer).await;
+        }
+        // The value may have been evicted or replaced since it was looked up.
+        match loaded {
+            Ok(loaded) => Ok((loaded == length).then_some(buffer)),
+            Err(CallError { failure: Failure::Executed(Fault::ResponseTooLarge), .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Each stream learns of a restart by losing a call. No method of a cache does harm if it runs twice.
+    async fn persist(&self, call: impl Fn() -> Call) -> Result<Bytes, CallError> {
+        match self.attempt(&call).await {
+            Err(error) if means_restarted(&error) => self.attempt(&call).await,
+            result => result,
+        }
+    }
+
+    async fn attempt<T>(&self, call: impl FnOnce() -> Call<T>) -> Result<T, CallError> {
+        let probe = || self.streams.impatient.call(&self.name, wire::LOOK_UP, Bytes::new());
+        self.health.admit(probe)?;
+        call().await.inspect_err(|error| self.health.note(error, probe))
+    }
+}
+
+fn list<K: AsRef<[u8]>, T>(batch: &Batch<K, T>) -> (Bytes, usize) {
+    (wire::write_keys(batch.iter().map(|(key, _)| key.as_ref())), batch.len())
+}
+
+async fn in_window<F: Future>(moves: Vec<F>, largest_bytes: Option<usize>) -> Vec<F::Output> {
+    let values = (WINDOW_BYTES / largest_bytes.unwrap_or(0).max(1)).clamp(WINDOW_VALUES.0, WINDOW_VALUES.1);
+    stream::iter(moves).buffered(values).collect().await
+}
+
+fn means_restarted(error: &CallError) -> bool {
+    error.failure == Failure::Unknown(Doubt::SessionLost)
+}

@@ -1,0 +1,33 @@
+//! What can go wrong.
+
+use lanebreak::{BindError, CallError};
+
+use crate::MAX_KEY_BYTES;
+
+/// Why one key got no answer. Whoever can do without the value should take this for a miss.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Error {
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("a key of {0} bytes is too long: use at most {MAX_KEY_BYTES}, or a hash of it")]
+    KeyTooLong(usize),
+    #[error("an empty value cannot be cached: give at least one byte")]
+    EmptyValue,
+    #[error("{0} does not answer as a cache does; check that `lanebreak cache` listens there")]
+    NotACache(String),
+}
+
+/// A client that could not be made.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum SetupError {
+    #[error("no cache servers: name at least one, as HOST:PORT")]
+    NoServers,
+    #[error("{0:?} is not a server's address: give HOST:PORT, such as 10.0.0.1:7400")]
+    Address(String),
+    #[error(transparent)]
+    Bind(#[from] BindError),
+}

@@ -1,0 +1,86 @@
+//! The server: five handlers around a [`Store`] and its [`Tickets`].
+//!
+//! Handlers that only read run in the express lane. Those that may free a value run on workers, and free it after
+//! they have let go of the lock, because unmapping megabytes would hold up every lookup.
+
+mod store;
+#[cfg(test)]
+mod tests;
+mod tickets;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use lanebreak::{Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Request};
+
+use self::store::{Entry, Store};
+use self::tickets::Tickets;
+use crate::wire;
+
+/// The least memory that an endpoint accepts for arriving messages.
+const MIN_ARRIVING_BYTES: usize = 1 << 20;
+
+type Reply = Result<Bytes, HandlerError>;
+
+/// Makes `builder`'s endpoint a cache that holds `memory_bytes`. It takes over [`Builder::handle_others`].
+///
+/// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
+pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>) -> Builder {
+    let cache = Arc::new(Cache { store: Mutex::new(Store::new(memory_bytes)), tickets: Mutex::default() });
+    let serve = |method: fn(&Cache, Request) -> Reply| {
+        let cache = cache.clone();
+        move |request| method(&cache, request)
+    };
+    let lane_threads = lane_threads.unwrap_or_else(crate::parallelism);
+    builder
+        .lane_threads(lane_threads)
+        .memory_bytes(lane_threads * memory_bytes.clamp(MIN_ARRIVING_BYTES, MAX_MESSAGE_BYTES))
+        .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
+        .handle(wire::GET, Handler::inline(serve(Cache::get)))
+        .handle(wire::OFFER, Handler::inline(serve(Cache::offer)))
+        .handle(wire::DELETE, Handler::blocking(serve(Cache::delete)))
+        .handle_others(Handler::blocking(serve(Cache::put)))
+}
+
+struct Cache {
+    store: Mutex<Store>,
+    tickets: Mutex<Tickets>,
+}
+
+impl Cache {
+    fn look_up(&self, request: Request) -> Reply {
+        let keys = wire::read_keys(request.body())?;
+        let mut store = lock(&self.store);
+        let lengths = keys.iter().map(|key| store.get(key).map_or(0, |value| value.len() as u32));
+        Ok(lengths.flat_map(u32::to_be_bytes).collect())
+    }
+
+    fn get(&self, request: Request) -> Reply {
+        Ok(lock(&self.store).get(request.body()).cloned().unwrap_or_default())
+    }
+
+    fn offer(&self, request: Request) -> Reply {
+        let keys = wire::read_keys(request.body())?;
+        let mut tickets = lock(&self.tickets);
+        Ok(keys.iter().flat_map(|key| tickets.issue(key).0.to_be_bytes()).collect())
+    }
+
+    fn put(&self, request: Request) -> Reply {
+        let key = lock(&self.tickets).redeem(request.method());
+        let key = key.ok_or("this cache has no such method or ticket; if it has restarted, store again")?;
+        let entry = Entry::new(&key, request.into_body());
+        let evicted = lock(&self.store).insert(key, entry)?;
+        drop(evicted);
+        Ok(Bytes::new())
+    }
+
+    fn delete(&self, request: Request) -> Reply {
+        let keys = wire::read_keys(request.body())?;
+        let removed = keys.iter().map(|key| lock(&self.store).remove(key));
+        Ok(removed.map(|entry| u8::from(entry.is_some())).collect())
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

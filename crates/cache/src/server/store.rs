@@ -1,0 +1,73 @@
+//! The values, least recently used out first. The memory that they occupy never exceeds the capacity.
+//!
+//! A value is immutable and counted by reference, so one that is replaced or evicted while it is being sent
+//! still arrives whole.
+
+use bytes::Bytes;
+use lru::LruCache;
+
+/// Roughly what the table, the list and the allocator spend on each entry.
+const OVERHEAD_BYTES: usize = 160;
+/// Values below this are always copied, so that they do not keep a lane's small buffers from being used again.
+const ALWAYS_COPY_BYTES: usize = 64 << 10;
+
+pub(super) struct Entry {
+    value: Bytes,
+    pub occupied_bytes: usize,
+}
+
+impl Entry {
+    /// A message arrives in a buffer whose size is a power of two. It stays there, and is charged for all of it,
+    /// unless that would waste more than an eighth.
+    pub fn new(key: &[u8], message: Bytes) -> Self {
+        let buffer_bytes = message.len().next_power_of_two();
+        let (value, bytes) = if message.len() >= ALWAYS_COPY_BYTES.max(buffer_bytes / 8 * 7) {
+            (message, buffer_bytes)
+        } else {
+            (Bytes::copy_from_slice(&message), message.len())
+        };
+        Self { value, occupied_bytes: bytes + key.len() + OVERHEAD_BYTES }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a value that occupies {0} bytes cannot fit in this cache of {1}; raise its --memory")]
+pub(super) struct TooLarge(usize, usize);
+
+pub(super) struct Store {
+    entries: LruCache<Box<[u8]>, Entry>,
+    occupied_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl Store {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { entries: LruCache::unbounded(), occupied_bytes: 0, capacity_bytes }
+    }
+
+    /// This counts as a use.
+    pub fn get(&mut self, key: &[u8]) -> Option<&Bytes> {
+        self.entries.get(key).map(|entry| &entry.value)
+    }
+
+    /// Returns the entries that made way.
+    pub fn insert(&mut self, key: Box<[u8]>, entry: Entry) -> Result<Vec<Entry>, TooLarge> {
+        if entry.occupied_bytes > self.capacity_bytes {
+            return Err(TooLarge(entry.occupied_bytes, self.capacity_bytes));
+        }
+        let mut evicted = Vec::from_iter(self.remove(&key));
+        self.occupied_bytes += entry.occupied_bytes;
+        while self.occupied_bytes > self.capacity_bytes
+            && let Some((_, oldest)) = self.entries.pop_lru()
+        {
+            self.occupied_bytes -= oldest.occupied_bytes;
+            evicted.push(oldest);
+        }
+        self.entries.put(key, entry);
+        Ok(evicted)
+    }
+
+    pub fn remove(&mut self, key: &[u8]) -> Option<Entry> {
+        self.entries.pop(key).inspect(|entry| self.occupied_bytes -= entry.occupied_bytes)
+    }
+}

@@ -1,0 +1,64 @@
+use super::tickets::MAX_TICKETS;
+use super::*;
+
+#[test]
+fn the_store_agrees_with_a_list_kept_in_order_of_use() {
+    const CAPACITY: usize = 20_000;
+    let (mut random, mut store) = (fastrand::Rng::with_seed(1), Store::new(CAPACITY));
+    let (mut model, mut evictions) = (Vec::<([u8; 1], Bytes, usize)>::new(), 0);
+    for _ in 0..20_000 {
+        let key = [random.u8(..30)];
+        let held = model.iter().position(|(other, ..)| *other == key).map(|index| model.remove(index));
+        match random.u8(..5) {
+            0 => assert_eq!(store.remove(&key).is_some(), held.is_some()),
+            1 | 2 => {
+                assert_eq!(store.get(&key), held.as_ref().map(|(_, value, _)| value));
+                model.extend(held);
+            }
+            _ => {
+                let value = Bytes::from(vec![random.u8(..); random.usize(1..4_000)]);
+                let entry = Entry::new(&key, value.clone());
+                model.push((key, value, entry.occupied_bytes));
+                store.insert(key.into(), entry).unwrap();
+                while model.iter().map(|(.., bytes)| bytes).sum::<usize>() > CAPACITY {
+                    model.remove(0);
+                    evictions += 1;
+                }
+            }
+        }
+    }
+    assert!(evictions > 1_000);
+}
+
+#[test]
+fn a_value_is_charged_for_its_whole_buffer_or_moved_to_one_that_fits() {
+    let occupied = |length| Entry::new(b"", vec![0; length].into()).occupied_bytes / 1_000;
+    assert_eq!(occupied(1_000_000), 1_048);
+    assert_eq!(occupied(600_000), 600);
+}
+
+#[test]
+fn a_ticket_is_good_once_and_only_where_it_was_issued() {
+    let (mut tickets, mut restarted) = (Tickets::default(), Tickets::default());
+    let ticket = tickets.issue(b"mine");
+    restarted.issue(b"theirs");
+    assert_eq!(restarted.redeem(ticket), None);
+    assert_eq!(tickets.redeem(ticket).as_deref(), Some(&b"mine"[..]));
+    assert_eq!(tickets.redeem(ticket), None);
+}
+
+#[test]
+fn tickets_that_are_never_redeemed_are_forgotten_oldest_first() {
+    let mut tickets = Tickets::default();
+    let issued: Vec<_> = (0..=MAX_TICKETS).map(|number| tickets.issue(&number.to_be_bytes())).collect();
+    assert_eq!(tickets.redeem(issued[0]), None);
+    assert_eq!(tickets.redeem(issued[1]).as_deref(), Some(&1_usize.to_be_bytes()[..]));
+}
+
+#[test]
+fn a_list_of_keys_that_is_cut_short_is_refused() {
+    let list = wire::write_keys([&b"one"[..], b"", b"three"]);
+    assert_eq!(wire::read_keys(&list).unwrap(), [&b"one"[..], b"", b"three"]);
+    assert!(wire::read_keys(&list[..list.len() - 1]).is_err());
+    assert!(wire::read_keys(&list[..1]).is_err());
+}

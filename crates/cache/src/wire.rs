@@ -1,0 +1,47 @@
+//! The cache's methods and their messages. Integers are big-endian.
+//!
+//! A value always travels alone, as a whole message, so that neither end copies it to add or strip a key. To store
+//! one, a client offers its key, gets a ticket, and sends the value to the method that has the ticket's number.
+
+use bytes::{Buf, BufMut, Bytes};
+use lanebreak::{HandlerError, Method};
+
+/// Keys in; the length of each one's value out, as a `u32`, or 0 if it has none.
+pub const LOOK_UP: Method = Method::named("cache.look_up");
+/// One bare key in; its value out, or nothing.
+pub const GET: Method = Method::named("cache.get");
+/// Keys in; a ticket for each out, as a `u64`.
+pub const OFFER: Method = Method::named("cache.offer");
+/// Keys in; a byte for each out, 1 if it had a value.
+pub const DELETE: Method = Method::named("cache.delete");
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 1_024;
+/// A list of keys is no longer than this, so that it is a short message and stays in the express lane.
+pub const MAX_LIST_BYTES: usize = 8_000;
+
+/// What a key adds to a list: its length as a `u16`, and itself.
+pub fn listed_bytes(key: &[u8]) -> usize {
+    size_of::<u16>() + key.len()
+}
+
+pub fn write_keys<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Bytes {
+    let mut list = Vec::new();
+    for key in keys {
+        list.put_u16(key.len() as u16);
+        list.put_slice(key);
+    }
+    list.into()
+}
+
+pub fn read_keys(mut list: &[u8]) -> Result<Vec<&[u8]>, HandlerError> {
+    if list.len() > MAX_LIST_BYTES {
+        return Err(format!("a list of keys may take at most {MAX_LIST_BYTES} bytes").into());
+    }
+    let mut keys = Vec::new();
+    while !list.is_empty() {
+        let length = list.try_get_u16().ok().map(usize::from).filter(|&length| length <= MAX_KEY_BYTES);
+        keys.push(length.and_then(|length| list.split_off(..length)).ok_or("the list of keys is malformed")?);
+    }
+    Ok(keys)
+}

@@ -1,0 +1,151 @@
+//! The client and the server together, on loopback. The Python tests kill real processes as well.
+
+use std::time::Duration;
+
+use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
+use lanebreak_cache::{Client, Error, Options};
+
+const MB: usize = 1_000_000;
+
+fn builder() -> Builder {
+    Endpoint::builder().keys(Key::from([7; 32]))
+}
+
+fn server(address: &str, memory_bytes: usize) -> Endpoint {
+    lanebreak_cache::server(builder(), memory_bytes, Some(2)).bind(address).unwrap()
+}
+
+fn client_by_name(servers: &[impl AsRef<str>]) -> Client {
+    Client::new(servers, Options { patience: Duration::from_secs(1), streams: Some(3) }, builder).unwrap()
+}
+
+fn client(servers: &[&Endpoint]) -> Client {
+    client_by_name(&servers.iter().map(|server| server.address().to_string()).collect::<Vec<_>>())
+}
+
+fn keys(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("model@layer-{number}")).collect()
+}
+
+fn value(key: &str, length: usize) -> Vec<u8> {
+    key.bytes().chain([0xff]).cycle().take(length).collect()
+}
+
+async fn store(client: &Client, keys: &[String], length: usize) {
+    let stored = client.set(keys.iter().map(|key| (key, value(key, length).into()))).await;
+    assert_eq!(stored, vec![Ok(()); keys.len()]);
+}
+
+/// Whether each key was a hit. A hit with wrong bytes fails the test.
+async fn load(client: &Client, keys: &[String], length: usize) -> Vec<Result<bool, Error>> {
+    let loaded = client.get(keys.iter().map(|key| (key, vec![0; length]))).await;
+    let is_hit =
+        |key: &str, bytes: Option<Vec<u8>>| bytes.inspect(|bytes| assert!(*bytes == value(key, length)));
+    keys.iter().zip(loaded).map(|(key, loaded)| Ok(is_hit(key, loaded?).is_some())).collect()
+}
+
+#[tokio::test]
+async fn batches_of_any_shape_are_stored_found_loaded_and_deleted() {
+    let servers = [0; 3].map(|_| server("127.0.0.1:0", 100 * MB));
+    let client = client(&servers.each_ref());
+    for (count, length) in [(0, 1), (5_000, 30), (100, 20_000), (6, 5 * MB), (3, 1 << 23)] {
+        let keys = keys(count);
+        assert_eq!(load(&client, &keys, length).await, vec![Ok(false); count]);
+        store(&client, &keys, length).await;
+        assert_eq!(client.exists(&keys).await, vec![Ok(true); count]);
+        assert_eq!(load(&client, &keys, length).await, vec![Ok(true); count]);
+        assert_eq!(client.delete(&keys).await, vec![Ok(true); count]);
+        assert_eq!(client.delete(&keys).await, vec![Ok(false); count]);
+    }
+}
+
+#[tokio::test]
+async fn the_least_recently_used_value_goes_first() {
+    let (server, keys) = (server("127.0.0.1:0", 10 * MB), keys(4));
+    let client = client(&[&server]);
+    for key in keys[..3].chunks(1) {
+        store(&client, key, 3 * MB).await;
+    }
+    load(&client, &keys[..1], 3 * MB).await;
+    store(&client, &keys[3..], 3 * MB).await;
+    assert_eq!(client.exists(&keys).await, [true, false, true, true].map(Ok));
+}
+
+#[tokio::test]
+async fn a_buffer_of_another_length_gets_a_miss() {
+    let (server, keys) = (server("127.0.0.1:0", MB), keys(1));
+    let client = client(&[&server]);
+    store(&client, &keys, 1_000).await;
+    for length in [0, 999, 1_001] {
+        assert_eq!(load(&client, &keys, length).await, [Ok(false)]);
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_is_being_replaced_is_seen_only_whole() {
+    let server = server("127.0.0.1:0", 10 * MB);
+    let (writer, reader) = (client(&[&server]), client(&[&server]));
+    for round in 0..60 {
+        let lengths = [MB, 2 * MB];
+        let write = writer.set([("key", vec![round; lengths[usize::from(round / 2 % 2)]].into())]);
+        let (written, read) =
+            tokio::join!(write, reader.get(lengths.map(|length| ("key", vec![0xff; length]))));
+        assert_eq!(written, [Ok(())]);
+        for bytes in read.into_iter().filter_map(Result::unwrap) {
+            assert!(bytes[0] + 1 >= round && bytes.iter().all(|&byte| byte == bytes[0]));
+        }
+    }
+}
+
+#[test]
+fn keys_spread_evenly_and_only_a_removed_servers_keys_move() {
+    let three = client_by_name(&["127.0.0.1:7400", "127.0.0.1:7402", "127.0.0.1:7404"]);
+    let two = client_by_name(&["127.0.0.1:7404", "127.0.0.1:7400"]);
+    let moved: Vec<_> =
+        keys(9_000).into_iter().filter(|key| three.server_of(key) != two.server_of(key)).collect();
+    assert!(moved.iter().all(|key| three.server_of(key) == "127.0.0.1:7402"));
+    assert!((2_800..3_200).contains(&moved.len()), "{} moved", moved.len());
+}
+
+#[tokio::test]
+async fn a_dead_server_costs_only_its_own_keys_and_is_not_waited_for_twice() {
+    let (live, dead, keys) = (server("127.0.0.1:0", 10 * MB), server("127.0.0.1:0", 10 * MB), keys(40));
+    let client = client(&[&live, &dead]);
+    store(&client, &keys, 50_000).await;
+    dead.close();
+    let (theirs, ours): (Vec<_>, Vec<_>) =
+        keys.into_iter().partition(|key| client.server_of(key) == dead.address().to_string());
+    assert!(load(&client, &theirs, 50_000).await.iter().all(Result::is_err));
+    let at_once = futures_util::FutureExt::now_or_never(client.exists(&theirs));
+    assert!(at_once.unwrap().iter().all(Result::is_err));
+    assert_eq!(load(&client, &ours, 50_000).await, vec![Ok(true); ours.len()]);
+}
+
+#[tokio::test]
+async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
+    let (first, keys) = (server("127.0.0.1:0", 10 * MB), keys(9));
+    let client = client(&[&first]);
+    store(&client, &keys, 50_000).await;
+    first.close();
+    let _second = server(&first.address().to_string(), 10 * MB);
+    assert_eq!(load(&client, &keys, 50_000).await, vec![Ok(false); 9]);
+    store(&client, &keys[..2], 50_000).await;
+    assert_eq!(load(&client, &keys[..2], 50_000).await, vec![Ok(true); 2]);
+}
+
+#[tokio::test]
+async fn a_wrong_key_size_or_server_gets_an_error_that_says_how_to_mend_it() {
+    let server = server("127.0.0.1:0", 2 * MB);
+    let values = [("k".repeat(2_000), 1), ("empty".into(), 0), ("large".into(), 2 * MB), ("fine".into(), 1)];
+    let stored =
+        client(&[&server]).set(values.map(|(key, length)| (key, Bytes::from(vec![0; length])))).await;
+    for (result, advice) in stored.iter().zip(["at most 1024", "at least one byte", "raise its --memory"]) {
+        assert!(result.as_ref().is_err_and(|error| error.to_string().contains(advice)), "{result:?}");
+    }
+    assert_eq!(stored[3], Ok(()));
+
+    let other = builder().handle_others(Handler::inline(|_| Ok("hello".into()))).bind("127.0.0.1:0").unwrap();
+    assert!(matches!(client(&[&other]).exists(["key"]).await[..], [Err(Error::NotACache(_))]));
+    let no_port = Client::new(&["cache-1"], Options::default(), builder);
+    assert!(no_port.err().unwrap().to_string().contains("HOST:PORT"));
+}
