@@ -1,6 +1,7 @@
 //! The `lanebreak` command. Each subcommand is one file, with its `Arguments` and a `run`.
 
 mod bench;
+mod cache;
 mod check;
 mod compare;
 mod cp;
@@ -48,6 +49,8 @@ enum Command {
     Check(check::Arguments),
     /// Measure round trip, call rate and bulk rate with no switch, each beside a bare socket's
     Bench(bench::Arguments),
+    /// Serve an in-memory cache of large values, which LMCache can use
+    Cache(cache::Arguments),
     /// Print a new cluster key. Put it in a file on every host, and name that in LANEBREAK_KEY_FILE
     Keygen(keys::Arguments),
     /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
         Command::Merge(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),
         Command::Bench(arguments) => arguments.run(),
+        Command::Cache(arguments) => arguments.run(),
         Command::Keygen(arguments) => arguments.run(),
         Command::Compare(arguments) => arguments.run(),
         Command::Cp(arguments) => arguments.run(),

@@ -1,0 +1,31 @@
+//! `lanebreak cache`.
+
+use std::process::ExitCode;
+
+use bytesize::ByteSize;
+
+use crate::service::ServiceArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Serve on this UDP port and the next
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// How much to hold, such as 4GiB. The least recently used values go first
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    memory: ByteSize,
+    /// Threads in each lane [default: one for every four cores, up to eight]
+    #[arg(long, value_name = "N")]
+    lane_threads: Option<usize>,
+    #[command(flatten)]
+    service: ServiceArguments,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let memory_bytes = self.memory.as_u64().try_into()?;
+        let builder = lanebreak_cache::server(self.service.builder()?, memory_bytes, self.lane_threads);
+        self.service.run(&builder.bind(&self.listen)?)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
