@@ -1,0 +1,232 @@
+"""A small call beside grpcio's and pyzmq's, and a 64 MB call beside Rust's. Every server is a process of its own.
+
+    pip install '.[bench]' && cargo build --release && python crates/python/bench/calls.py
+
+The others carry raw bytes, with no protobuf and no encryption. Lanebreak encrypts, and has its default settings.
+It polls briefly before it sleeps, so pyzmq is also measured polling.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import multiprocessing
+import re
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import numpy
+import zmq
+import zmq.asyncio
+
+import lanebreak
+
+SMALL = bytes(100)
+LARGE_BYTES = 64_000_000
+GRPC_OPTIONS = [("grpc.optimization_target", "latency"), ("grpc.enable_retries", 0)]
+
+
+class Lanebreak:
+    """Each subject has `serve`, which announces its address and never returns, and `client`, which gives a call."""
+
+    @staticmethod
+    def serve(announce, key):
+        large = numpy.ones(LARGE_BYTES, numpy.uint8)
+        handlers = {"echo": lambda request: request.body, "sink": lambda _: None, "source": lambda _: large}
+        with lanebreak.Endpoint("127.0.0.1:0", handlers, key=key) as server:
+            announce(server.address)
+            threading.Event().wait()
+
+    @staticmethod
+    def client(address, key):
+        endpoint = lanebreak.Endpoint("127.0.0.1:0", key=key)
+        return lambda request: endpoint.call(address, "echo", request)
+
+
+class LanebreakAsyncio:
+    @staticmethod
+    async def serve(announce, key):
+        async def echo(request):
+            return request.body
+
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"echo": echo}, key=key) as server:
+            announce(server.address)
+            await asyncio.Future()
+
+    @staticmethod
+    def client(address, key):
+        endpoint = lanebreak.AsyncEndpoint("127.0.0.1:0", key=key)
+        return lambda request: endpoint.call(address, "echo", request)
+
+
+def grpc_echo(server, echo):
+    methods = {"Echo": grpc.unary_unary_rpc_method_handler(echo)}
+    server.add_registered_method_handlers("Bench", methods)
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Bench", methods)])
+    return f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+
+
+class Grpcio:
+    @staticmethod
+    def serve(announce, _key):
+        server = grpc.server(ThreadPoolExecutor(1), options=GRPC_OPTIONS)
+        address = grpc_echo(server, lambda request, _: request)
+        server.start()
+        announce(address)
+        server.wait_for_termination()
+
+    @staticmethod
+    def client(address, _key, connect=grpc.insecure_channel):
+        channel = connect(address, GRPC_OPTIONS)
+        echo = channel.unary_unary("/Bench/Echo", _registered_method=True)
+        return lambda request, _open=channel: echo(request)
+
+
+class GrpcioAsyncio:
+    @staticmethod
+    async def serve(announce, _key):
+        async def echo(request, _):
+            return request
+
+        server = grpc.aio.server(options=GRPC_OPTIONS)
+        address = grpc_echo(server, echo)
+        await server.start()
+        announce(address)
+        await server.wait_for_termination()
+
+    @staticmethod
+    def client(address, key):
+        return Grpcio.client(address, key, grpc.aio.insecure_channel)
+
+
+def zmq_server(context, announce):
+    socket = context.socket(zmq.REP)
+    announce(f"tcp://127.0.0.1:{socket.bind_to_random_port('tcp://127.0.0.1')}")
+    return socket
+
+
+def zmq_client(context, address):
+    socket = context.socket(zmq.REQ)
+    socket.connect(address)
+    return socket
+
+
+class Pyzmq:
+    receive = staticmethod(zmq.Socket.recv)
+
+    @classmethod
+    def serve(cls, announce, _key):
+        socket = zmq_server(zmq.Context.instance(), announce)
+        while True:
+            socket.send(cls.receive(socket))
+
+    @classmethod
+    def client(cls, address, _key):
+        socket = zmq_client(zmq.Context.instance(), address)
+        return lambda request: socket.send(request) or cls.receive(socket)
+
+
+class PyzmqPolling(Pyzmq):
+    @staticmethod
+    def receive(socket):
+        while not socket.get(zmq.EVENTS) & 1:
+            pass
+        return socket.recv()
+
+
+class PyzmqAsyncio:
+    @staticmethod
+    async def serve(announce, _key):
+        socket = zmq_server(zmq.asyncio.Context.instance(), announce)
+        while True:
+            await socket.send(await socket.recv())
+
+    @staticmethod
+    def client(address, _key):
+        socket = zmq_client(zmq.asyncio.Context.instance(), address)
+
+        async def call(request):
+            await socket.send(request)
+            return await socket.recv()
+
+        return call
+
+
+def run_server(subject, pipe, key):
+    asyncio.run(subject.serve(pipe.send, key))
+
+
+@contextlib.contextmanager
+def serving(subject, key):
+    ours, theirs = multiprocessing.Pipe()
+    server = multiprocessing.get_context("spawn").Process(target=run_server, args=(subject, theirs, key))
+    server.start()
+    try:
+        yield ours.recv()
+    finally:
+        server.kill()
+
+
+async def round_trips(subject, key, seconds, gap_seconds):
+    """The median and P99 in microseconds. The first tenth of the calls is a warm-up."""
+    is_async, times = asyncio.iscoroutinefunction(subject.serve), []
+    with serving(subject, key) as address:
+        call, until = subject.client(address, key), time.perf_counter() + seconds
+        while (began := time.perf_counter()) < until:
+            response = await call(SMALL) if is_async else call(SMALL)
+            times.append(time.perf_counter() - began)
+            assert response == SMALL
+            if gap_seconds:
+                time.sleep(gap_seconds)
+    return numpy.percentile(times[len(times) // 10 :], [50, 99]) * 1e6
+
+
+async def compare_small(key, seconds, gap_seconds):
+    for subjects in [
+        (Lanebreak, Grpcio, Pyzmq, PyzmqPolling),
+        (LanebreakAsyncio, GrpcioAsyncio, PyzmqAsyncio),
+    ]:
+        figures = [await round_trips(subject, key, seconds, gap_seconds) for subject in subjects]
+        for subject, (median, p99) in zip(subjects, figures, strict=True):
+            ratio = median / figures[0][0]
+            print(f"100 B  {subject.__name__:<18} P50 {median:7.1f} us  P99 {p99:7.1f} us  {ratio:5.1f}x")
+
+
+def gbps(call, seconds):
+    for span in (seconds / 2, seconds):  # The first messages fault their buffers in.
+        began, calls = time.perf_counter(), 0
+        while (elapsed := time.perf_counter() - began) < span:
+            call()
+            calls += 1
+    return calls * LARGE_BYTES * 8 / elapsed / 1e9
+
+
+def compare_large(key, seconds, binary):
+    command = [binary, "bench", "--only", "bulk", "--milliseconds", str(int(seconds * 1e3))]
+    rust = float(
+        re.search(r"one message at a time +([\d.]+)", subprocess.check_output(command, text=True))[1]
+    )
+    array = numpy.full(LARGE_BYTES, 2, numpy.uint8)
+    with serving(Lanebreak, key) as address, lanebreak.Endpoint("127.0.0.1:0", key=key) as endpoint:
+        sent = gbps(lambda: endpoint.call(address, "sink", array), seconds)
+        filled = gbps(lambda: endpoint.call_into(address, "source", b"", array), seconds)
+    assert (array == 1).all()
+    for name, rate in [("Rust", rust), ("sent from NumPy", sent), ("into NumPy", filled)]:
+        print(f"64 MB  {name:<18} {rate:6.1f} Gbit/s  {rate / rust:4.0%}")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=1.0, help="for each measurement")
+    parser.add_argument(
+        "--gap-ms", type=float, default=0, help="between small calls, so that threads fall asleep"
+    )
+    parser.add_argument("--only", choices=["small", "large"])
+    parser.add_argument("--binary", default="target/release/lanebreak")
+    arguments, key = parser.parse_args(), lanebreak.generate_key()
+    if arguments.only != "large":
+        asyncio.run(compare_small(key, arguments.seconds, arguments.gap_ms / 1e3))
+    if arguments.only != "small":
+        compare_large(key, arguments.seconds, arguments.binary)

@@ -1,0 +1,37 @@
+"""Lanebreak keeps short calls fast while large transfers flood the same hosts.
+
+An `Endpoint`, or for asyncio an `AsyncEndpoint`, both calls and serves. Every call ends within two seconds, runs at
+most once, and delivers its messages whole or not at all. `lanebreak.errors` has an exception for each way to fail.
+"""
+
+from . import errors
+from ._asyncio import AsyncEndpoint, AsyncHandler
+from ._blocking import Endpoint, Handler
+from ._buffers import Buffer
+from ._common import Method
+from ._native import Request, Shelf, generate_key
+from ._settings import Settings
+from ._transfer import Progress, TransferOptions
+from .errors import CallError, Error, Executed, NotExecuted, OutcomeUnknown, TransferError
+
+__all__ = [
+    "AsyncEndpoint",
+    "AsyncHandler",
+    "Buffer",
+    "CallError",
+    "Endpoint",
+    "Error",
+    "Executed",
+    "Handler",
+    "Method",
+    "NotExecuted",
+    "OutcomeUnknown",
+    "Progress",
+    "Request",
+    "Settings",
+    "Shelf",
+    "TransferError",
+    "TransferOptions",
+    "errors",
+    "generate_key",
+]

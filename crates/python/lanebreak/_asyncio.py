@@ -1,0 +1,140 @@
+"""The endpoint for asyncio."""
+
+import asyncio
+import inspect
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from functools import partial
+from typing import Self, TypeAlias, Unpack
+
+from . import _native
+from ._buffers import Buffer
+from ._common import BaseEndpoint, Method, report
+from ._native import Request
+from ._reactor import Reactor, finish
+from ._settings import Settings
+from ._transfer import Follower, Path, TransferOptions
+from .errors import CallError
+
+AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Buffer | None] | Buffer | None"]
+
+# After this many requests, the loop's other work gets a turn.
+_REQUESTS_PER_TURN = 64
+
+
+class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
+    """`Endpoint` for asyncio: the same methods, as coroutines. Cancelling one cancels its calls.
+
+    Handlers run on the loop that was running when the first was given. A coroutine gets a task, which is cancelled
+    if its caller gives up. A plain function runs at once, and must not block.
+    """
+
+    def __init__(
+        self,
+        address: str = "0.0.0.0:0",
+        handlers: Mapping[Method, AsyncHandler] | None = None,
+        **settings: Unpack[Settings],
+    ) -> None:
+        self._server: _Server | None = None
+        super().__init__(address, handlers or {}, settings)
+
+    async def call(
+        self, peer: str, method: Method, request: Buffer = b"", *, timeout: float | None = None
+    ) -> memoryview:
+        return await finish(self._native.call(peer, method, request, timeout))
+
+    async def call_into(
+        self, peer: str, method: Method, request: Buffer, into: Buffer, *, timeout: float | None = None
+    ) -> int:
+        return await finish(self._native.call_into(peer, method, request, into, timeout))
+
+    async def step(
+        self, calls: Iterable[tuple[str, Method, Buffer]], *, timeout: float | None = None
+    ) -> list[memoryview | CallError]:
+        return await finish(self._native.step(list(calls), timeout))
+
+    async def step_into(
+        self, calls: Iterable[tuple[str, Method, Buffer, Buffer]], *, timeout: float | None = None
+    ) -> list[int | CallError]:
+        return await finish(self._native.step_into(list(calls), timeout))
+
+    async def send(self, peer: str, method: Method, message: Buffer, *, timeout: float | None = None) -> None:
+        await finish(self._native.send(peer, method, message, timeout))
+
+    async def connect(self, peer: str, *, timeout: float | None = None) -> None:
+        await finish(self._native.connect(peer, timeout))
+
+    async def push(self, peer: str, name: str, source: Buffer, **options: Unpack[TransferOptions]) -> None:
+        await Follower(**options).finish(partial(self._transfers.push, peer, name, source))
+
+    async def push_file(self, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]) -> None:
+        await Follower(**options).finish(partial(self._transfers.push_file, peer, name, path))
+
+    async def pull(self, peer: str, name: str, **options: Unpack[TransferOptions]) -> memoryview:
+        return await Follower(**options).finish(partial(self._transfers.pull, peer, name))
+
+    async def pull_into(self, peer: str, name: str, into: Buffer, **options: Unpack[TransferOptions]) -> int:
+        return await Follower(**options).finish(partial(self._transfers.pull_into, peer, name, into))
+
+    async def pull_file(self, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]) -> None:
+        await Follower(**options).finish(partial(self._transfers.pull_file, peer, name, path))
+
+    async def drain(self) -> None:
+        await finish(self._native.drain())
+
+    def close(self) -> None:
+        super().close()
+        if self._server:
+            self._server.stop()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def _serve(self) -> None:
+        self._server = _Server(self._native.inbox(), self._handlers)
+
+
+class _Server:
+    """Takes requests from the inbox to their handlers, on the running loop."""
+
+    def __init__(self, inbox: _native.Inbox, handlers: dict[int, AsyncHandler]) -> None:
+        self._inbox, self._handlers = inbox, handlers
+        self._reactor = Reactor.running()
+        self._token = self._reactor.listen(self._take_requests)
+        self._reactor.bell.ring(self._token)
+
+    def stop(self) -> None:
+        self._reactor.forget(self._token)
+
+    def _take_requests(self) -> None:
+        for _ in range(_REQUESTS_PER_TURN):
+            if not (started := self._inbox.poll(self._reactor.bell, self._token)):
+                return
+            number, request, responder = started
+            try:
+                response = self._handlers[number](request)
+                if inspect.isawaitable(response):
+                    self._answer_later(asyncio.ensure_future(response), responder)
+                else:
+                    responder.respond(response)
+            except Exception as error:
+                report(error, responder)
+        self._reactor.bell.ring(self._token)
+
+    def _answer_later(self, task: "asyncio.Future[Buffer | None]", responder: _native.Responder) -> None:
+        def answer(_: object) -> None:
+            self._reactor.forget(token)
+            try:
+                responder.respond(task.result())
+            except asyncio.CancelledError:
+                responder.stop()
+            except Exception as error:
+                report(error, responder)
+
+        # Through the bell even if it is cancelled already: the handler counts as run, so its task must begin.
+        token = self._reactor.listen(task.cancel)
+        task.add_done_callback(answer)
+        if responder.poll_cancelled(self._reactor.bell, token):
+            self._reactor.bell.ring(token)

@@ -1,0 +1,32 @@
+"""What counts as a buffer: anything contiguous that has the buffer protocol, and PyTorch's CPU tensors."""
+
+import sys
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer as Exporter
+
+
+class Array(Protocol):
+    """A NumPy array or a tensor, which do not declare themselves as buffers to type checkers."""
+
+    def __array__(self) -> Any: ...
+
+
+Buffer: TypeAlias = "Exporter | Array"
+
+
+def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
+    """The same memory in a form that can be exported, for an object that has refused to be. It never copies."""
+    name = type(given).__name__
+    torch = sys.modules.get("torch")
+    if torch and isinstance(given, torch.Tensor):
+        if not given.is_cpu or not given.is_contiguous():
+            raise ValueError("a tensor must be contiguous and on the CPU: use .cpu().contiguous()")
+        # As bytes, since NumPy lacks bfloat16 and the 8-bit floats.
+        return given.detach().view(-1).view(torch.uint8).numpy()
+    if isinstance(refusal, TypeError):
+        advice = "encode() it" if isinstance(given, str) else "serialize it"
+        raise TypeError(f"a message is bytes, an array, a CPU tensor or another buffer, not {name}: {advice}")
+    needed = "writable and C-contiguous, like a bytearray" if writable else "C-contiguous: copy it first"
+    raise ValueError(f"this {name} cannot be used ({refusal}); it must be {needed}")

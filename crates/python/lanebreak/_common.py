@@ -1,0 +1,68 @@
+"""What the blocking endpoint and the asyncio one have in common: all that needs no waiting."""
+
+import itertools
+import logging
+from collections.abc import Mapping
+from typing import Generic, TypeAlias, TypeVar
+
+from . import _native
+from ._settings import Settings
+from ._transfer import Path
+
+Method: TypeAlias = str | int
+H = TypeVar("H")
+
+log = logging.getLogger("lanebreak")
+
+
+class BaseEndpoint(Generic[H]):
+    def __init__(self, address: str, handlers: Mapping[Method, H], settings: Settings) -> None:
+        self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings))
+        self._transfers = self._native.transfers()
+        self._handlers = dict(enumerate(handlers.values()))
+        self._numbers = itertools.count(len(handlers))
+        if handlers:
+            self._serve()
+
+    @property
+    def address(self) -> str:
+        """The address that peers call, as `HOST:PORT`."""
+        return self._native.address()
+
+    def handle(self, method: Method, handler: H) -> None:
+        """Serves `method` from now on. Handlers that the first callers need belong in the constructor."""
+        number = next(self._numbers)
+        self._handlers[number] = handler
+        self._native.handle(method, number)
+        if number == 0:
+            self._serve()
+
+    def serve_shelf(self, shelf: _native.Shelf) -> None:
+        """Lets peers push objects onto `shelf` and pull them from it. An endpoint serves one shelf or folder."""
+        self._transfers.serve_shelf(shelf)
+
+    def serve_folder(self, path: Path, *, read_only: bool = False) -> None:
+        """Lets peers push files into a folder and pull them from it. They can reach nothing outside it."""
+        self._transfers.serve_folder(path, read_only)
+
+    def set_keys(self, keys: str) -> None:
+        """Replaces the keys, given one on each line. Calls use the first; callers may use any."""
+        self._native.set_keys(keys)
+
+    def metrics(self) -> str:
+        """A page for Prometheus. Calls are timed from when this is first asked for."""
+        return self._native.metrics()
+
+    def close(self) -> None:
+        """Ends every call of ours, stops serving and frees the ports. To be kind to callers, `drain` first."""
+        self._native.close()
+
+    def _serve(self) -> None:
+        """Starts taking requests from the inbox. It is called once."""
+        raise NotImplementedError
+
+
+def report(error: BaseException, responder: _native.Responder) -> None:
+    """A handler's exception goes to its caller as a line, and to the log with its traceback."""
+    responder.fail(f"{type(error).__name__}: {error}".encode(errors="replace").decode())
+    log.error("a handler failed", exc_info=error)

@@ -1,0 +1,137 @@
+"""What can go wrong. Each exception says what happened, to which peer, and what to do.
+
+A failed call raises a subclass of `NotExecuted`, `Executed` or `OutcomeUnknown`. Lanebreak never sends it again.
+"""
+
+
+class Error(Exception):
+    """Any of Lanebreak's own errors."""
+
+
+class SetupError(Error):
+    """An endpoint could not be made: a wrong key, address or setting."""
+
+
+class ForkError(Error, RuntimeError):
+    """A child of `fork` used what its parent had made."""
+
+
+class CallError(Error):
+    """A call that has no response."""
+
+    peer: str | None = None
+    """Whom it was for. `None` if the name could not be resolved."""
+
+
+class NotExecuted(CallError):
+    """The handler did not run and never will, so it is safe to call again."""
+
+
+class Unresolved(NotExecuted):
+    """The peer's address is malformed, or its name is unknown."""
+
+
+class Unreachable(NotExecuted):
+    """The peer does not answer."""
+
+
+class KeyMismatch(NotExecuted):
+    """The peer does not hold our key."""
+
+
+class VersionMismatch(NotExecuted):
+    """The peer speaks another wire version."""
+
+
+class RequestTooLarge(NotExecuted):
+    """The request is larger than 256 MiB or the peer's memory."""
+
+
+class UnknownMethod(NotExecuted):
+    """The peer has no handler for this method."""
+
+
+class Overloaded(NotExecuted):
+    """The call could not have finished in time under the present load."""
+
+    retry_after: float = 0.0
+    """In how many seconds there may be room."""
+
+
+class Draining(NotExecuted):
+    """The peer is shutting down."""
+
+
+class Expired(NotExecuted):
+    """The call's time ran out before it could start."""
+
+
+class Closed(NotExecuted):
+    """This endpoint is closed."""
+
+
+class Executed(CallError):
+    """The handler ran, once."""
+
+
+class HandlerFailed(Executed):
+    """The handler raised an exception."""
+
+
+class Interrupted(Executed):
+    """The handler was stopped by cancellation or its deadline."""
+
+
+class ResponseRefused(Executed):
+    """The response could not have arrived in time under the present load."""
+
+
+class ResponseTooLarge(Executed):
+    """The response is larger than 256 MiB or the buffer given for it."""
+
+
+class OutcomeUnknown(CallError):
+    """The handler may have run, or may still run, once. Call again only if running twice does no harm."""
+
+
+class TimedOut(OutcomeUnknown):
+    """No answer came in time."""
+
+
+class SessionLost(OutcomeUnknown):
+    """The peer restarted or forgot the session."""
+
+
+class ClosedInFlight(OutcomeUnknown):
+    """This endpoint was closed after the call had left."""
+
+
+class TransferError(Error):
+    """A transfer that did not finish. A file or a shelf holds what it held before, and never a part.
+
+    A wrong key or address raises a `CallError` instead, and a local file an `OSError`.
+    """
+
+
+class PeerSilent(TransferError):
+    """The peer has fallen silent. Once it is back, the same transfer goes on from where this stopped."""
+
+
+class Stalled(TransferError):
+    """The peer answers, but no data gets through."""
+
+
+class ObjectNotFound(TransferError):
+    """The peer has no object of this name."""
+
+
+class ObjectRefused(TransferError):
+    """The peer will not take or give this object, and says why."""
+
+
+class ObjectChanged(TransferError):
+    """The object changed while it was being sent."""
+
+
+class Superseded(TransferError):
+    """A later push of the same name has taken over."""

@@ -1,0 +1,106 @@
+"""A connector for LMCache's `native_plugin` adapter, to servers run by `lanebreak cache`.
+
+It does not import LMCache, and has no thread: the adapter waits on `event_fd`, and `drain_completions` moves each
+batch on. LMCache's memoryviews do not own their memory, which it reuses as soon as a batch completes. So a batch
+completes, well or badly, only when the lanes have let go of every buffer.
+"""
+
+import itertools
+import math
+import threading
+import time
+from collections.abc import Sequence
+from typing import TypeAlias, Unpack
+
+from . import _native
+from ._buffers import Buffer
+from ._common import log
+from ._settings import Settings
+
+Completion: TypeAlias = tuple[int, bool, str, list[bool]]
+"""A batch's number, whether it succeeded, its first error or "", and a result for each key."""
+
+_Batch: TypeAlias = "_native.Operation[tuple[list[bool], str | None]]"
+
+_LOG_EVERY_SECONDS = 10
+
+
+class Connector:
+    """Spreads keys over `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
+
+    A server that is silent for `patience` seconds (0.3) gives misses until it answers again. `streams` is how many
+    values move at full speed at once; by default it suits the link.
+    """
+
+    def __init__(
+        self,
+        servers: Sequence[str],
+        *,
+        patience: float | None = None,
+        streams: int | None = None,
+        **settings: Unpack[Settings],
+    ) -> None:
+        if isinstance(servers, str):
+            raise TypeError(f"servers is a list, such as [{servers!r}]")
+        self._client = _native.CacheClient(servers, patience, streams, _native.Settings(**settings))
+        self._bell = _native.Bell()
+        self._numbers = itertools.count(1)
+        self._lock = threading.Lock()
+        # Each with whether an error for one key fails it. If not, that key is only a miss.
+        self._batches: dict[int, tuple[_Batch, bool]] = {}
+        self._logged_at = -math.inf
+
+    def event_fd(self) -> int:
+        """Readable when it is time to call `drain_completions`, which may then find none complete."""
+        return self._bell.fileno()
+
+    def submit_batch_exists(self, keys: Sequence[str]) -> int:
+        return self._submit(self._client.exists(keys))
+
+    def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> int:
+        """A key is a hit only if its value is exactly as long as its buffer."""
+        return self._submit(self._client.get(keys, buffers))
+
+    def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> int:
+        """The batch succeeds only if every value was stored."""
+        return self._submit(self._client.set(keys, buffers), all_or_failure=True)
+
+    def submit_batch_delete(self, keys: Sequence[str]) -> int:
+        return self._submit(self._client.delete(keys))
+
+    def drain_completions(self) -> list[Completion]:
+        completions = []
+        with self._lock:
+            for number in self._bell.collect():
+                if number in self._batches and self._batches[number][0].poll(self._bell, number):
+                    batch, all_or_failure = self._batches.pop(number)
+                    results, error = batch.result()
+                    completions.append((number, not (error and all_or_failure), error or "", results))
+                    if error:
+                        self._log(error)
+        return completions
+
+    def server_of(self, key: str) -> str:
+        """The server that holds `key`, if any does."""
+        return self._client.server_of(key)
+
+    def close(self) -> None:
+        """Cancels every batch under way. When this returns, no buffer is read or written any more."""
+        with self._lock:
+            while self._batches:
+                self._batches.popitem()[1][0].abandon()
+            self._client.close()
+
+    def _submit(self, batch: _Batch, all_or_failure: bool = False) -> int:
+        with self._lock:
+            number = next(self._numbers)
+            self._batches[number] = batch, all_or_failure
+            if batch.poll(self._bell, number):
+                self._bell.ring(number)
+        return number
+
+    def _log(self, error: str) -> None:
+        """LMCache drops the text of errors, and a wrong key would look like a cache that never hits."""
+        if time.monotonic() >= self._logged_at + _LOG_EVERY_SECONDS:
+            self._logged_at = time.monotonic()
+            log.warning("the cache is missing or failing to store: %s", error)

@@ -1,0 +1,92 @@
+//! The cache's client. Each operation gives a `bool` for every key, and the first error that made one `False`.
+
+use std::sync::Arc;
+
+use lanebreak_cache::{Client, Error, Options};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::endpoint::call_timeout;
+use crate::error;
+use crate::fork::ThisProcess;
+use crate::loan::Loans;
+use crate::operation::Operation;
+use crate::settings::Settings;
+
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct CacheClient(ThisProcess<Arc<Client>>);
+
+#[pymethods]
+impl CacheClient {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        servers: Vec<String>,
+        patience: Option<f64>,
+        streams: Option<usize>,
+        settings: &Settings,
+    ) -> PyResult<Self> {
+        let patience = patience.map_or(Ok(Options::default().patience), call_timeout)?;
+        let client =
+            py.detach(|| Client::new(&servers, Options { patience, streams }, || settings.builder()));
+        Ok(Self(ThisProcess::new(Arc::new(client.map_err(error::setup)?))))
+    }
+
+    fn server_of(&self, key: &str) -> PyResult<&str> {
+        Ok(self.0.get()?.server_of(key))
+    }
+
+    fn exists(&self, keys: Vec<String>) -> PyResult<Operation> {
+        let client = self.0.get()?.clone();
+        Ok(batch(Loans::default(), async move { client.exists(keys).await }, |found| found))
+    }
+
+    fn delete(&self, keys: Vec<String>) -> PyResult<Operation> {
+        let client = self.0.get()?.clone();
+        Ok(batch(Loans::default(), async move { client.delete(keys).await }, |found| found))
+    }
+
+    fn get(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
+        let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
+        let wanted = pair(keys, buffers, |buffer| loans.room(buffer))?;
+        Ok(batch(loans, async move { client.get(wanted).await }, |room| room.is_some()))
+    }
+
+    fn set(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
+        let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
+        let values = pair(keys, buffers, |buffer| loans.message(buffer))?;
+        Ok(batch(loans, async move { client.set(values).await }, |()| true))
+    }
+
+    fn close(&self, py: Python<'_>) {
+        if let Ok(client) = self.0.get() {
+            py.detach(|| client.close());
+        }
+    }
+}
+
+fn pair<T>(
+    keys: Vec<String>,
+    buffers: Vec<Bound<'_, PyAny>>,
+    mut lend: impl FnMut(&Bound<'_, PyAny>) -> PyResult<T>,
+) -> PyResult<Vec<(String, T)>> {
+    if keys.len() != buffers.len() {
+        let counts = format!("{} keys and {} buffers", keys.len(), buffers.len());
+        return Err(PyValueError::new_err(format!("{counts}: give one buffer for each key")));
+    }
+    keys.into_iter().zip(buffers).map(|(key, buffer)| Ok((key, lend(&buffer)?))).collect()
+}
+
+fn batch<T: 'static>(
+    loans: Loans,
+    work: impl Future<Output = Vec<Result<T, Error>>> + Send + 'static,
+    succeeded: fn(T) -> bool,
+) -> Operation {
+    let summary = async move {
+        let results = work.await;
+        let error = results.iter().find_map(|result| result.as_ref().err()).map(Error::to_string);
+        (results.into_iter().map(|result| result.is_ok_and(succeeded)).collect::<Vec<_>>(), error)
+    };
+    Operation::new(loans, summary, |py, summary| summary.into_py_any(py))
+}

@@ -1,0 +1,235 @@
+//! The endpoint. Each method that takes time starts it, and returns an [`Operation`] for Python to wait for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanebreak::{Call, CallError, MAX_TIMEOUT, Step};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
+use pyo3::types::PyString;
+
+use crate::fork::ThisProcess;
+use crate::inbox::{Inbox, Queue};
+use crate::loan::{Loans, Room};
+use crate::operation::Operation;
+use crate::settings::{Settings, parse_keys};
+use crate::transfer::Transfers;
+use crate::{error, message};
+
+type Object<'py> = Bound<'py, PyAny>;
+pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
+
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Endpoint(ThisProcess<Running>);
+
+struct Running {
+    endpoint: lanebreak::Endpoint,
+    queue: Arc<Queue>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.queue.close();
+    }
+}
+
+#[pymethods]
+impl Endpoint {
+    /// Each of `methods` is served by the handler whose number is its position.
+    #[new]
+    fn new(py: Python<'_>, address: &str, methods: Vec<Method>, settings: &Settings) -> PyResult<Self> {
+        let (queue, mut builder) = (Arc::<Queue>::default(), settings.builder());
+        for (number, method) in methods.into_iter().enumerate() {
+            builder = builder.handle(method.0, queue.handler(number));
+        }
+        let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
+        Ok(Self(ThisProcess::new(Running { endpoint, queue })))
+    }
+
+    fn address(&self) -> PyResult<String> {
+        Ok(self.get()?.address().to_string())
+    }
+
+    fn inbox(&self) -> PyResult<Inbox> {
+        Ok(Inbox(ThisProcess::new(self.0.get()?.queue.clone())))
+    }
+
+    fn transfers(&self) -> PyResult<Transfers> {
+        Ok(Transfers(ThisProcess::new(self.get()?.clone())))
+    }
+
+    fn handle(&self, method: Method, number: usize) -> PyResult<()> {
+        let Running { endpoint, queue } = self.0.get()?;
+        endpoint.handle(method.0, queue.handler(number));
+        Ok(())
+    }
+
+    fn call(&self, peer: Peer, method: Method, request: Object, timeout: Option<f64>) -> PyResult<Operation> {
+        let mut loans = Loans::default();
+        let call = self.within(timeout)?.call(&*peer.0, method.0, loans.message(&request)?);
+        Ok(one(loans, call, message::view))
+    }
+
+    fn call_into(
+        &self,
+        peer: Peer,
+        method: Method,
+        request: Object,
+        into: Object,
+        timeout: Option<f64>,
+    ) -> PyResult<Operation> {
+        let mut loans = Loans::default();
+        let (request, room) = (loans.message(&request)?, loans.room(&into)?);
+        let call = self.within(timeout)?.call_into(&*peer.0, method.0, request, room);
+        Ok(one(loans, async { call.await.map(filled_bytes) }, |py, bytes| bytes.into_py_any(py)))
+    }
+
+    fn step(&self, calls: Vec<(Peer, Method, Object)>, timeout: Option<f64>) -> PyResult<Operation> {
+        let (endpoint, mut loans) = (self.within(timeout)?, Loans::default());
+        // A mistake in any call must stop the step before the first has left.
+        let checked =
+            calls.iter().map(|(peer, method, request)| Ok((&*peer.0, method.0, loans.message(request)?)));
+        let step = endpoint.step(checked.collect::<PyResult<Vec<_>>>()?);
+        Ok(many(loans, step, message::view))
+    }
+
+    fn step_into(
+        &self,
+        calls: Vec<(Peer, Method, Object, Object)>,
+        timeout: Option<f64>,
+    ) -> PyResult<Operation> {
+        let (endpoint, mut loans) = (self.within(timeout)?, Loans::default());
+        let buffers =
+            calls.iter().map(|(.., request, into)| Ok((loans.message(request)?, loans.room(into)?)));
+        let step: Step<_> = (calls.iter().zip(buffers.collect::<PyResult<Vec<_>>>()?))
+            .map(|((peer, method, ..), (request, room))| {
+                endpoint.call_into(&*peer.0, method.0, request, room)
+            })
+            .collect();
+        let lengths = async { step.await.into_iter().map(|result| result.map(filled_bytes)).collect() };
+        Ok(many(loans, lengths, |py, bytes| bytes.into_py_any(py)))
+    }
+
+    fn send(&self, peer: Peer, method: Method, message: Object, timeout: Option<f64>) -> PyResult<Operation> {
+        let mut loans = Loans::default();
+        let call = self.within(timeout)?.send(&*peer.0, method.0, loans.message(&message)?);
+        let call = CancelOnDrop(call);
+        Ok(one(loans, async { (&mut { call }.0).await }, nothing))
+    }
+
+    fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
+        Ok(one(Loans::default(), self.within(timeout)?.connect(&*peer.0), nothing))
+    }
+
+    fn drain(&self) -> PyResult<Operation> {
+        Ok(Operation::new(Loans::default(), self.get()?.drain(), nothing))
+    }
+
+    fn set_keys(&self, keys: &str) -> PyResult<()> {
+        self.get()?.set_keys(parse_keys(keys)?);
+        Ok(())
+    }
+
+    fn metrics(&self) -> PyResult<String> {
+        Ok(self.get()?.metrics().to_string())
+    }
+
+    /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
+    fn close(&self, py: Python<'_>) {
+        if let Ok(Running { endpoint, queue }) = self.0.get() {
+            py.detach(|| endpoint.close());
+            queue.close();
+        }
+    }
+}
+
+impl Endpoint {
+    fn get(&self) -> PyResult<&lanebreak::Endpoint> {
+        Ok(&self.0.get()?.endpoint)
+    }
+
+    fn within(&self, timeout: Option<f64>) -> PyResult<lanebreak::Endpoint> {
+        Ok(self.get()?.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?))
+    }
+}
+
+pub fn call_timeout(seconds: f64) -> PyResult<Duration> {
+    if seconds > 0.0 && seconds <= 2.0 {
+        return Ok(Duration::from_secs_f64(seconds));
+    }
+    Err(PyValueError::new_err(format!(
+        "a call cannot wait {seconds} s: give more than 0 and at most 2, and use a transfer for what takes longer"
+    )))
+}
+
+fn one<T: Send + 'static>(
+    loans: Loans,
+    call: impl Future<Output = Result<T, CallError>> + Send + 'static,
+    convert: Convert<T>,
+) -> Operation {
+    Operation::new(loans, call, move |py, result| {
+        convert(py, result.map_err(|error| error::call(py, &error))?)
+    })
+}
+
+/// A list, in which a call that failed has its exception.
+fn many<T: Send + 'static>(
+    loans: Loans,
+    step: impl Future<Output = Vec<Result<T, CallError>>> + Send + 'static,
+    convert: Convert<T>,
+) -> Operation {
+    Operation::new(loans, step, move |py, results| {
+        let convert = |result| match result {
+            Ok(response) => convert(py, response),
+            Err(error) => error::call(py, &error).into_py_any(py),
+        };
+        results.into_iter().map(convert).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
+    })
+}
+
+pub fn nothing<T>(py: Python<'_>, _: T) -> PyResult<Py<PyAny>> {
+    Ok(py.None())
+}
+
+pub fn filled_bytes((_, bytes): (Room, usize)) -> usize {
+    bytes
+}
+
+/// A one-way message would go on when dropped, and keep its buffer from a caller that has been interrupted.
+struct CancelOnDrop(Call<()>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+/// `"HOST:PORT"`.
+pub struct Peer(pub PyBackedStr);
+
+impl FromPyObject<'_, '_> for Peer {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        let mistake = |_| PyTypeError::new_err(format!("a peer is a str, 'HOST:PORT', not {:?}", *object));
+        object.extract().map(Self).map_err(mistake)
+    }
+}
+
+/// A name or a number.
+struct Method(lanebreak::Method);
+
+impl FromPyObject<'_, '_> for Method {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        if let Ok(name) = object.cast::<PyString>() {
+            return Ok(Self(name.to_str()?.into()));
+        }
+        let mistake =
+            |_| PyTypeError::new_err(format!("a method is a str or a 64-bit int, not {:?}", *object));
+        Ok(Self(lanebreak::Method(object.extract().map_err(mistake)?)))
+    }
+}

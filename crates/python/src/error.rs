@@ -1,0 +1,82 @@
+//! The library's errors as the exceptions of `lanebreak.errors`, one class for each kind.
+
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+
+use lanebreak::transfer::TransferError;
+use lanebreak::{CallError, Doubt, Failure, Fault, Refusal};
+use pyo3::prelude::*;
+
+pyo3::import_exception!(lanebreak.errors, SetupError);
+
+pub fn setup(error: impl Display) -> PyErr {
+    SetupError::new_err(error.to_string())
+}
+
+pub fn call(py: Python<'_>, error: &CallError) -> PyErr {
+    let build = || {
+        let exception = exception(py, class_of(&error.failure), error)?;
+        exception.setattr("peer", error.peer.map(|peer| peer.to_string()))?;
+        if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
+            exception.setattr("retry_after", retry_after.as_secs_f64())?;
+        }
+        Ok(exception)
+    };
+    build().map_or_else(|error: PyErr| error, PyErr::from_value)
+}
+
+pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
+    let class = match error {
+        TransferError::Call(error) => return call(py, &error),
+        TransferError::Local(error) => return error.into(),
+        TransferError::Silent { .. } => "PeerSilent",
+        TransferError::Stalled { .. } => "Stalled",
+        TransferError::NotFound { .. } => "ObjectNotFound",
+        TransferError::Refused { .. } => "ObjectRefused",
+        TransferError::Changed => "ObjectChanged",
+        TransferError::Superseded => "Superseded",
+        _ => "TransferError",
+    };
+    exception(py, class, &error).map_or_else(|error| error, PyErr::from_value)
+}
+
+/// The `OSError` of its kind, naming the file.
+pub fn file(error: io::Error, path: &Path) -> PyErr {
+    io::Error::new(error.kind(), format!("cannot send {}: {error}", path.display())).into()
+}
+
+fn exception<'py>(py: Python<'py>, class: &str, error: &impl Display) -> PyResult<Bound<'py, PyAny>> {
+    py.import("lanebreak.errors")?.call_method1(class, (error.to_string(),))
+}
+
+fn class_of(failure: &Failure) -> &'static str {
+    match failure {
+        Failure::NotExecuted(refusal) => match refusal {
+            Refusal::Unresolved(_) => "Unresolved",
+            Refusal::Unreachable => "Unreachable",
+            Refusal::KeyMismatch => "KeyMismatch",
+            Refusal::VersionMismatch { .. } => "VersionMismatch",
+            Refusal::TooLarge => "RequestTooLarge",
+            Refusal::UnknownMethod => "UnknownMethod",
+            Refusal::Overloaded { .. } => "Overloaded",
+            Refusal::Draining => "Draining",
+            Refusal::Expired => "Expired",
+            Refusal::Closed => "Closed",
+            _ => "NotExecuted",
+        },
+        Failure::Executed(fault) => match fault {
+            Fault::Handler(_) | Fault::Panicked => "HandlerFailed",
+            Fault::Interrupted => "Interrupted",
+            Fault::ResponseRefused => "ResponseRefused",
+            Fault::ResponseTooLarge => "ResponseTooLarge",
+            _ => "Executed",
+        },
+        Failure::Unknown(doubt) => match doubt {
+            Doubt::TimedOut => "TimedOut",
+            Doubt::SessionLost => "SessionLost",
+            Doubt::Closed => "ClosedInFlight",
+            _ => "OutcomeUnknown",
+        },
+    }
+}

@@ -1,0 +1,40 @@
+//! `lanebreak._native`: the half of the Python package that touches the library. `../lanebreak` is the other.
+//!
+//! No lane or worker ever takes the GIL. They see Python's memory only as [`loan`]s, and reach Python only by
+//! waking an [`operation`], filling an [`inbox`] or ringing a [`bell`].
+
+#![cfg(feature = "extension")]
+
+mod bell;
+mod cache;
+mod endpoint;
+mod error;
+mod fork;
+mod inbox;
+mod loan;
+mod message;
+mod operation;
+mod request;
+mod settings;
+mod transfer;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+#[pyo3::pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use crate::{
+        bell::Bell,
+        cache::CacheClient,
+        endpoint::Endpoint,
+        inbox::Inbox,
+        operation::Operation,
+        request::{Request, Responder},
+        settings::{Settings, generate_key},
+        transfer::{Gauge, Shelf, Transfers},
+    };
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

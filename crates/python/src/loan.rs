@@ -1,0 +1,189 @@
+//! Python's buffers, lent to the lanes with no copy.
+//!
+//! A buffer stays exported, so that it cannot move or be freed, until its last [`Loan`] has been dropped. Ending the
+//! export needs the GIL, so a loan's drop only counts. Whoever waits for the loans ends their exports; if nobody
+//! does, as with a handler's response, a Python thread of ours does.
+
+#![allow(unsafe_code, reason = "the buffer protocol hands out raw memory")]
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, mpsc};
+use std::task::{Context, Poll};
+
+use atomic_waker::AtomicWaker;
+use lanebreak::Bytes;
+use pyo3::prelude::*;
+use pyo3::types::{PyCFunction, PyDict};
+use pyo3::{ffi, intern};
+
+use crate::fork::ThisProcess;
+use crate::lock;
+
+/// Up to this size, which is that of a short message, a copy costs less than a loan.
+pub const COPY_BYTES: usize = 8_192;
+
+/// One contiguous buffer, exported. Dropping this without [`end`](Self::end) leaks it.
+struct Export(Box<ffi::Py_buffer>);
+
+// SAFETY: only `end` touches the Python object, and it needs the GIL.
+unsafe impl Send for Export {}
+
+impl Export {
+    fn begin(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
+        let py = object.py();
+        Self::of(object, writable).or_else(|error| {
+            let adapt = py.import("lanebreak._buffers")?.getattr(intern!(py, "adapt"))?;
+            Self::of(&adapt.call1((object, writable, error.into_value(py)))?, writable)
+        })
+    }
+
+    fn of(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
+        let mut view = Box::new(ffi::Py_buffer::new());
+        let flags = if writable { ffi::PyBUF_WRITABLE } else { ffi::PyBUF_SIMPLE };
+        // SAFETY: we hold the GIL, and `view` stays at this address until it is released.
+        match unsafe { ffi::PyObject_GetBuffer(object.as_ptr(), &mut *view, flags) } {
+            0 => Ok(Self(view)),
+            _ => Err(PyErr::fetch(object.py())),
+        }
+    }
+
+    /// Never null.
+    fn memory(&self) -> *mut [u8] {
+        let start = if self.0.len == 0 { std::ptr::dangling_mut() } else { self.0.buf.cast() };
+        std::ptr::slice_from_raw_parts_mut(start, self.0.len as usize)
+    }
+
+    fn end(mut self, _: Python<'_>) {
+        // SAFETY: we hold the GIL, and this consumes the view that `of` filled.
+        unsafe { ffi::PyBuffer_Release(&mut *self.0) }
+    }
+}
+
+/// The buffers that one operation has lent.
+#[derive(Default)]
+pub struct Loans(Option<Arc<Ledger>>);
+
+struct Ledger {
+    exports: Mutex<Vec<Export>>,
+    outstanding: AtomicUsize,
+    waker: AtomicWaker,
+    janitor: Janitor,
+}
+
+impl Loans {
+    /// A buffer to send.
+    pub fn message(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+        let export = Export::begin(object, false)?;
+        if export.memory().len() > COPY_BYTES {
+            return self.lend(object.py(), export).map(Bytes::from_owner);
+        }
+        // SAFETY: the memory is exported until the next line.
+        let copy = Bytes::copy_from_slice(unsafe { &*export.memory() });
+        export.end(object.py());
+        Ok(copy)
+    }
+
+    /// A buffer to fill.
+    pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
+        self.lend(object.py(), Export::begin(object, true)?).map(Room)
+    }
+
+    /// Ready once the lanes have let go of every buffer.
+    pub fn poll_returned(&self, context: &mut Context<'_>) -> Poll<()> {
+        let Some(ledger) = &self.0 else { return Poll::Ready(()) };
+        ledger.waker.register(context.waker());
+        if ledger.outstanding.load(SeqCst) == 0 { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Ends the exports now if they have been returned, else leaves that to the janitor.
+    pub fn settle(self, py: Python<'_>) {
+        if let Some(ledger) = self.0.filter(|ledger| ledger.outstanding.load(SeqCst) == 0) {
+            let exports = std::mem::take(&mut *lock(&ledger.exports));
+            exports.into_iter().for_each(|export| export.end(py));
+        }
+    }
+
+    fn lend(&mut self, py: Python<'_>, export: Export) -> PyResult<Loan> {
+        let ledger = match &self.0 {
+            Some(ledger) => ledger,
+            None => self.0.insert(Arc::new(Ledger {
+                exports: Mutex::default(),
+                outstanding: AtomicUsize::new(0),
+                waker: AtomicWaker::new(),
+                janitor: janitor(py)?,
+            })),
+        };
+        let memory = export.memory();
+        lock(&ledger.exports).push(export);
+        ledger.outstanding.fetch_add(1, SeqCst);
+        Ok(Loan { memory, ledger: ledger.clone() })
+    }
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        for export in lock(&self.exports).drain(..) {
+            // The janitor stops only when the interpreter has.
+            let _ = self.janitor.send(export);
+        }
+    }
+}
+
+/// One buffer, while the lanes have it. As with a system call, Python code must leave it alone meanwhile.
+struct Loan {
+    memory: *mut [u8],
+    ledger: Arc<Ledger>,
+}
+
+// SAFETY: the memory is plain bytes, which any thread may use.
+unsafe impl Send for Loan {}
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the ledger keeps the memory exported for as long as this loan is outstanding.
+        unsafe { &*self.memory }
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        if self.ledger.outstanding.fetch_sub(1, SeqCst) == 1 {
+            self.ledger.waker.wake();
+        }
+    }
+}
+
+/// The loan of a writable buffer.
+pub struct Room(Loan);
+
+impl AsMut<[u8]> for Room {
+    fn as_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as for `Loan::as_ref`, and it was exported as writable.
+        unsafe { &mut *self.0.memory }
+    }
+}
+
+type Janitor = mpsc::Sender<Export>;
+
+/// This process's janitor, started on first use. It is a daemon thread of Python's, so that it ends as those do.
+fn janitor(py: Python<'_>) -> PyResult<Janitor> {
+    static JANITOR: Mutex<Option<ThisProcess<Janitor>>> = Mutex::new(None);
+    if let Some(Ok(janitor)) = lock(&JANITOR).as_ref().map(ThisProcess::get) {
+        return Ok(janitor.clone());
+    }
+    let (janitor, returned) = mpsc::channel::<Export>();
+    let returned = Mutex::new(returned);
+    let work = PyCFunction::new_closure(py, None, None, move |arguments, _| {
+        while let Ok(export) = arguments.py().detach(|| lock(&returned).recv()) {
+            export.end(arguments.py());
+        }
+    })?;
+    let options = PyDict::new(py);
+    options.set_item("target", work)?;
+    options.set_item("name", "lanebreak-janitor")?;
+    options.set_item("daemon", true)?;
+    py.import("threading")?.call_method("Thread", (), Some(&options))?.call_method0("start")?;
+    *lock(&JANITOR) = Some(ThisProcess::new(janitor.clone()));
+    Ok(janitor)
+}

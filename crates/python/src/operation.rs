@@ -1,0 +1,129 @@
+//! Anything that Python waits for: a call, a step, a transfer, a batch of the cache.
+//!
+//! An operation ends only when its work has ended *and* the lanes have let go of its buffers, whether it succeeded,
+//! failed or was abandoned. So from then on the caller may change, resize or free them.
+
+use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker, ready};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+
+use crate::bell::Bell;
+use crate::fork::ThisProcess;
+use crate::loan::Loans;
+use crate::lock;
+
+/// A waiting thread polls for about as long as a short call takes, since waking it would take longer than the call.
+pub const POLL_FOR: Duration = Duration::from_micros(200);
+/// How soon a waiting thread notices Ctrl-C.
+const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(20);
+
+/// A result that becomes a Python object once there is a GIL to do it with.
+type Outcome = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+
+/// Only one thread at a time uses it.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Operation(ThisProcess<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    work: Option<Pin<Box<dyn Future<Output = Outcome> + Send>>>,
+    outcome: Option<Outcome>,
+    loans: Loans,
+}
+
+impl State {
+    fn poll(&mut self, waker: &Waker) -> Poll<()> {
+        let context = &mut Context::from_waker(waker);
+        if let Some(work) = &mut self.work {
+            self.outcome = Some(ready!(work.as_mut().poll(context)));
+            self.work = None;
+        }
+        self.loans.poll_returned(context)
+    }
+
+    /// Whether it ended within `limit`.
+    fn wait(&mut self, limit: Duration) -> bool {
+        let sleeper = Arc::new(Sleeper { thread: thread::current(), woken: AtomicBool::new(true) });
+        let (waker, began) = (Waker::from(sleeper.clone()), Instant::now());
+        while !(sleeper.woken.swap(false, SeqCst) && self.poll(&waker).is_ready()) {
+            match began.elapsed() {
+                waited if waited >= limit => return false,
+                waited if waited >= POLL_FOR => thread::park_timeout(limit - waited),
+                _ => thread::yield_now(),
+            }
+        }
+        true
+    }
+}
+
+impl Operation {
+    /// The output of `work` must hold none of `loans`.
+    pub fn new<T: Send + 'static>(
+        loans: Loans,
+        work: impl Future<Output = T> + Send + 'static,
+        convert: impl FnOnce(Python<'_>, T) -> PyResult<Py<PyAny>> + Send + 'static,
+    ) -> Self {
+        let work = Box::pin(async move {
+            let output = work.await;
+            Box::new(move |py: Python<'_>| convert(py, output)) as Outcome
+        });
+        Self(ThisProcess::new(Mutex::new(State { work: Some(work), outcome: None, loans })))
+    }
+}
+
+#[pymethods]
+impl Operation {
+    /// Whether it has ended. If not, `bell` will be rung with `token` when it is worth asking again.
+    fn poll(&self, bell: &Bell, token: u64) -> PyResult<bool> {
+        Ok(lock(self.0.get()?).poll(&bell.waker(token)).is_ready())
+    }
+
+    /// Blocks for about `seconds` at most, and says whether it has ended. Ctrl-C abandons it.
+    fn wait(&self, py: Python<'_>, seconds: f64) -> PyResult<bool> {
+        let (state, began) = (self.0.get()?, Instant::now());
+        let mut has_ended = lock(state).poll(Waker::noop()).is_ready();
+        while !has_ended && began.elapsed().as_secs_f64() < seconds {
+            has_ended = py.detach(|| lock(state).wait(CHECK_SIGNALS_EVERY));
+            py.check_signals().or_else(|interrupt| self.abandon(py).and(Err(interrupt)))?;
+        }
+        Ok(has_ended)
+    }
+
+    /// Blocks until it has ended, and gives its result.
+    fn result(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        self.wait(py, f64::INFINITY)?;
+        let State { outcome, loans, .. } = std::mem::take(&mut *lock(self.0.get()?));
+        loans.settle(py);
+        outcome.ok_or_else(|| PyRuntimeError::new_err("this operation has no result any more"))?(py)
+    }
+
+    /// Cancels it, and waits for the lanes to let go of its buffers. That needs no word from the peer.
+    fn abandon(&self, py: Python<'_>) -> PyResult<()> {
+        let loans = std::mem::take(&mut *lock(self.0.get()?)).loans;
+        let mut rest = State { loans, ..State::default() };
+        if rest.poll(Waker::noop()).is_pending() {
+            py.detach(|| rest.wait(Duration::MAX));
+        }
+        rest.loans.settle(py);
+        Ok(())
+    }
+}
+
+struct Sleeper {
+    thread: Thread,
+    woken: AtomicBool,
+}
+
+impl Wake for Sleeper {
+    fn wake(self: Arc<Self>) {
+        self.woken.store(true, SeqCst);
+        self.thread.unpark();
+    }
+}

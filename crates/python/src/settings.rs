@@ -1,0 +1,84 @@
+//! An endpoint's settings, from keyword arguments. `lanebreak.Settings` documents them.
+
+use std::path::PathBuf;
+
+use lanebreak::{Builder, Key, Keys, Lane, Polling};
+use pyo3::prelude::*;
+
+use crate::error;
+
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Settings {
+    /// `None` for those that the environment names.
+    keys: Option<Keys>,
+    polling: Polling,
+    mtu: Option<usize>,
+    link_gbps: Option<f64>,
+    dscp: Option<[u8; 8]>,
+    lane_threads: Option<usize>,
+    memory_bytes: Option<usize>,
+    handler_queue: Option<usize>,
+}
+
+#[pymethods]
+impl Settings {
+    #[new]
+    #[pyo3(signature = (
+        *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
+        lane_threads=None, memory_bytes=None, handler_queue=None,
+    ))]
+    #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
+    fn new(
+        key: Option<&str>,
+        key_file: Option<PathBuf>,
+        without_keys: bool,
+        polling: &str,
+        mtu: Option<usize>,
+        link_gbps: Option<f64>,
+        dscp: Option<[u8; 8]>,
+        lane_threads: Option<usize>,
+        memory_bytes: Option<usize>,
+        handler_queue: Option<usize>,
+    ) -> PyResult<Self> {
+        let keys = match (key, key_file, without_keys) {
+            (None, None, false) => None,
+            (Some(text), None, false) => Some(parse_keys(text)?),
+            (None, Some(path), false) => Some(lanebreak::read_keys(path).map_err(error::setup)?),
+            (None, None, true) => Some(Keys::none()),
+            _ => return Err(error::setup("give only one of key, key_file and without_keys")),
+        };
+        let polling = match polling {
+            "briefly" => Polling::Briefly,
+            "forever" => Polling::Forever,
+            "yielding" => Polling::Yielding,
+            _ => return Err(error::setup("polling must be 'briefly', 'forever' or 'yielding'")),
+        };
+        Ok(Self { keys, polling, mtu, link_gbps, dscp, lane_threads, memory_bytes, handler_queue })
+    }
+}
+
+impl Settings {
+    pub fn builder(&self) -> Builder {
+        fn given<T>(builder: Builder, value: Option<T>, set: fn(Builder, T) -> Builder) -> Builder {
+            value.into_iter().fold(builder, set)
+        }
+        let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, self.polling);
+        builder = given(builder, self.keys.clone(), Builder::keys);
+        builder = given(builder, self.mtu, Builder::mtu);
+        builder = given(builder, self.link_gbps, Builder::link_gbps);
+        builder = given(builder, self.dscp, Builder::dscp);
+        builder = given(builder, self.lane_threads, Builder::lane_threads);
+        builder = given(builder, self.memory_bytes, Builder::memory_bytes);
+        given(builder, self.handler_queue, Builder::handler_queue)
+    }
+}
+
+pub fn parse_keys(text: &str) -> PyResult<Keys> {
+    text.parse().map_err(error::setup)
+}
+
+/// A new cluster key, as text.
+#[pyfunction]
+pub fn generate_key() -> String {
+    Key::generate().to_hex()
+}

@@ -1,0 +1,167 @@
+//! Transfers, and the shelf that serves them from memory.
+
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use lanebreak::transfer::{self, Folder, Progress, Source, Transfer, TransferError};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::endpoint::{Convert, Peer, filled_bytes, nothing};
+use crate::fork::ThisProcess;
+use crate::loan::Loans;
+use crate::operation::Operation;
+use crate::{error, lock, message};
+
+/// The transfers of one endpoint.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Transfers(pub ThisProcess<lanebreak::Endpoint>);
+
+type Started = PyResult<(Operation, Gauge)>;
+
+#[pymethods]
+impl Transfers {
+    fn serve_shelf(&self, shelf: &Shelf) -> PyResult<()> {
+        self.0.get()?.serve(shelf.0.get()?.clone());
+        Ok(())
+    }
+
+    fn serve_folder(&self, path: PathBuf, read_only: bool) -> PyResult<()> {
+        let folder =
+            Folder::open(&path).map_err(|why| error::setup(format!("cannot serve {path:?}: {why}")))?;
+        self.0.get()?.serve(if read_only { folder.read_only() } else { folder });
+        Ok(())
+    }
+
+    fn push(&self, peer: Peer, name: &str, source: Bound<'_, PyAny>, resume_for: Seconds) -> Started {
+        let mut loans = Loans::default();
+        let transfer = self.0.get()?.push(&*peer.0, name, loans.message(&source)?);
+        Ok(follow(loans, transfer, resume_for, |()| (), nothing))
+    }
+
+    fn push_file(
+        &self,
+        py: Python<'_>,
+        peer: Peer,
+        name: &str,
+        path: PathBuf,
+        resume_for: Seconds,
+    ) -> Started {
+        let source = py.detach(|| Source::file(&path)).map_err(|why| error::file(why, &path))?;
+        Ok(follow(Loans::default(), self.0.get()?.push(&*peer.0, name, source), resume_for, |()| (), nothing))
+    }
+
+    fn pull(&self, peer: Peer, name: &str, resume_for: Seconds) -> Started {
+        let transfer = self.0.get()?.pull(&*peer.0, name);
+        Ok(follow(Loans::default(), transfer, resume_for, |object| object, message::view))
+    }
+
+    fn pull_into(&self, peer: Peer, name: &str, into: Bound<'_, PyAny>, resume_for: Seconds) -> Started {
+        let mut loans = Loans::default();
+        let transfer = self.0.get()?.pull_into(&*peer.0, name, loans.room(&into)?);
+        Ok(follow(loans, transfer, resume_for, filled_bytes, |py, bytes| bytes.into_py_any(py)))
+    }
+
+    fn pull_file(&self, peer: Peer, name: &str, path: PathBuf, resume_for: Seconds) -> Started {
+        let transfer = self.0.get()?.pull_to_file(&*peer.0, name, path);
+        Ok(follow(Loans::default(), transfer, resume_for, |()| (), nothing))
+    }
+}
+
+/// Reads a transfer's progress, without keeping it going.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Gauge(Box<dyn Fn() -> Progress + Send + Sync>);
+
+#[pymethods]
+impl Gauge {
+    fn read(&self) -> (u64, Option<u64>, u64) {
+        let progress = self.0();
+        (progress.done_bytes, progress.total_bytes, progress.resumed_bytes)
+    }
+}
+
+/// `release` takes what Python needs from the transfer's output, and lets go of any loan in it.
+fn follow<T: Send + 'static, U: Send + 'static>(
+    loans: Loans,
+    transfer: Transfer<T>,
+    resume_for: Seconds,
+    release: fn(T) -> U,
+    convert: Convert<U>,
+) -> (Operation, Gauge) {
+    let (transfer, at_end) = (Arc::new(Mutex::new(transfer)), Arc::new(Mutex::default()));
+    let (running, ended) = (Arc::downgrade(&transfer), at_end.clone());
+    let gauge =
+        move || running.upgrade().map_or_else(|| *lock(&ended), |transfer| lock(&transfer).progress());
+    let work = async move {
+        let result = outlast_silence(&transfer, resume_for.0).await;
+        *lock(&at_end) = lock(&transfer).progress();
+        result.map(release)
+    };
+    let operation = Operation::new(loans, work, move |py, result| {
+        convert(py, result.map_err(|why| error::transfer(py, why))?)
+    });
+    (operation, Gauge(Box::new(gauge)))
+}
+
+/// Resumes the transfer until its peer has been silent for `limit` on end.
+async fn outlast_silence<T: Send + 'static>(
+    transfer: &Mutex<Transfer<T>>,
+    limit: Duration,
+) -> Result<T, TransferError> {
+    let mut silence: Option<(Instant, u64)> = None;
+    loop {
+        let result = std::future::poll_fn(|context| Pin::new(&mut *lock(transfer)).poll(context)).await;
+        let done_bytes = lock(transfer).progress().done_bytes;
+        silence.take_if(|&mut (_, done_before)| done_bytes > 0 && done_bytes != done_before);
+        let (since, _) = silence.get_or_insert((Instant::now(), done_bytes));
+        if !matches!(result, Err(TransferError::Silent { .. })) || since.elapsed() >= limit {
+            return result;
+        }
+        lock(transfer).resume();
+    }
+}
+
+/// Infinity is for ever.
+struct Seconds(Duration);
+
+impl FromPyObject<'_, '_> for Seconds {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        match object.extract()? {
+            seconds @ 0.0.. => Ok(Self(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))),
+            _ => Err(PyValueError::new_err("give a number of seconds that is 0 or more")),
+        }
+    }
+}
+
+/// Objects in memory, by name, for peers to pull and push. A push that would take it over `limit_bytes` is refused.
+#[pyclass(frozen, module = "lanebreak")]
+pub struct Shelf(ThisProcess<transfer::Shelf>);
+
+#[pymethods]
+impl Shelf {
+    #[new]
+    fn new(limit_bytes: u64) -> Self {
+        Self(ThisProcess::new(transfer::Shelf::new(limit_bytes)))
+    }
+
+    /// Adds or replaces an object, with no copy. Leave the buffer alone while it is here, or is being pulled.
+    fn insert(&self, name: &str, buffer: Bound<'_, PyAny>) -> PyResult<()> {
+        self.0.get()?.insert(name, Loans::default().message(&buffer)?);
+        Ok(())
+    }
+
+    /// An object, if all of it is here.
+    fn get(&self, py: Python<'_>, name: &str) -> PyResult<Option<Py<PyAny>>> {
+        self.0.get()?.get(name).map(|object| message::view(py, object)).transpose()
+    }
+
+    /// Takes an object away, and so makes room for others.
+    fn remove(&self, py: Python<'_>, name: &str) -> PyResult<Option<Py<PyAny>>> {
+        self.0.get()?.remove(name).map(|object| message::view(py, object)).transpose()
+    }
+}

@@ -1,0 +1,82 @@
+"""Real processes to test against, all holding one key."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import lanebreak
+
+BINARY = os.environ.get("LANEBREAK_BINARY", "target/debug/lanebreak")
+PEER = str(Path(__file__).with_name("peer.py"))
+
+
+class Server:
+    """A process that says where it listens. It comes back at the same address if it is started again."""
+
+    def __init__(self, *command):
+        self.command, self.address = command, "127.0.0.1:0"
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen(
+            [*self.command, "--listen", self.address], stderr=subprocess.PIPE, text=True
+        )
+        said = self.process.stderr.readline()
+        listening = re.fullmatch(r"listening on (\S+)\n", said)
+        assert listening, said + self.process.stderr.read()
+        self.address = listening[1]
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+        self.process.stderr.close()
+
+
+@pytest.fixture(autouse=True)
+def key_file(tmp_path_factory, monkeypatch):
+    path = tmp_path_factory.mktemp("keys") / "key"
+    path.write_text(lanebreak.generate_key())
+    monkeypatch.setenv("LANEBREAK_KEY_FILE", str(path))
+
+
+@pytest.fixture
+def start():
+    servers = []
+
+    def start(*command):
+        servers.append(Server(*map(str, command)))
+        return servers[-1]
+
+    yield start
+    for server in servers:
+        server.kill()
+
+
+@pytest.fixture
+def peer(start):
+    return start(sys.executable, PEER)
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def either_peer(start, request):
+    return start(sys.executable, PEER, "--style", request.param)
+
+
+@pytest.fixture
+def start_cache(start):
+    return lambda memory="256MiB": start(BINARY, "cache", "--memory", memory)
+
+
+@pytest.fixture
+def start_folder(start):
+    return lambda folder: start(BINARY, "serve", folder)
+
+
+@pytest.fixture
+def client():
+    with lanebreak.Endpoint("127.0.0.1:0") as endpoint:
+        yield endpoint

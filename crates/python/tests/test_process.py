@@ -1,0 +1,103 @@
+"""Living in an interpreter: the GIL, Ctrl-C, fork and exit. Each test has a fresh one."""
+
+import pytest
+from support import counted, eventually, run_python
+
+
+def test_the_lanes_move_and_drop_buffers_while_the_gil_is_held(peer):
+    program = """
+        import asyncio, ctypes, sys, lanebreak
+
+        async def main():
+            into, endpoint = bytearray(3_000_000), lanebreak.AsyncEndpoint("127.0.0.1:0")
+            requests = [(sys.argv[1], "echo", bytearray(b"x") * size, into) for size in [100_000, len(into)]]
+            step = asyncio.create_task(endpoint.step_into(requests[1:] + [(*requests[0][:3], bytearray(10))]))
+            await asyncio.sleep(0)
+            ctypes.PyDLL(None).usleep(2_200_000)  # It keeps the GIL until after the calls' deadline.
+            filled, refused = await step
+            print(filled, into.count(b"x"), type(refused).__name__)
+
+        asyncio.run(main())
+    """
+    assert run_python(program, peer.address) == "3000000 3000000 ResponseTooLarge\n"
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "lanebreak.Endpoint().call_into(sys.argv[1], 'hold', buffer, buffer)",
+        "asyncio.run(lanebreak.AsyncEndpoint().call_into(sys.argv[1], 'hold', buffer, buffer))",
+    ],
+    ids=["blocking", "asyncio"],
+)
+def test_ctrl_c_interrupts_a_call_and_frees_its_buffer(client, peer, wait):
+    program = f"""
+        import asyncio, os, signal, sys, threading, time, lanebreak
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+
+        def interrupt():
+            with lanebreak.Endpoint() as watcher:
+                while watcher.call(sys.argv[1], "counted", b"held") == b"0":
+                    pass
+            os.kill(os.getpid(), signal.SIGINT)
+
+        buffer, began = bytearray(100_000), time.monotonic()
+        threading.Thread(target=interrupt).start()
+        try:
+            {wait}
+        except KeyboardInterrupt:
+            buffer.clear()
+            print("before the deadline:", time.monotonic() - began < 1.9)
+    """
+    assert run_python(program, peer.address) == "before the deadline: True\n"
+    eventually(lambda: counted(client, peer, "released") == 1)
+
+
+def test_a_forked_child_gets_a_clear_error_and_can_make_its_own_endpoint(peer):
+    program = """
+        import os, sys, lanebreak, lanebreak.lmcache
+        peer, large = sys.argv[1], bytes(2_000_000)
+        with lanebreak.Endpoint() as endpoint:
+            connector, kept = lanebreak.lmcache.Connector([peer]), endpoint.call(peer, "echo", large)
+            if os.fork() == 0:
+                for use in lambda: endpoint.call(peer, "echo"), lambda: connector.submit_batch_exists(["k"]):
+                    try:
+                        use()
+                    except lanebreak.errors.ForkError as error:
+                        print("make a new endpoint" in str(error))
+                print(lanebreak.Endpoint().call(peer, "echo", kept) == large)
+                sys.exit()  # It leaves the `with`, and drops all that it inherited.
+            print(os.wait()[1], endpoint.call(peer, "echo", large) == large)
+    """
+    assert run_python(program, peer.address) == "True\nTrue\nTrue\n0 True\n"
+
+
+def test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way():
+    program = """
+        import threading, lanebreak
+        server = lanebreak.Endpoint("127.0.0.1:0", {"echo": lambda request: bytearray(request.body)})
+        client, calling = lanebreak.Endpoint(), threading.Semaphore(0)
+
+        def call(size):
+            while True:
+                client.step([(server.address, "echo", bytearray(size))])
+                calling.release()
+
+        for size in [10, 100_000, 2_000_000]:
+            threading.Thread(target=call, args=[size], daemon=True).start()
+        for _ in range(50):
+            calling.acquire()
+    """
+    for _ in range(5):
+        run_python(program)
+
+
+def test_an_endpoint_that_is_forgotten_frees_its_ports_and_threads():
+    program = """
+        import threading, lanebreak
+        address = lanebreak.Endpoint("127.0.0.1:0", {"echo": print}).address
+        lanebreak.Endpoint(address)
+        for thread in set(threading.enumerate()) - {threading.current_thread()}:
+            thread.join()
+    """
+    run_python(program)

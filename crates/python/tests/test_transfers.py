@@ -1,0 +1,97 @@
+"""Transfers to and from memory and files, against Python and `lanebreak serve`."""
+
+import asyncio
+import signal
+import threading
+
+import numpy
+import pytest
+from support import can_resize, pattern
+
+import lanebreak
+from lanebreak import errors
+
+OBJECT = pattern(20_000_000)
+
+
+@pytest.fixture
+def shelf():
+    return lanebreak.Shelf(100_000_000)
+
+
+@pytest.fixture
+def holder(shelf):
+    with lanebreak.Endpoint("127.0.0.1:0") as endpoint:
+        endpoint.serve_shelf(shelf)
+        yield endpoint.address
+
+
+def test_an_object_goes_to_a_shelf_and_comes_back_with_progress(client, shelf, holder):
+    seen, into = [], numpy.zeros(len(OBJECT) + 5, numpy.uint8)
+    client.push(holder, "weights", OBJECT, progress=seen.append)
+    assert seen[-1] == (len(OBJECT), len(OBJECT), 0)
+    assert shelf.get("weights") == OBJECT == client.pull(holder, "weights")
+    shelf.insert("reversed", OBJECT[::-1])
+    assert client.pull_into(holder, "reversed", into) == len(OBJECT)
+    assert into.tobytes() == OBJECT[::-1] + bytes(5)
+    assert shelf.remove("weights") == OBJECT and shelf.get("weights") is None
+
+
+def test_files_go_to_a_folder_and_come_back_under_asyncio(tmp_path):
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as server, lanebreak.AsyncEndpoint() as client:
+            server.serve_folder(tmp_path)
+            await client.push(server.address, "first", OBJECT)
+            await client.push_file(server.address, "second", tmp_path / "first")
+            await client.pull_file(server.address, "second", tmp_path / "third", progress=seen.append)
+            assert await client.pull(server.address, "third") == OBJECT
+
+    seen = []
+    asyncio.run(main())
+    assert seen[-1].done_bytes == len(OBJECT)
+
+
+def test_each_failure_has_its_own_exception(client, holder, tmp_path):
+    with pytest.raises(errors.ObjectNotFound, match="absent"):
+        client.pull(holder, "absent")
+    with pytest.raises(errors.ObjectRefused, match="remove some objects"):
+        client.push(holder, "huge", bytes(200_000_000))
+    with pytest.raises(FileNotFoundError, match="nowhere"):
+        client.push_file(holder, "name", tmp_path / "nowhere")
+    with lanebreak.Endpoint(without_keys=True) as stranger, pytest.raises(errors.KeyMismatch):
+        stranger.pull(holder, "name")
+
+
+def test_a_cancelled_transfer_frees_its_buffer_and_shows_nothing(tmp_path, start_folder):
+    def give_up(_):
+        raise InterruptedError
+
+    async def push_briefly():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", link_gbps=0.05) as client, asyncio.timeout(0.2):
+            await client.push(server.address, "slow", source)
+
+    server, source = start_folder(tmp_path), bytearray(OBJECT)
+    with lanebreak.Endpoint("127.0.0.1:0", link_gbps=0.05) as client, pytest.raises(InterruptedError):
+        client.push(server.address, "slow", source, progress=give_up)
+    assert can_resize(source)
+    with pytest.raises(TimeoutError):
+        asyncio.run(push_briefly())
+    assert can_resize(source) and not (tmp_path / "slow").exists()
+
+
+def test_a_push_fails_when_its_server_is_killed_and_then_sends_only_the_rest(client, tmp_path, start_folder):
+    server, seen = start_folder(tmp_path), []
+    with lanebreak.Endpoint("127.0.0.1:0", link_gbps=0.1) as slow, pytest.raises(errors.PeerSilent):
+        slow.push(server.address, "model", OBJECT, progress=lambda now: now.done_bytes and server.kill())
+    assert not (tmp_path / "model").exists()
+    server.start()
+    client.push(server.address, "model", OBJECT, progress=seen.append)
+    assert seen[-1].resumed_bytes > 0 and (tmp_path / "model").read_bytes() == OBJECT
+
+
+def test_a_pull_into_memory_can_outlast_its_servers_silence(client, tmp_path, start_folder):
+    (tmp_path / "model").write_bytes(OBJECT)
+    server = start_folder(tmp_path)
+    server.process.send_signal(signal.SIGSTOP)
+    threading.Timer(2.5, server.process.send_signal, [signal.SIGCONT]).start()
+    assert client.pull(server.address, "model", resume_for=30) == OBJECT
