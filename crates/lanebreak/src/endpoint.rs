@@ -1,7 +1,7 @@
 //! The endpoint: one address that both calls and serves.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +52,15 @@ impl Endpoint {
     /// The address that peers call.
     pub fn address(&self) -> SocketAddr {
         self.inner.lanes.address
+    }
+
+    /// Which of a peer's [`lane_threads`](Builder::lane_threads) serves this endpoint, if the peer sees it at `ip`.
+    /// Endpoints that differ in this do not wait for each other there.
+    pub fn thread_at_peer(&self, ip: IpAddr, lane_threads: usize) -> usize {
+        lanebreak_udp::shard_of(
+            SocketAddr::new(ip.to_canonical(), self.address().port()),
+            lane_threads.max(1),
+        )
     }
 
     /// The link's rate, if it was given or the interface reports one.
