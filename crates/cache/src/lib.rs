@@ -32,7 +32,7 @@ pub use self::error::{Error, SetupError};
 pub use self::server::server;
 pub use self::wire::MAX_KEY_BYTES;
 
-/// How many lane threads to use when no link sets the limit. Each moves one value at a time at full speed.
+/// How many lane threads to use when no link sets the limit: a power of two, so that streams fall evenly on them.
 fn parallelism() -> usize {
-    std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, 8))
+    std::thread::available_parallelism().map_or(1, |cores| 1 << (cores.get() / 4).clamp(1, 8).ilog2())
 }

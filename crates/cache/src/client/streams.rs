@@ -1,18 +1,21 @@
 //! The client's endpoints. One pair of endpoints moves bulk on one thread at each end, so a link that is faster than
 //! a thread needs several. They divide the link's rate, and so together grant no more than one endpoint would.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanebreak::{Builder, Endpoint};
+use lanebreak::{BindError, Builder, Endpoint};
 
 use super::Options;
 use crate::SetupError;
 
 /// About what one bulk thread can move.
 const STREAM_GBPS: f64 = 25.0;
+/// How many ports to try for each stream, in search of a server thread that no other stream has.
+const TRIES_PER_STREAM: usize = 12;
 
 pub(super) struct Streams {
     pub patience: Duration,
@@ -28,17 +31,21 @@ impl Streams {
         options: &Options,
         builder: impl Fn() -> Builder,
     ) -> Result<Self, SetupError> {
-        let local = local_address(servers)?;
+        let addresses = resolve(servers)?;
+        let local = local_address(&addresses);
         let link_gbps = builder().bind(local)?.link_gbps();
-        let count = options.streams.unwrap_or_else(|| match link_gbps {
+        let by_default = match link_gbps {
             Some(gbps) => ((gbps / STREAM_GBPS).ceil() as usize).min(crate::parallelism()),
             None if local.ip().is_loopback() => crate::parallelism(),
             None => 1,
-        });
-        let count = count.max(1);
-        let share =
-            || link_gbps.into_iter().fold(builder(), |builder, gbps| builder.link_gbps(gbps / count as f64));
-        let endpoints = (0..count).map(|_| share().bind(local)).collect::<Result<Vec<_>, _>>()?;
+        };
+        let count = options.streams.unwrap_or(by_default).max(1);
+        let bind = || match link_gbps {
+            Some(gbps) => builder().link_gbps(gbps / count as f64).bind(local),
+            None => builder().bind(local),
+        };
+        let seen_as = addresses.iter().flatten().find_map(|&server| source_toward(local, server));
+        let endpoints = bind_apart(count, seen_as.unwrap_or(local.ip()), bind)?;
         let impatient = endpoints[0].with_timeout(options.patience);
         Ok(Self { patience: options.patience, impatient, endpoints, turn: AtomicUsize::new(0) })
     }
@@ -53,26 +60,49 @@ impl Streams {
     }
 }
 
-/// Where to bind so as to reach all of `servers`. A name that does not resolve yet may do so later.
-fn local_address(servers: &[&str]) -> Result<SocketAddr, SetupError> {
+/// Endpoints that a server gives to different threads, if it has a power of two of them, and enough.
+fn bind_apart(
+    count: usize,
+    seen_as: IpAddr,
+    bind: impl Fn() -> Result<Endpoint, BindError>,
+) -> Result<Vec<Endpoint>, BindError> {
+    let mut apart = HashMap::new();
+    for _ in 0..count * TRIES_PER_STREAM {
+        if apart.len() < count {
+            let endpoint = bind()?;
+            apart.entry(endpoint.thread_at_peer(seen_as, count.next_power_of_two())).or_insert(endpoint);
+        }
+    }
+    apart.into_values().map(Ok).chain(std::iter::repeat_with(bind)).take(count).collect()
+}
+
+/// `None` for a name that does not resolve, since it may do so later.
+fn resolve(servers: &[&str]) -> Result<Vec<Option<SocketAddr>>, SetupError> {
     if servers.is_empty() {
         return Err(SetupError::NoServers);
     }
-    let (mut all_loopback, mut needs_ipv6) = (true, false);
-    for &server in servers {
-        let parts = server.rsplit_once(':');
-        if !parts.is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
-        }) {
-            return Err(SetupError::Address(server.into()));
+    let resolve = |&server: &&str| match server.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(server.to_socket_addrs().ok().and_then(|found| found.min_by_key(SocketAddr::is_ipv6)))
         }
-        let address = server.to_socket_addrs().ok().and_then(|found| found.min_by_key(SocketAddr::is_ipv6));
-        all_loopback &= address.is_some_and(|address| address.ip().is_loopback());
-        needs_ipv6 |= address.is_some_and(|address| address.is_ipv6());
+        _ => Err(SetupError::Address(server.into())),
+    };
+    servers.iter().map(resolve).collect()
+}
+
+/// Where to bind so as to reach all of `servers`.
+fn local_address(servers: &[Option<SocketAddr>]) -> SocketAddr {
+    if servers.iter().flatten().any(SocketAddr::is_ipv6) {
+        (Ipv6Addr::UNSPECIFIED, 0).into()
+    } else if servers.iter().all(|server| server.is_some_and(|server| server.ip().is_loopback())) {
+        (Ipv4Addr::LOCALHOST, 0).into()
+    } else {
+        (Ipv4Addr::UNSPECIFIED, 0).into()
     }
-    Ok(match (needs_ipv6, all_loopback) {
-        (true, _) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-        (false, true) => (Ipv4Addr::LOCALHOST, 0).into(),
-        (false, false) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-    })
+}
+
+/// The address that our packets to `server` come from. Connecting a UDP socket sends nothing.
+fn source_toward(local: SocketAddr, server: SocketAddr) -> Option<IpAddr> {
+    let socket = UdpSocket::bind(local).ok()?;
+    socket.connect(server).and_then(|()| socket.local_addr()).ok().map(|source| source.ip())
 }
