@@ -5,7 +5,7 @@ import logging
 from collections.abc import Mapping
 from typing import Generic, TypeAlias, TypeVar
 
-from . import _native
+from . import _janitor, _native
 from ._settings import Settings
 from ._transfer import Path
 
@@ -17,6 +17,7 @@ log = logging.getLogger("lanebreak")
 
 class BaseEndpoint(Generic[H]):
     def __init__(self, address: str, handlers: Mapping[Method, H], settings: Settings) -> None:
+        _janitor.ensure_running()
         self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings))
         self._transfers = self._native.transfers()
         self._handlers = dict(enumerate(handlers.values()))

@@ -20,6 +20,7 @@ __all__ = [
     "Shelf",
     "Transfers",
     "generate_key",
+    "take_returned_buffer",
 ]
 
 _T = TypeVar("_T")
@@ -31,6 +32,8 @@ _Batch: TypeAlias = Operation[tuple[list[bool], str | None]]
 
 def generate_key() -> str:
     """A new cluster key, as text."""
+
+def take_returned_buffer() -> object: ...
 
 @final
 class Request:

@@ -1,6 +1,6 @@
 """A connector for LMCache's `native_plugin` adapter, to servers run by `lanebreak cache`.
 
-It does not import LMCache, and has no thread: the adapter waits on `event_fd`, and `drain_completions` moves each
+It does not import LMCache, and no thread drives it: the adapter waits on `event_fd`, and `drain_completions` moves each
 batch on. LMCache's memoryviews do not own their memory, which it reuses as soon as a batch completes. So a batch
 completes, well or badly, only when the lanes have let go of every buffer.
 """
@@ -12,7 +12,7 @@ import time
 from collections.abc import Sequence
 from typing import TypeAlias, Unpack
 
-from . import _native
+from . import _janitor, _native
 from ._buffers import Buffer
 from ._common import log
 from ._settings import Settings
@@ -42,6 +42,7 @@ class Connector:
     ) -> None:
         if isinstance(servers, str):
             raise TypeError(f"servers is a list, such as [{servers!r}]")
+        _janitor.ensure_running()
         self._client = _native.CacheClient(servers, patience, streams, _native.Settings(**settings))
         self._bell = _native.Bell()
         self._numbers = itertools.count(1)

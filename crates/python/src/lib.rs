@@ -28,6 +28,7 @@ mod native {
         cache::CacheClient,
         endpoint::Endpoint,
         inbox::Inbox,
+        loan::take_returned_buffer,
         operation::Operation,
         request::{Request, Responder},
         settings::{Settings, generate_key},

@@ -2,19 +2,19 @@
 //!
 //! A buffer stays exported, so that it cannot move or be freed, until its last [`Loan`] has been dropped. Ending the
 //! export needs the GIL, so a loan's drop only counts. Whoever waits for the loans ends their exports; if nobody
-//! does, as with a handler's response, a Python thread of ours does.
+//! does, as with a handler's response, the janitor does: a thread that `_janitor.py` starts.
 
 #![allow(unsafe_code, reason = "the buffer protocol hands out raw memory")]
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
+use crossbeam_channel::{Receiver, Sender};
 use lanebreak::Bytes;
 use pyo3::prelude::*;
-use pyo3::types::{PyCFunction, PyDict};
 use pyo3::{ffi, intern};
 
 use crate::fork::ThisProcess;
@@ -68,7 +68,7 @@ struct Ledger {
     exports: Mutex<Vec<Export>>,
     outstanding: AtomicUsize,
     waker: AtomicWaker,
-    janitor: Janitor,
+    janitor: Sender<Export>,
 }
 
 impl Loans {
@@ -76,7 +76,7 @@ impl Loans {
     pub fn message(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
         let export = Export::begin(object, false)?;
         if export.memory().len() > COPY_BYTES {
-            return self.lend(object.py(), export).map(Bytes::from_owner);
+            return Ok(Bytes::from_owner(self.lend(export)));
         }
         // SAFETY: the memory is exported until the next line.
         let copy = Bytes::copy_from_slice(unsafe { &*export.memory() });
@@ -86,7 +86,7 @@ impl Loans {
 
     /// A buffer to fill.
     pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
-        self.lend(object.py(), Export::begin(object, true)?).map(Room)
+        Ok(Room(self.lend(Export::begin(object, true)?)))
     }
 
     /// Ready once the lanes have let go of every buffer.
@@ -104,27 +104,26 @@ impl Loans {
         }
     }
 
-    fn lend(&mut self, py: Python<'_>, export: Export) -> PyResult<Loan> {
-        let ledger = match &self.0 {
-            Some(ledger) => ledger,
-            None => self.0.insert(Arc::new(Ledger {
+    fn lend(&mut self, export: Export) -> Loan {
+        let ledger = self.0.get_or_insert_with(|| {
+            Arc::new(Ledger {
                 exports: Mutex::default(),
                 outstanding: AtomicUsize::new(0),
                 waker: AtomicWaker::new(),
-                janitor: janitor(py)?,
-            })),
-        };
+                janitor: returns().0,
+            })
+        });
         let memory = export.memory();
         lock(&ledger.exports).push(export);
         ledger.outstanding.fetch_add(1, SeqCst);
-        Ok(Loan { memory, ledger: ledger.clone() })
+        Loan { memory, ledger: ledger.clone() }
     }
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
         for export in lock(&self.exports).drain(..) {
-            // The janitor stops only when the interpreter has.
+            // The channel never closes.
             let _ = self.janitor.send(export);
         }
     }
@@ -164,26 +163,28 @@ impl AsMut<[u8]> for Room {
     }
 }
 
-type Janitor = mpsc::Sender<Export>;
+/// The way to this process's janitor, and what waits for it.
+type Returns = (Sender<Export>, Receiver<Export>);
 
-/// This process's janitor, started on first use. It is a daemon thread of Python's, so that it ends as those do.
-fn janitor(py: Python<'_>) -> PyResult<Janitor> {
-    static JANITOR: Mutex<Option<ThisProcess<Janitor>>> = Mutex::new(None);
-    if let Some(Ok(janitor)) = lock(&JANITOR).as_ref().map(ThisProcess::get) {
-        return Ok(janitor.clone());
+fn returns() -> Returns {
+    static RETURNS: Mutex<Option<ThisProcess<Returns>>> = Mutex::new(None);
+    let mut returns = lock(&RETURNS);
+    if let Some(Ok(ours)) = returns.as_ref().map(ThisProcess::get) {
+        return ours.clone();
     }
-    let (janitor, returned) = mpsc::channel::<Export>();
-    let returned = Mutex::new(returned);
-    let work = PyCFunction::new_closure(py, None, None, move |arguments, _| {
-        while let Ok(export) = arguments.py().detach(|| lock(&returned).recv()) {
-            export.end(arguments.py());
-        }
-    })?;
-    let options = PyDict::new(py);
-    options.set_item("target", work)?;
-    options.set_item("name", "lanebreak-janitor")?;
-    options.set_item("daemon", true)?;
-    py.import("threading")?.call_method("Thread", (), Some(&options))?.call_method0("start")?;
-    *lock(&JANITOR) = Some(ThisProcess::new(janitor.clone()));
-    Ok(janitor)
+    let ours = crossbeam_channel::unbounded();
+    *returns = Some(ThisProcess::new(ours.clone()));
+    ours
+}
+
+/// For the janitor: waits for a buffer that nobody else waits for, and ends its export. Its owner is left for
+/// Python to drop, since that may run any code, and the interpreter's exit may end this thread in the middle of it.
+#[pyfunction]
+pub fn take_returned_buffer(py: Python<'_>) -> Option<Py<PyAny>> {
+    let (_, returned) = returns();
+    let export = py.detach(|| returned.recv()).ok()?;
+    // SAFETY: we hold the GIL, and the view holds a reference to its owner, if it has one.
+    let owner = unsafe { Bound::from_borrowed_ptr_or_opt(py, export.0.obj) };
+    export.end(py);
+    owner.map(Bound::unbind)
 }

@@ -39,5 +39,5 @@ def run_python(program, *arguments):
     """Runs a program in a fresh interpreter, which must end well and quietly. Returns what it printed."""
     command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", textwrap.dedent(program), *arguments]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert (done.returncode, done.stderr) == (0, "")
+    assert (done.returncode, done.stderr) == (0, ""), done
     return done.stdout

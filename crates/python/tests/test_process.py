@@ -92,12 +92,31 @@ def test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way():
         run_python(program)
 
 
+def test_the_interpreter_exits_cleanly_during_a_daemon_threads_first_long_call():
+    # The exit kills a daemon thread when it next wants the GIL, which crashes if native code has called into Python.
+    program = """
+        import threading, time, lanebreak
+        endpoint = lanebreak.Endpoint()
+        call = lambda: (time.sleep(0.02), endpoint.step([(endpoint.address, "none", bytes(100_000))]))
+        threading.Thread(target=call, daemon=True).start()
+
+        def never_finish_starting(_):
+            while True:
+                time.sleep(0.0001)
+
+        threading.Thread.start = never_finish_starting
+        time.sleep(0.05)
+    """
+    run_python(program)
+
+
 def test_an_endpoint_that_is_forgotten_frees_its_ports_and_threads():
     program = """
         import threading, lanebreak
         address = lanebreak.Endpoint("127.0.0.1:0", {"echo": print}).address
         lanebreak.Endpoint(address)
-        for thread in set(threading.enumerate()) - {threading.current_thread()}:
-            thread.join()
+        for thread in threading.enumerate():
+            if thread.name == "lanebreak-handler":
+                thread.join()
     """
     run_python(program)
