@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use lanebreak_workload::{Action, Fault, SECOND, Workload};
+use lanebreak_workload::{Action, Fault, Row, SECOND, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
@@ -36,9 +36,13 @@ fn signal(pid: u32, signal: Signal) {
 
 /// A lab in mid-run with one host stopped, and its four hosts and two switches.
 fn running_lab() -> (Folders, Child, Vec<u32>) {
-    let faults = vec![Fault::outage(0, Action::Pause, 3, 60 * SECOND)];
-    let folders = Folders::new(&Workload { faults, ..workload([call(60_000, 1, 0)]) });
-    let lab = folders.lab().stderr(Stdio::null()).spawn().unwrap();
+    lab_during_pause(60 * SECOND, call(60_000, 1, 0))
+}
+
+fn lab_during_pause(pause_ns: u64, row: Row) -> (Folders, Child, Vec<u32>) {
+    let faults = vec![Fault::outage(SECOND / 2, Action::Pause, 3, pause_ns)];
+    let folders = Folders::new(&Workload { faults, ..workload([row]) });
+    let lab = folders.lab().stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let is_stopped = |&pid: &u32| status(pid).is_some_and(|(state, _)| state == 'T');
     wait_until("a host is paused", || children(&lab).iter().any(is_stopped));
     let children = children(&lab);
@@ -70,4 +74,13 @@ fn a_process_that_dies_unasked_fails_the_run() {
     signal(children[0], Signal::KILL);
     assert_eq!(lab.wait().unwrap().code(), Some(1));
     assert!(children.iter().all(|&pid| status(pid).is_none()));
+}
+
+#[test]
+fn a_call_that_does_not_end_fails_the_run_rather_than_hang_it() {
+    let (_folders, mut lab, children) =
+        lab_during_pause(SECOND, Row { service_ns: 60 * SECOND, ..call(0, 1, 0) });
+    // The lab knows nothing of this, so to it the caller's timer simply never fires.
+    children.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    assert_eq!(lab.wait().unwrap().code(), Some(1));
 }

@@ -1,7 +1,7 @@
 //! One host's process: it serves what comes, issues its own rows on time, and writes both into the ledger.
 //!
-//! Beside the transport's threads it has an issuer, on a seat of its own, and three threads that sleep in the
-//! pool: this one, a checker for long messages, and a timer for service times.
+//! Beside the transport's threads it has an issuer, on a seat of its own, and three threads that sleep:
+//! this one, a checker for long messages, and a timer for service times.
 
 mod checker;
 mod issuer;
@@ -25,7 +25,7 @@ pub use server::Server;
 
 use crate::Network;
 use crate::ledger::{Ledger, Page, Stage};
-use crate::placement::Seat;
+use crate::placement::{Seat, Waiting};
 use crate::transport::Transport;
 use checker::Checker;
 use issuer::Issuer;
@@ -84,7 +84,7 @@ impl HostPlan {
         let page = &ledger.pages[self.host as usize];
         ledger.fault_in(page);
         let checker = Checker::start(ledger)?;
-        let server = Server::start(ledger, page, self.incarnation, checker.clone())?;
+        let server = Server::start(ledger, page, self.incarnation, checker.clone(), self.timer_seat())?;
 
         // A successor is made ready while the host is still down, so that it comes back on time.
         T::prepare();
@@ -114,6 +114,11 @@ impl HostPlan {
             page.status.finished.raise(Stage::Stop);
             sleep_for_ever()
         })
+    }
+
+    /// Beside an express thread that yields, the timer runs as soon as it wakes. In the pool it may wait for bulk.
+    fn timer_seat(&self) -> &Seat {
+        self.express.iter().find(|seat| seat.waiting == Waiting::Yields).unwrap_or(&self.pool)
     }
 
     /// The hosts that this one calls.

@@ -9,6 +9,7 @@ use lanebreak_workload::Host;
 
 use super::checker::Checker;
 use super::timer::Timer;
+use crate::Seat;
 use crate::ledger::{Integrity, Ledger, Page, RequestCopy};
 
 /// The application at one host, as its transport sees it.
@@ -26,8 +27,9 @@ impl Server {
         page: &'static Page,
         incarnation: u32,
         checker: Checker,
+        timer_seat: &Seat,
     ) -> io::Result<&'static Self> {
-        let timer = (page.share.served_slowly > 0).then(Timer::start).transpose()?;
+        let timer = (page.share.served_slowly > 0).then(|| Timer::start(timer_seat.clone())).transpose()?;
         Ok(Box::leak(Box::new(Self { ledger, page, incarnation, checker, timer })))
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 
+use crate::Seat;
 use crate::clock::monotonic_ns;
 
 type Task = Box<dyn FnOnce() + Send>;
@@ -28,10 +29,13 @@ pub struct Timer {
 }
 
 impl Timer {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(seat: Seat) -> io::Result<Self> {
         let inbox = Arc::<Inbox>::default();
         let shared = Arc::clone(&inbox);
-        let thread = thread::Builder::new().name("service-timer".into()).spawn(move || run(&shared))?;
+        let thread = thread::Builder::new().name("service-timer".into()).spawn(move || {
+            seat.take();
+            run(&shared)
+        })?;
         Ok(Self { inbox, thread: thread.thread().clone() })
     }
 
