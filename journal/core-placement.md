@@ -53,3 +53,7 @@ at about 200: one thread sends and receives all 36 calls, and at 1,250 steps a s
 
 **Small machines.** Under 8 cores nothing polls. On two cores `incast` at 5% of its load used 70% of both, and failed
 when a compiler shared them, so the scale there is now 2.5%.
+
+**Starting a host** took 30 ms of CPU, all of it aws-lc gathering entropy for its first random bytes. That was added
+to every restart, and 320 hosts starting on two cores starved a test running beside them until its calls ended late.
+Keys now come straight from the kernel, and a restarted host makes its first call within 2 ms.

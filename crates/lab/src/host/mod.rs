@@ -87,7 +87,6 @@ impl HostPlan {
         let server = Server::start(ledger, page, self.incarnation, checker.clone(), self.timer_seat())?;
 
         // A successor is made ready while the host is still down, so that it comes back on time.
-        T::prepare();
         page.status.prepared.raise(self.incarnation);
         page.status.admitted.wait_for(self.incarnation);
         let transport = T::start(self, server).with_context(|| format!("host {} cannot start", self.host))?;

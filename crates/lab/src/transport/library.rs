@@ -51,11 +51,6 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
 
     const REPORTS_STALLS: bool = true;
 
-    /// A process's first random bytes take 30 ms, which would otherwise be added to every outage.
-    fn prepare() {
-        Key::generate();
-    }
-
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         Ok(Self(Self::builder(plan, server).handle_others(handler(server)).bind(plan.address())?))
     }

@@ -43,9 +43,6 @@ pub trait Transport: Sized + Sync {
     /// Whether it calls [`Server::note_stall`].
     const REPORTS_STALLS: bool = false;
 
-    /// Does what a process need do only once, and can do before it has its address.
-    fn prepare() {}
-
     /// Binds the host's address, seats the transport's threads, and gives every request to `server`.
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self>;
 

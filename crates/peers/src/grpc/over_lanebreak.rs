@@ -27,10 +27,6 @@ impl Transport for GrpcOverLanebreak {
 
     const REPORTS_STALLS: bool = true;
 
-    fn prepare() {
-        Lanebreak::prepare();
-    }
-
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         let mut plan = plan.clone();
         if plan.express[0].waiting == Waiting::Polls {

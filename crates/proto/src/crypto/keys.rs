@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 use std::str::FromStr;
 
-use aws_lc_rs::{constant_time, hmac, rand};
+use aws_lc_rs::{constant_time, hmac};
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
@@ -16,7 +16,8 @@ impl Key {
     /// A new key from the operating system's randomness.
     pub fn generate() -> Self {
         let mut bytes = [0; 32];
-        rand::fill(&mut bytes).expect("the operating system has randomness");
+        // Straight from the kernel: aws-lc's own generator spends 30 ms gathering entropy in each process.
+        getrandom::fill(&mut bytes).expect("the operating system has randomness");
         Self(bytes)
     }
 
