@@ -38,6 +38,7 @@ mod spans;
 mod stats;
 mod step;
 pub mod transfer;
+mod trial;
 mod wait;
 mod workers;
 

@@ -13,6 +13,7 @@ mod receive;
 mod send;
 mod socket;
 mod sys;
+pub mod trial;
 mod wait;
 
 pub use ecn::Ecn;
