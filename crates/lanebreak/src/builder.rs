@@ -200,9 +200,6 @@ impl Builder {
         let config = &mut self.settings.config;
         config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
         config.mtu = self.mtu.unwrap_or_else(|| link.map_or(DEFAULT_MTU, |link| link.mtu.min(DEFAULT_MTU)));
-        config.tuning.prefix_packets = crate::trial::number("prefix").unwrap_or(config.tuning.prefix_packets);
-        config.tuning.fixed_budget_bytes =
-            crate::trial::number("budget").or(config.tuning.fixed_budget_bytes);
         config.validate()?;
         let keys = match self.keys {
             Some(keys) => keys,

@@ -38,7 +38,6 @@ mod spans;
 mod stats;
 mod step;
 pub mod transfer;
-mod trial;
 mod wait;
 mod workers;
 

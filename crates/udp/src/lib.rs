@@ -13,7 +13,6 @@ mod receive;
 mod send;
 mod socket;
 mod sys;
-pub mod trial;
 mod wait;
 
 pub use ecn::Ecn;

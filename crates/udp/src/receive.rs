@@ -25,7 +25,6 @@ pub struct Inbox {
     slots: Vec<Slot>,
     filled: usize,
     asked: usize,
-    ring: Option<crate::trial::Receiver>,
 }
 
 struct Slot {
@@ -97,13 +96,7 @@ impl Inbox {
             slots: (0..slots).map(|_| Slot::new()).collect(),
             filled: 0,
             asked: 1,
-            ring: None,
         }
-    }
-
-    /// Receives through io_uring from now on. The thread must never sleep.
-    pub fn use_ring(&mut self) {
-        self.ring = Some(crate::trial::Receiver::new().expect("the kernel has io_uring"));
     }
 
     /// Whether the last receive took all that the socket had.
@@ -113,39 +106,14 @@ impl Inbox {
 
     /// The batches of the last receive, in order of arrival.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Batch<'_>> {
-        let mut places = [const { 0..0 }; 16];
-        let base = match &mut self.ring {
-            Some(ring) => {
-                places.iter_mut().zip(&ring.arrived).for_each(|(place, arrived)| *place = arrived.2.clone());
-                ring.bytes().as_mut_ptr()
-            }
-            None => {
-                places
-                    .iter_mut()
-                    .enumerate()
-                    .for_each(|(i, place)| *place = i * SLOT_BYTES..(i + 1) * SLOT_BYTES);
-                self.bytes.as_mut_ptr()
-            }
-        };
-        self.slots[..self.filled].iter().zip(places).map(move |(slot, place)| {
-            // SAFETY: the places lie apart from each other, within memory that `self` owns.
-            slot.batch(unsafe { std::slice::from_raw_parts_mut(base.add(place.start), place.len()) })
-        })
+        let rooms = self.bytes.chunks_exact_mut(SLOT_BYTES);
+        self.slots[..self.filled].iter().zip(rooms).map(|(slot, bytes)| slot.batch(bytes))
     }
 }
 
 impl Socket {
     /// Replaces the contents of `inbox` with some of what has arrived, and returns the number of batches: 0 if none.
     pub fn receive(&self, inbox: &mut Inbox) -> io::Result<usize> {
-        if let Some(ring) = &mut inbox.ring {
-            inbox.asked = inbox.slots.len();
-            inbox.filled = ring.receive(self, inbox.asked)?;
-            for (slot, (from, ancillary, place)) in inbox.slots.iter_mut().zip(&ring.arrived) {
-                (slot.from, slot.length) = (*from, place.len());
-                slot.ancillary = Ancillary { ..*ancillary };
-            }
-            return Ok(inbox.filled);
-        }
         // After a poll that found nothing, the next batch is most likely alone. Asking for more would delay it by
         // a second attempt, and every empty poll by making the headers.
         inbox.asked = if std::mem::take(&mut inbox.filled) == 0 { 1 } else { inbox.slots.len() };

@@ -42,49 +42,43 @@ impl BulkLane {
 
     pub fn run(mut self) {
         let lanes = self.lanes.clone();
-        let mut inbox = self.wire.inbox(BATCHES_PER_TURN);
-        while !lanes.shards[self.index].bulk.is_closed() {
-            self.turn(&lanes, &mut inbox, true);
-        }
-    }
-
-    /// Returns whether there was work.
-    pub fn turn(&mut self, lanes: &Lanes, inbox: &mut Inbox, may_rest: bool) -> bool {
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
-        let began = clock.now();
-        self.yield_to_express(began);
-        let batches = self.wire.socket.receive(inbox).unwrap_or(0);
-        let (now, mut worked) = (clock.now(), batches > 0);
-        // Mail first: the order to send a message was posted before any grant for it could be made.
-        while let Some(handoff) = shard.bulk.take() {
-            self.bulk.handle_handoff(now, handoff);
-            worked = true;
-        }
-        for batch in inbox.iter_mut() {
-            lanes.settings.watch.see(Lane::Bulk, &self.wire.socket, &batch);
-            for packet in batch.bytes.chunks(batch.segment_bytes) {
-                self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
+        let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        while !shard.bulk.is_closed() {
+            let began = clock.now();
+            self.yield_to_express(began);
+            let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
+            let (now, mut worked) = (clock.now(), batches > 0);
+            // Mail first: the order to send a message was posted before any grant for it could be made.
+            while let Some(handoff) = shard.bulk.take() {
+                self.bulk.handle_handoff(now, handoff);
+                worked = true;
+            }
+            for batch in inbox.iter_mut() {
+                lanes.settings.watch.see(Lane::Bulk, &self.wire.socket, &batch);
+                for packet in batch.bytes.chunks(batch.segment_bytes) {
+                    self.bulk.handle_packet(now, packet, batch.ecn == Ecn::Ce);
+                }
+            }
+            let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
+            if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {
+                self.bulk.handle_timeout(began);
+                self.wire.changed(now);
+            }
+            self.report(shard);
+            worked |= self.send();
+
+            self.wire.publish(now, &shard.bulk_stats, || stats(&self.bulk));
+            if worked {
+                self.wire.worked(now);
+            } else {
+                // While the socket is full the pacer's timer is always due, and only the socket can end that.
+                let blocked = self.blocked.is_some();
+                self.wire.rest(now, &shard.bulk, blocked, || {
+                    if blocked { Some(now + MAX_TIMER_DELAY) } else { self.bulk.poll_timeout() }
+                });
             }
         }
-        let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
-        if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {
-            self.bulk.handle_timeout(began);
-            self.wire.changed(now);
-        }
-        self.report(shard);
-        worked |= self.send();
-
-        self.wire.publish(now, &shard.bulk_stats, || stats(&self.bulk));
-        if worked {
-            self.wire.worked(now);
-        } else if may_rest {
-            // While the socket is full the pacer's timer is always due, and only the socket can end that.
-            let blocked = self.blocked.is_some();
-            self.wire.rest(now, &shard.bulk, blocked, || {
-                if blocked { Some(now + MAX_TIMER_DELAY) } else { self.bulk.poll_timeout() }
-            });
-        }
-        worked
     }
 
     fn yield_to_express(&mut self, now: Time) {
@@ -118,12 +112,6 @@ impl BulkLane {
 
     /// Returns whether anything left.
     fn send(&mut self) -> bool {
-        let mut turns = 0..BATCHES_PER_TURN;
-        if let Some(bytes) = self.wire.send_many(|buffer| {
-            turns.next().and_then(|_| self.bulk.poll_transmit(self.lanes.clock.now(), buffer))
-        }) {
-            return bytes > 0;
-        }
         for sent in 0..BATCHES_PER_TURN {
             let next = self
                 .blocked

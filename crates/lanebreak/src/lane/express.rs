@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanebreak_proto::{
     Answer, CallHandle, Event, Express, Failure, Key, Keys, Method, NewCall, RequestId, Time, ToExpress,
 };
-use lanebreak_udp::Socket;
+use lanebreak_udp::{Inbox, Socket};
 
 use rustc_hash::FxHashMap;
 
@@ -77,11 +77,10 @@ impl ExpressLane {
         }
     }
 
-    /// `other_lane` gets a turn after each of ours, and says whether it worked.
-    pub fn run(mut self, mut other_lane: impl FnMut() -> bool) {
+    pub fn run(mut self) {
         let lanes = self.lanes.clone();
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
-        let mut inbox = self.wire.inbox(BATCHES_PER_TURN);
+        let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let mut emptied_at = clock.now();
         while !shard.express.is_closed() {
             let mut worked = self.take_commands(shard);
@@ -117,7 +116,6 @@ impl ExpressLane {
                 self.flush(shard);
                 self.wire.changed(now);
             }
-            worked |= other_lane();
             self.check_drained(now);
             self.wire.publish(now, &shard.express_stats, || stats(&self.express));
             if worked || self.has_more_to_send {
@@ -197,14 +195,6 @@ impl ExpressLane {
         }
         while let Some(handoff) = self.express.poll_handoff() {
             shard.bulk.post(handoff);
-        }
-        let mut turns = 0..BATCHES_PER_TURN;
-        if let Some(wire_bytes) =
-            self.wire.send_many(|buffer| turns.next().and_then(|_| self.express.poll_transmit(buffer)))
-        {
-            self.has_more_to_send = turns.is_empty();
-            self.wire_bytes += wire_bytes as u64;
-            return shard.express_wire_bytes.store(self.wire_bytes, Relaxed);
         }
         self.has_more_to_send = true;
         for _ in 0..BATCHES_PER_TURN {

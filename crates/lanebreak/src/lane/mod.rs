@@ -222,14 +222,7 @@ pub(crate) fn start(
         let express = ExpressLane::new(lanes.clone(), index, express, keys.clone(), routes.clone());
         let bulk =
             BulkLane::new(lanes.clone(), index, bulk, Pool::new(shelves.clone(), lanes.workers.clone()));
-        if crate::trial::is("one-lane") && lanes.settings.express_polling != crate::Polling::Briefly {
-            let (lanes, mut bulk, mut inbox) = (lanes.clone(), bulk, lanebreak_udp::Inbox::new(1));
-            threads.spawn("lb-express", Role::Express(index), move || {
-                express.run(|| bulk.turn(&lanes, &mut inbox, false))
-            })?;
-            continue;
-        }
-        threads.spawn("lb-express", Role::Express(index), move || express.run(|| false))?;
+        threads.spawn("lb-express", Role::Express(index), move || express.run())?;
         threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;
     }
     Ok((lanes, threads))

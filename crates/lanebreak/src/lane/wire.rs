@@ -26,65 +26,12 @@ pub(super) struct Wire {
     /// When the published numbers should next be brought up to date, if they are stale.
     publish_at: Option<Time>,
     failed_sends: u64,
-    many: Option<(lanebreak_udp::trial::Sender, Vec<u8>, Vec<(Envelope, usize)>)>,
 }
 
 impl Wire {
     pub fn new(socket: Socket, dscp: [u8; Priority::COUNT], polling: Polling) -> Self {
         let buffer = Box::new([0; MAX_BATCH_BYTES]);
-        let uring = crate::trial::is("uring") || crate::trial::is("uring-send");
-        let many = (uring || crate::trial::is("sendmmsg")).then(|| {
-            (
-                lanebreak_udp::trial::Sender::new(uring).expect("the kernel has io_uring"),
-                vec![0; 3 * MAX_BATCH_BYTES],
-                Vec::new(),
-            )
-        });
-        Self { socket, buffer, dscp, polling, worked_at: Time(0), publish_at: None, failed_sends: 0, many }
-    }
-
-    /// Sends what `next` writes, many batches to a system call. Returns their bytes on the wire, unless that is not on trial.
-    pub fn send_many(
-        &mut self,
-        mut next: impl FnMut(&mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit>,
-    ) -> Option<usize> {
-        let (sender, buffer, sends) = self.many.as_mut()?;
-        let mut wire_bytes = 0;
-        loop {
-            let mut at = 0;
-            sends.clear();
-            while sends.len() < lanebreak_udp::trial::MAX_SENDS / 2
-                && at < MAX_BATCH_BYTES / 2
-                && let Some(transmit) = next(buffer[at..].first_chunk_mut()?)
-            {
-                let ecn = if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct };
-                let dscp = self.dscp[transmit.priority.level()];
-                sends.push((
-                    Envelope {
-                        to: transmit.to,
-                        from: None,
-                        segment_bytes: transmit.segment_bytes,
-                        dscp,
-                        ecn,
-                    },
-                    transmit.bytes,
-                ));
-                at += transmit.bytes;
-                wire_bytes += transmit.wire_bytes();
-            }
-            if sends.is_empty() {
-                return Some(wire_bytes);
-            }
-            self.failed_sends += u64::from(sender.send(&self.socket, sends, buffer).is_err());
-        }
-    }
-
-    pub fn inbox(&self, slots: usize) -> lanebreak_udp::Inbox {
-        let mut inbox = lanebreak_udp::Inbox::new(slots);
-        if crate::trial::is("uring") && self.polling != Polling::Briefly {
-            inbox.use_ring();
-        }
-        inbox
+        Self { socket, buffer, dscp, polling, worked_at: Time(0), publish_at: None, failed_sends: 0 }
     }
 
     /// Sends from the buffer. Returns `false` if the socket is full. Any other failure is as good as a loss.
