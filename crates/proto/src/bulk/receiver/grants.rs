@@ -53,9 +53,11 @@ impl Receiver {
         let message = &mut self.messages[key];
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return false };
         let chunk_bytes = message.identity.layout.chunk_bytes;
+        // Marks cut the budget and the path's part of it both, and one chunk a round trip would be a trickle.
+        let full_window = path.window(self.budget.sender_bytes()).max(2 * chunk_bytes);
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
-        let window = if path.heard_at < self.doubt_at { 0 } else { path.window(self.budget.sender_bytes()) };
+        let window = if path.heard_at < self.doubt_at { 0 } else { full_window };
 
         let count = (self.budget.grant_bytes().min(window).min(budget_bytes) / chunk_bytes)
             .clamp(1, message.ledger.ungranted());
