@@ -37,6 +37,12 @@ further took the queue from 1.07 to 0.92 MB, did not mend it, and was dropped. T
 even to sessions that had measured a longer round trip; without it for those, the queue was 0.78 MB and the seed passed.
 On links this slow the margin is still thin.
 
+**Seed 156809** had jumbo frames and a threshold for marks below one frame, which cut a sender to one chunk in each
+round trip of 7 ms. A floor of 18.5 KB mended it and broke `mixed` at 0.5 Gbit/s; a floor of two chunks does neither harm.
+**Seed 169765**: a killed sender's buffer kept a healthy call waiting for memory until its deadline. A message that has
+been silent for half a second now gives its buffer up to one that waits. **Seed 165909** stalled for 518 ms after a
+burst of short calls, and passed after other changes to their recovery; its cause was not traced.
+
 ## A load that fits, and got errors
 
 The table of scenarios runs `mixed` on links of 0.5 Gbit/s, and it had 7 errors. My first guess was that I had

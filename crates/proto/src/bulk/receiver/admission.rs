@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Receiver;
+use super::storage::Storage;
 use crate::bulk::Shared;
 use crate::bulk::capacity::Capacity;
 use crate::bulk::load::Demand;
@@ -21,6 +22,8 @@ const OVERLOAD_LINGERS: Duration = Duration::from_millis(100);
 /// In a lasting overload every message would finish at its last moment, and its call just too late. So each then has
 /// to be in this much earlier.
 const OVERLOAD_MARGIN: Duration = Duration::from_millis(25);
+/// A message whose sender has been silent for this long gives up its buffer to one that waits for memory.
+const ABANDONED_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -106,6 +109,22 @@ impl Receiver {
                 self.settle(key);
             }
         }
+        self.evict_abandoned(now, shared);
         self.offer_memory();
+    }
+
+    /// A dead sender's buffer must not keep a live one's message waiting for memory until both are late (rule A5).
+    fn evict_abandoned(&mut self, now: Time, shared: &mut Shared) {
+        if self.short_of_memory.is_empty() {
+            return;
+        }
+        let abandoned = self.messages.iter().find(|(_, message)| {
+            let holds_memory = matches!(message.storage, Storage::Reserved(..));
+            holds_memory && message.strikes > 0 && now >= message.progress_at + ABANDONED_AFTER
+        });
+        if let Some(message) = abandoned.map(|(key, _)| key).and_then(|key| self.remove(now, key, shared)) {
+            shared.counters.messages_shed += 1;
+            shared.report(message.identity.id, Report::Refused { retry_after: PLAN_EVERY });
+        }
     }
 }
