@@ -39,6 +39,11 @@ pub(super) enum Urgency {
 pub(super) struct Rank(usize, Time);
 
 impl Rank {
+    /// Ahead of every message that is ranked by its urgency.
+    pub fn first(began: Time) -> Self {
+        Self(0, began)
+    }
+
     pub fn bytes(self) -> usize {
         self.0
     }

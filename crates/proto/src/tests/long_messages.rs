@@ -88,6 +88,22 @@ fn what_cannot_fit_is_refused_early_and_the_rest_finishes() {
 
 /// Rule A5.
 #[test]
+fn a_mid_size_message_does_not_wait_for_a_wave_that_is_pressed() {
+    let mut network = Network::new(12);
+    let shard = payload(32_000_000);
+    let wave: Vec<_> = (1..=10)
+        .map(|host| {
+            network.start(host, NewCall { timeout: 360 * MS, ..network.new_call(0, SINK, shard.clone()) }).0
+        })
+        .collect();
+    network.run(100 * MS);
+    let (began, call) = (network.now, network.call(11, 0, SINK, payload(300_000)));
+    assert!(network.finish(call).is_ok());
+    assert!(network.now - began < 2 * MS, "{:?}", network.now - began);
+    assert!(wave.iter().all(|&call| network.finish(call).is_ok()));
+}
+
+#[test]
 fn messages_wait_for_memory_rather_than_fail() {
     let mut network = Network::with(5, Config { memory_bytes: 3_000_000, ..Config::default() });
     let calls = [1, 2, 3, 4].map(|host| network.call(host, 0, SINK, payload(2_000_000)));

@@ -6,11 +6,15 @@
 use std::time::Duration;
 
 use super::Receiver;
+<<<<<<< HEAD
 use super::storage::Storage;
+=======
+use super::leeway::Leeway;
+>>>>>>> 4fb104c (Let short messages pass a pressed wave, and give slow hosts more credit)
 use crate::bulk::Shared;
 use crate::bulk::capacity::Capacity;
 use crate::bulk::load::Demand;
-use crate::bulk::plan::{Claim, PLAN_EVERY, Plan};
+use crate::bulk::plan::{Claim, PLAN_EVERY, Plan, Urgency};
 use crate::handoff::Report;
 use crate::units::Time;
 
@@ -29,6 +33,7 @@ const ABANDONED_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Admission {
     due: Option<Time>,
     capacity: Capacity,
+    pub leeway: Leeway,
     planned_at: Time,
     overloaded_for: Duration,
     refusing_until: Time,
@@ -103,13 +108,19 @@ impl Receiver {
                 shared.report(message.identity.id, Report::Refused { retry_after });
             }
         }
+        let mut greatest = Urgency::Relaxed;
         for (key, urgency) in recent.into_iter().flat_map(|rate| plan.urgencies(rate)) {
+            greatest = greatest.max(urgency);
             if let Some(message) = self.messages.get_mut(key).filter(|message| message.urgency != urgency) {
                 message.urgency = urgency;
                 self.settle(key);
             }
         }
+<<<<<<< HEAD
         self.evict_abandoned(now, shared);
+=======
+        self.admission.leeway.on_plan(greatest, shared.counters.bulk_bytes_received);
+>>>>>>> 4fb104c (Let short messages pass a pressed wave, and give slow hosts more credit)
         self.offer_memory();
     }
 

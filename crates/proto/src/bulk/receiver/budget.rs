@@ -12,6 +12,10 @@ use crate::units::{Rate, Time};
 
 /// The queue that keeps the link full while a thread is late. A quarter of a 1 MB port.
 const HEADROOM_BYTES: usize = 256_000;
+/// Slow or unsteady hosts hold much of that themselves. So the budget may grow by this much more, for as long as
+/// the standing delay is under `SLACK_BELOW`.
+const SLACK_BYTES: usize = 200_000;
+const SLACK_BELOW: Duration = Duration::from_micros(170);
 /// A socket this large is no limit. It need only hold the queue, not all that is on its way along a long path.
 const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 96_000;
@@ -54,6 +58,8 @@ pub(super) struct Budget {
     /// Below this the window doubles each round.
     doubling_until: usize,
     calm_rounds: u32,
+    /// How much of `SLACK_BYTES` is in use.
+    slack_bytes: usize,
     vain_rounds: u32,
     marked_part: f64,
     lost_part: f64,
@@ -81,6 +87,7 @@ impl Budget {
             window: FIRST_BYTES,
             doubling_until: usize::MAX,
             calm_rounds: 0,
+            slack_bytes: 0,
             vain_rounds: 0,
             marked_part: 1.0,
             lost_part: 0.0,
@@ -123,8 +130,11 @@ impl Budget {
 
     /// The rate at which to hand out a budget too large for the port to take in one lump.
     pub fn pace(&self) -> Option<(Rate, Duration)> {
-        let rate =
-            Rate::of(self.bytes(), self.base_rtt.filter(|_| self.bytes() > 2 * HEADROOM_BYTES)?).times(1.1);
+        let rate = Rate::of(
+            self.bytes(),
+            self.base_rtt.filter(|_| self.bytes() > 2 * HEADROOM_BYTES + SLACK_BYTES / 2)?,
+        )
+        .times(1.1);
         Some((rate, rate.time_for(HEADROOM_BYTES)))
     }
 
@@ -195,6 +205,12 @@ impl Budget {
             self.calm_rounds += 1;
             self.window += self.growth(delay < target / 4);
         }
+        let step = 2 * self.packet_bytes;
+        if delay >= SLACK_BELOW {
+            self.slack_bytes = self.slack_bytes.saturating_sub(step / 4);
+        } else if round.limited && self.window >= self.ceiling(base, delay) {
+            self.slack_bytes = (self.slack_bytes + step).min(SLACK_BYTES);
+        }
         self.window = self.window.min(self.ceiling(base, delay));
     }
 
@@ -214,7 +230,8 @@ impl Budget {
         let product = self.rate().map_or(0, |rate| rate.bytes_in(base));
         // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
         let untried = self.stated_rate.is_none() && self.doubling_until == usize::MAX && delay < base / 16;
-        (product * if untried { 3 } else { 1 } + (HEADROOM_BYTES as f64 * self.share) as usize)
+        (product * if untried { 3 } else { 1 }
+            + ((HEADROOM_BYTES + self.slack_bytes) as f64 * self.share) as usize)
             .min(self.socket_bytes)
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct Inbound {
     pub ledger: Ledger,
     pub storage: Storage,
     pub urgency: Urgency,
+    /// It came while others were pressed, and is short enough to pass them.
+    pub let_past: bool,
     /// Waits that have passed with no answer at a scheduled level. While there are any, it gets only nudges.
     pub strikes: u32,
     /// Its sender has better things to send, and will say when that changes. Meanwhile it gets only nudges.
@@ -54,6 +56,7 @@ impl Inbound {
             identity,
             storage,
             urgency: Urgency::default(),
+            let_past: false,
             strikes: 0,
             parked: false,
             ready_below: GrantNumber(0),
@@ -70,7 +73,10 @@ impl Inbound {
     }
 
     pub fn rank(&self) -> Rank {
-        self.urgency.rank(self.remaining_bytes(), self.identity.deadline)
+        match self.let_past {
+            true => Rank::first(self.identity.began),
+            false => self.urgency.rank(self.remaining_bytes(), self.identity.deadline),
+        }
     }
 
     /// Whether its sender is neither silent nor busy.

@@ -9,6 +9,7 @@ mod delays;
 mod grants;
 mod inbound;
 mod ledger;
+mod leeway;
 mod path;
 mod recovery;
 mod storage;
@@ -131,6 +132,7 @@ impl Receiver {
             self.messages.insert(Inbound::new(now, identity, Storage::new(head, into), path.next_nudge(now)));
         self.by_tag.insert(tag, key);
         self.by_id.insert(id, key);
+        self.messages[key].let_past = self.admission.leeway.take(self.messages[key].identity.layout.length);
         self.admission.begin(now);
         self.settle(key);
     }
