@@ -60,3 +60,8 @@ pub use self::names::{Peer, ToPeer};
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;
 pub use self::step::Step;
+
+/// Runs the README's program as a test.
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;
