@@ -6,11 +6,8 @@
 use std::time::Duration;
 
 use super::Receiver;
-<<<<<<< HEAD
-use super::storage::Storage;
-=======
 use super::leeway::Leeway;
->>>>>>> 4fb104c (Let short messages pass a pressed wave, and give slow hosts more credit)
+use super::storage::Storage;
 use crate::bulk::Shared;
 use crate::bulk::capacity::Capacity;
 use crate::bulk::load::Demand;
@@ -116,11 +113,8 @@ impl Receiver {
                 self.settle(key);
             }
         }
-<<<<<<< HEAD
         self.evict_abandoned(now, shared);
-=======
         self.admission.leeway.on_plan(greatest, shared.counters.bulk_bytes_received);
->>>>>>> 4fb104c (Let short messages pass a pressed wave, and give slow hosts more credit)
         self.offer_memory();
     }
 
