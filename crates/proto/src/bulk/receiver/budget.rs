@@ -22,6 +22,9 @@ const FIRST_BYTES: usize = 96_000;
 const MIN_PACKETS: usize = 4;
 /// A standing queue may add this much delay, or an eighth of a round trip if that is more.
 const TARGET_DELAY: Duration = Duration::from_micros(300);
+/// Delay alone leaves this part of the best bandwidth-delay product seen. A busy machine, or another protocol's
+/// queue, adds delay that no cut removes. Receivers that crowd an uplink fourfold then queue one round trip.
+const DELAY_FLOOR_PART: f64 = 0.5;
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
 /// Loss alone does not slow a lane below this, or a bad link with a long round trip would carry next to nothing.
@@ -69,6 +72,8 @@ pub(super) struct Budget {
     /// The latest delivery rates, and the one being measured.
     rates: [Option<Rate>; 8],
     measuring: (Time, usize),
+    /// The most that was ever seen to arrive in one base round trip.
+    best_product: usize,
     /// This lane's part of the endpoint's link.
     share: f64,
 }
@@ -95,6 +100,7 @@ impl Budget {
             base_rtt: None,
             rates: [None; 8],
             measuring: (Time(0), 0),
+            best_product: 0,
             share: 1.0,
         }
     }
@@ -174,7 +180,9 @@ impl Budget {
         self.round.least_delay = Some(self.round.least_delay.map_or(delay, |least| least.min(delay)));
         if now - self.measuring.0 >= RATE_SPAN.max(base) {
             self.rates.rotate_right(1);
-            self.rates[0] = Some(Rate::of(self.measuring.1, now - self.measuring.0));
+            let rate = Rate::of(self.measuring.1, now - self.measuring.0);
+            self.rates[0] = Some(rate);
+            self.best_product = self.best_product.max(rate.bytes_in(base));
             self.measuring = (now, 0);
         }
         if issued >= self.round.began {
@@ -195,9 +203,11 @@ impl Budget {
         let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
         let by_loss =
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
-        let is_vain = by_delay < 1.0 && self.window <= MIN_PACKETS * self.packet_bytes;
+        let floor =
+            ((self.best_product as f64 * DELAY_FLOOR_PART) as usize).max(MIN_PACKETS * self.packet_bytes);
+        let is_vain = by_delay < 1.0 && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
-        let cut = by_marks.min(by_delay).min(by_loss);
+        let cut = by_marks.min(by_delay.max(floor as f64 / self.window as f64)).min(by_loss);
         if cut < 1.0 {
             self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);
             (self.doubling_until, self.calm_rounds) = (0, 0);

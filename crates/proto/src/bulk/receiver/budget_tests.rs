@@ -61,3 +61,19 @@ fn a_delay_that_the_least_budget_does_not_cure_is_put_down_to_distance() {
     driver.rounds(40, false, Duration::from_millis(5));
     assert!(driver.0.has_cut_in_vain());
 }
+
+/// Rule B2.
+#[test]
+fn a_delay_that_no_cut_removes_leaves_half_of_what_the_path_has_carried() {
+    let (base, delay) = (Duration::from_millis(2), Duration::from_millis(6));
+    let (mut budget, mut now) = (Budget::new(&Config::default()), Time(0));
+    let product = Rate::from_gbps(2.0).bytes_in(base);
+    for delay in [[Duration::ZERO; 100], [delay; 100]].concat() {
+        let issued = now;
+        now = issued + base + delay;
+        budget.on_limited();
+        budget.on_data(budget.bytes().min(product), false);
+        budget.on_answer(now, issued, base, delay);
+    }
+    assert!((product * 4 / 10..product * 6 / 10).contains(&budget.bytes()), "{}", budget.bytes());
+}
