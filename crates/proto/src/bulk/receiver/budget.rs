@@ -20,8 +20,10 @@ const SLACK_BELOW: Duration = Duration::from_micros(170);
 const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 96_000;
 const MIN_PACKETS: usize = 4;
-/// A standing queue may add this much delay, or an eighth of a round trip if that is more.
+/// A standing queue may add this much delay, or one round trip if that is more, up to the second. Between virtual
+/// machines 1.5 ms apart, an idle path's delay wanders by half a round trip.
 const TARGET_DELAY: Duration = Duration::from_micros(300);
+const MAX_TARGET_DELAY: Duration = Duration::from_millis(2);
 /// Delay alone leaves this part of the best bandwidth-delay product seen. A busy machine, or another protocol's
 /// queue, adds delay that no cut removes. Receivers that crowd an uplink fourfold then queue one round trip.
 const DELAY_FLOOR_PART: f64 = 0.5;
@@ -195,7 +197,8 @@ impl Budget {
         let total = (round.received + round.lost).max(1) as f64;
         self.marked_part += GAIN * (round.marked as f64 / total - self.marked_part);
         self.lost_part += GAIN * (round.lost as f64 / total - self.lost_part);
-        let (delay, target) = (round.least_delay.unwrap_or_default(), TARGET_DELAY.max(base / 8));
+        let (delay, target) =
+            (round.least_delay.unwrap_or_default(), base.clamp(TARGET_DELAY, MAX_TARGET_DELAY));
 
         let by_marks = if round.marked > 0 { 1.0 - self.marked_part / 2.0 } else { 1.0 };
         let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
