@@ -74,8 +74,8 @@ pub(super) struct Budget {
     /// The latest delivery rates, and the one being measured.
     rates: [Option<Rate>; 8],
     measuring: (Time, usize),
-    /// The most that was ever seen to arrive in one base round trip.
-    best_product: usize,
+    /// The highest rate and the least base round trip that were ever measured.
+    best: (Option<Rate>, Duration),
     /// This lane's part of the endpoint's link.
     share: f64,
 }
@@ -102,7 +102,7 @@ impl Budget {
             base_rtt: None,
             rates: [None; 8],
             measuring: (Time(0), 0),
-            best_product: 0,
+            best: (None, Duration::MAX),
             share: 1.0,
         }
     }
@@ -184,7 +184,7 @@ impl Budget {
             self.rates.rotate_right(1);
             let rate = Rate::of(self.measuring.1, now - self.measuring.0);
             self.rates[0] = Some(rate);
-            self.best_product = self.best_product.max(rate.bytes_in(base));
+            self.best = (Some(self.best.0.map_or(rate, |best| best.max(rate))), self.best.1.min(base));
             self.measuring = (now, 0);
         }
         if issued >= self.round.began {
@@ -206,8 +206,8 @@ impl Budget {
         let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
         let by_loss =
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
-        let floor =
-            ((self.best_product as f64 * DELAY_FLOOR_PART) as usize).max(MIN_PACKETS * self.packet_bytes);
+        let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
+        let floor = ((best_product as f64 * DELAY_FLOOR_PART) as usize).max(MIN_PACKETS * self.packet_bytes);
         let is_vain = by_delay < 1.0 && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
         let cut = by_marks.min(by_delay.max(floor as f64 / self.window as f64)).min(by_loss);
