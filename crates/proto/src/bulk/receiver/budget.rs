@@ -27,6 +27,8 @@ const MAX_TARGET_DELAY: Duration = Duration::from_millis(2);
 /// Delay alone leaves this part of the best bandwidth-delay product seen. A busy machine, or another protocol's
 /// queue, adds delay that no cut removes. Receivers that crowd an uplink fourfold then queue one round trip.
 const DELAY_FLOOR_PART: f64 = 0.5;
+/// On a longer path a cut takes long to win back, so credit goes in lumps too small to be marked in an idle port.
+const LONG_PATH: Duration = Duration::from_millis(2);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
 /// Loss alone does not slow a lane below this, or a bad link with a long round trip would carry next to nothing.
@@ -138,12 +140,10 @@ impl Budget {
 
     /// The rate at which to hand out a budget too large for the port to take in one lump.
     pub fn pace(&self) -> Option<(Rate, Duration)> {
-        let rate = Rate::of(
-            self.bytes(),
-            self.base_rtt.filter(|_| self.bytes() > 2 * HEADROOM_BYTES + SLACK_BYTES / 2)?,
-        )
-        .times(1.1);
-        Some((rate, rate.time_for(HEADROOM_BYTES)))
+        let is_large = self.bytes() > 2 * HEADROOM_BYTES + SLACK_BYTES / 2;
+        let base = self.base_rtt.filter(|&base| base >= LONG_PATH || is_large)?;
+        let rate = Rate::of(self.bytes(), base).times(1.1);
+        Some((rate, rate.time_for(if base >= LONG_PATH { HEADROOM_BYTES / 4 } else { HEADROOM_BYTES })))
     }
 
     /// Whether the delay has stayed high under the least budget. Then it is no queue of ours: the path is longer
@@ -242,10 +242,10 @@ impl Budget {
     fn ceiling(&self, base: Duration, delay: Duration) -> usize {
         let product = self.rate().map_or(0, |rate| rate.bytes_in(base));
         // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
-        let untried = self.stated_rate.is_none() && self.doubling_until == usize::MAX && delay < base / 16;
-        (product * if untried { 3 } else { 1 }
-            + ((HEADROOM_BYTES + self.slack_bytes) as f64 * self.share) as usize)
-            .min(self.socket_bytes)
+        let untried = self.stated_rate.is_none() && delay < base / 16;
+        let more = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
+        let headroom = ((HEADROOM_BYTES + self.slack_bytes) as f64 * self.share) as usize;
+        (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
     }
 }
 
