@@ -37,7 +37,8 @@ pub(super) struct Outbox {
     frames: [[VecDeque<Option<Waiting>>; 2]; Priority::COUNT],
     /// How many of the latest sends were the server's.
     answers_in_a_row: usize,
-    handshakes: VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>,
+    /// For each side. They go after that side's frames.
+    handshakes: [VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>; 2],
 }
 
 impl Outbox {
@@ -57,19 +58,24 @@ impl Outbox {
 
     /// Queues a packet that belongs to no session.
     pub fn push_handshake(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Result<(), Dropped> {
-        if self.handshakes.len() >= MAX_HANDSHAKES {
+        let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
+        let side = if packet.first() == Some(&wire::kind::HELLO) { Side::Caller } else { Side::Server };
+        let queue = &mut self.handshakes[side as usize];
+        if queue.len() >= MAX_HANDSHAKES {
             return Err(Dropped::NoRoom);
         }
-        self.handshakes.push_back((to, parts.iter().copied().flatten().copied().collect()));
+        queue.push_back((to, packet));
         Ok(())
     }
 
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let (to, packet) = self.handshakes.pop_front()?;
+        let side = self.turns().into_iter().find(|&side| !self.handshakes[side as usize].is_empty())?;
+        let (to, packet) = self.handshakes[side as usize].pop_front()?;
+        self.count_send(side);
         Some(Transmit::control(to, wire::put(buffer, &packet[..])))
     }
 
-    /// Whose frame is next.
+    /// Whose frame is next, unless it is the turn of a handshake packet.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
         let (priority, side) = self.next_queue()?;
         Some(self.frames[priority.level()][side as usize].front()?.as_ref()?.owner)
@@ -87,7 +93,7 @@ impl Outbox {
     /// Writes the next frame, which is `channel`'s, and those of `channel` that can go with it.
     pub fn write_frames(&mut self, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
         let (priority, side) = self.next_queue().expect("`next_session` found a frame");
-        self.answers_in_a_row = if side == Side::Server { self.answers_in_a_row + 1 } else { 0 };
+        self.count_send(side);
         let queue = &mut self.frames[priority.level()][side as usize];
         let owner = (channel.side, channel.id);
         let mut batch = Batch { channel, buffer, start: 0, end: size_of::<SessionHeader>() };
@@ -105,14 +111,27 @@ impl Outbox {
         batch.finish(priority)
     }
 
+    /// The queue of the next frame. `None` if there is none, or if a handshake packet goes first.
     fn next_queue(&self) -> Option<(Priority, Side)> {
         let level = self.frames.iter().rposition(|sides| sides.iter().any(|queue| !queue.is_empty()))?;
-        let order = match self.answers_in_a_row < ANSWERS_PER_CALL {
+        let has_frames = |side: Side| !self.frames[level][side as usize].is_empty();
+        let side = self
+            .turns()
+            .into_iter()
+            .find(|&side| has_frames(side) || !self.handshakes[side as usize].is_empty())?;
+        has_frames(side).then(|| (Priority::from_low_bits(level as u8), side))
+    }
+
+    /// The sides, the one whose turn it is first.
+    fn turns(&self) -> [Side; 2] {
+        match self.answers_in_a_row < ANSWERS_PER_CALL {
             true => [Side::Server, Side::Caller],
             false => [Side::Caller, Side::Server],
-        };
-        let side = order.into_iter().find(|&side| !self.frames[level][side as usize].is_empty())?;
-        Some((Priority::from_low_bits(level as u8), side))
+        }
+    }
+
+    fn count_send(&mut self, side: Side) {
+        self.answers_in_a_row = if side == Side::Server { self.answers_in_a_row + 1 } else { 0 };
     }
 }
 
