@@ -39,3 +39,7 @@ pub async fn eventually(what: &str, mut happened: impl AsyncFnMut() -> bool) {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/grpc.md")]
+struct Guide;

@@ -46,3 +46,8 @@ fn the_commands_in_the_guide_to_transfers_work() {
 fn the_commands_in_the_guide_to_deploying_work() {
     run_examples("docs/deploying.md");
 }
+
+#[test]
+fn the_commands_in_the_guide_to_grpc_work() {
+    run_examples("docs/grpc.md");
+}

@@ -1,0 +1,33 @@
+# Streams on top of calls
+
+## The problem
+
+gRPC has streams that last for hours. Lanebreak has calls that end in two seconds and run at most once. A small
+unary call must cost no more than one of those, and nothing may run a handler twice.
+
+## The choice
+
+The client moves everything, with one `Push` and one `Pull` out at a time. Only that was built. These were weighed
+on paper, and not measured:
+
+- *The server calls the client back with responses.* No idle polls, but every client must then be reachable and serve.
+- *Several chunks in flight.* It hides a round trip for each megabyte, and needs reordering and credit at both ends.
+  One at a time gives order for nothing, and a full buffer is the flow control.
+- *A session of its own for each channel, with one heartbeat.* Cheaper with very many idle streams. It is more state
+  to lose, where now a restart is simply "no such stream".
+
+`Push` and `Pull` are numbered and can be sent again, so a stream waits out an overload. `Open` cannot. Its answer
+is therefore capped at 64 KiB, so that the server keeps nothing for a call that is done, and a long response is
+pulled, where it can be asked for again.
+
+At this level a unary call cannot be told from a quiet stream, so a call with no deadline has none.
+
+## One call through the proxies
+
+HTTP/2 hands over headers, message and trailers separately. Headers wait up to 2 ms for a first message, and that
+waits one turn of the runtime for the end. With that, 100 `empty_unary` cases of grpc-go made 100 Lanebreak calls.
+
+## The library changed for it
+
+A peer's name may move to another address between two calls, and a stream must stay with one process. `Call::peer`
+says where the first call went.
