@@ -22,6 +22,8 @@ They kill, restart and pause each proxy under 16 clients, and check every call a
 3. **A pause of 0.5 s failed calls**, on a busy machine. That was the library: see `crowded-hosts.md`.
 4. One check was wrong. It timed every handler from the fault, including those whose request waited in a paused
    proxy and which began 3.54 s later. It now times from the later of the fault and the handler's start.
+5. **A draining `proxy in` lost the end of a response**, on two cores. It closed its socket while the client was
+   still sending window updates, which resets a TCP connection. It now waits for the client to close.
 
 The surviving end gives up after 1.90 to 1.95 s. With a load average of 70 to 100 on 32 cores, the slowest seen through
 both proxies was 2.21 s. The tests allow 3.

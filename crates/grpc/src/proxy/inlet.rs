@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::io::{self, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tonic::Status;
@@ -22,6 +23,7 @@ use crate::{Channel, ResponseBody};
 
 /// `accept` fails when the process is out of files. That passes, but not at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+const CLIENT_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 
 /// Takes gRPC calls over plain HTTP/2, and makes them over Lanebreak.
 #[derive(Debug)]
@@ -54,9 +56,16 @@ impl Inlet {
     }
 }
 
-/// One connection. If it fails, its calls are dropped and so cancelled, and there is nobody left to tell.
-async fn serve(socket: TcpStream, channel: Channel, mut stop: watch::Receiver<()>) {
+async fn serve(mut socket: TcpStream, channel: Channel, mut stop: watch::Receiver<()>) {
     let _ = socket.set_nodelay(true);
+    serve_calls(&mut socket, channel, &mut stop).await;
+    // To close while the client still writes would reset the connection, and lose what it has yet to read.
+    let _ = socket.shutdown().await;
+    let _ = tokio::time::timeout(CLIENT_CLOSES_WITHIN, io::copy(&mut socket, &mut io::sink())).await;
+}
+
+/// If the connection fails, its calls are dropped and so cancelled, and there is nobody left to tell.
+async fn serve_calls(socket: &mut TcpStream, channel: Channel, stop: &mut watch::Receiver<()>) {
     let connection = http2::Builder::new(TokioExecutor::new())
         .auto_date_header(false)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
