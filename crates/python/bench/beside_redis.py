@@ -31,6 +31,9 @@ import lanebreak.lmcache
 COMMAND = "lmcache bench l2 --no-skip-verify --num-keys 8 --data-size-kb 8192 --rounds 5 --l2-adapter".split()
 KEYS, SHARD_BYTES = 8, 8 << 20
 LOADERS = 2
+# The command takes longer than this to start from a shell. Meanwhile a virtual machine gives up the memory that the
+# last run freed, which would otherwise flatter this one.
+START_SECONDS = 3
 # LMCache takes seconds to import, so its processes are forked from this one, which makes no endpoint of its own.
 processes = multiprocessing.get_context("fork")
 
@@ -147,6 +150,7 @@ def compare(subjects, seconds):
     print(f"{'':22}{'store MB/s':>11}{'load MB/s':>11}   lookup us: idle P50, loaded P50, P99; others' MB/s")
     for name, subject in subjects.items():
         with subject() as (settings, _):
+            time.sleep(START_SECONDS)
             store, load = apart(run_lmcache_bench, settings)
             idle, _ = apart(time_lookups, settings, 0)
             median, p99, rate = lookups_under_load(settings, seconds)

@@ -56,6 +56,11 @@ class Adapter:
         return [self.connector.server_of(key) != dead.address for key in keys]
 
 
+def resident_mib(server):
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    return int(re.search(r"RssAnon:\s+(\d+) kB", status)[1]) / 1024
+
+
 @pytest.fixture
 def servers(start_cache):
     return [start_cache() for _ in range(3)]
@@ -155,8 +160,7 @@ def test_a_server_stays_near_its_memory_however_much_is_stored(start_cache, leng
             assert adapter.finish(adapter.connector.submit_batch_set([str(number)], [value]))[0]
         held = adapter.exists([str(number) for number in range(300)])
     assert held == sorted(held) and 30 << 20 < held.count(True) * length <= 32 << 20
-    status = Path(f"/proc/{server.process.pid}/status").read_text()
-    assert int(re.search(r"RssAnon:\s+(\d+) kB", status)[1]) < 96_000
+    assert resident_mib(server) < 93
 
 
 def test_mistakes_say_how_to_mend_them(servers, caplog):
@@ -169,3 +173,12 @@ def test_mistakes_say_how_to_mend_them(servers, caplog):
             stranger.connector.submit_batch_set(["a", "b"], [b"x"])
         assert stranger.exists(["key"]) == [False]
     assert "LANEBREAK_KEY_FILE" in caplog.text
+
+
+def test_an_idle_server_claims_memory_ahead_and_gives_it_up_to_values(start_cache):
+    server, value = start_cache("128MiB"), bytes(1 << 20)
+    eventually(lambda: resident_mib(server) >= 128)
+    with closing(Adapter([server], streams=1)) as adapter:
+        for number in range(120):
+            assert adapter.finish(adapter.connector.submit_batch_set([str(number)], [value]))[0]
+    eventually(lambda: resident_mib(server) < 192)

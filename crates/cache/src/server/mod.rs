@@ -3,6 +3,7 @@
 //! Handlers that only read run in the express lane. Those that may free a value run on workers, and free it after
 //! they have let go of the lock, because unmapping megabytes would hold up every lookup.
 
+mod headroom;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use lanebreak::{Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Request};
 
+use self::headroom::Headroom;
 use self::store::{Entry, Store};
 use self::tickets::Tickets;
 use crate::wire;
@@ -26,7 +28,11 @@ type Reply = Result<Bytes, HandlerError>;
 ///
 /// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
 pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>) -> Builder {
-    let cache = Arc::new(Cache { store: Mutex::new(Store::new(memory_bytes)), tickets: Mutex::default() });
+    let cache = Arc::new(Cache {
+        store: Mutex::new(Store::new(memory_bytes)),
+        tickets: Mutex::default(),
+        headroom: Headroom::start(memory_bytes),
+    });
     let serve = |method: fn(&Cache, Request) -> Reply| {
         let cache = cache.clone();
         move |request| method(&cache, request)
@@ -45,6 +51,7 @@ pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>
 struct Cache {
     store: Mutex<Store>,
     tickets: Mutex<Tickets>,
+    headroom: Headroom,
 }
 
 impl Cache {
@@ -69,7 +76,10 @@ impl Cache {
         let key = lock(&self.tickets).redeem(request.method());
         let key = key.ok_or("this cache has no such method or ticket; if it has restarted, store again")?;
         let entry = Entry::new(&key, request.into_body());
-        let evicted = lock(&self.store).insert(key, entry)?;
+        let mut store = lock(&self.store);
+        let (evicted, free_bytes) = (store.insert(key, entry)?, store.free_bytes());
+        drop(store);
+        self.headroom.report(free_bytes);
         drop(evicted);
         Ok(Bytes::new())
     }

@@ -45,6 +45,10 @@ impl Store {
         Self { entries: LruCache::unbounded(), occupied_bytes: 0, capacity_bytes }
     }
 
+    pub fn free_bytes(&self) -> usize {
+        self.capacity_bytes - self.occupied_bytes
+    }
+
     /// This counts as a use.
     pub fn get(&mut self, key: &[u8]) -> Option<&Bytes> {
         self.entries.get(key).map(|entry| &entry.value)

@@ -1,0 +1,23 @@
+# How Python waits, and how requests reach it
+
+## The problem
+
+On the test machine, a sleeping thread takes tens of microseconds to wake, and a call passes four threads: the caller,
+two express lanes and the handler. The lanes may not run Python, so they cannot run handlers inline.
+
+## What was chosen
+
+- No Tokio and no bridge thread. Whatever Python waits for is one Rust future, which Python polls itself. A thread
+  polls for 200 us without the GIL and then parks, looking for signals every 20 ms. An event loop has one eventfd,
+  which a waker writes to. The LMCache connector hands that same eventfd to LMCache.
+- Of the handler threads, one polls the inbox for 200 us, so that a steady stream of requests wakes nobody.
+- `Handler::deferred` counts a request as executed when it is queued. A request that expired behind a busy interpreter
+  would then have been reported as executed without having run, and the queue had no bound. The library got
+  `Handler::queued`, whose `Job` starts only when Python takes it.
+- The extension is behind a Cargo feature, so the workspace has one lock file and builds without Python.
+
+## What it gives
+
+[docs/python.md](../docs/python.md#speed) has the figures. Polling is most of the lead: a call that takes 16 us back
+to back takes over 200 us after a millisecond of idleness. An event loop always sleeps in `epoll`. Polling before that
+was not tried, since it would take time from the loop's other tasks.
