@@ -208,7 +208,8 @@ impl Budget {
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
         let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
         let floor = ((best_product as f64 * DELAY_FLOOR_PART) as usize).max(MIN_PACKETS * self.packet_bytes);
-        let is_vain = by_delay < 1.0 && self.window <= floor + 2 * self.packet_bytes;
+        // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
+        let is_vain = by_delay < 0.8 && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
         let cut = by_marks.min(by_delay.max(floor as f64 / self.window as f64)).min(by_loss);
         if cut < 1.0 {

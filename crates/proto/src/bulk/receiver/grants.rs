@@ -12,6 +12,8 @@ use crate::bulk::Shared;
 use crate::bulk::plan::Urgency;
 use crate::units::{Priority, Rate, Time};
 
+/// The most by which shorter messages may exceed the budget, while longer ones hold it.
+const MAX_OVERDRAFT_BYTES: usize = 96_000;
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
 const NUDGE_PART: f64 = 0.125;
 const NUDGE_CYCLE: Duration = Duration::from_millis(250);
@@ -71,7 +73,7 @@ impl Receiver {
         }
         // Credit that longer messages hold may wait in the port for a long time, so some of it does not count.
         let ahead: usize = self.credit_by_level[message.priority().level()..].iter().sum();
-        let excused = (self.total.credit_bytes - ahead).min(budget_bytes / 2);
+        let excused = (self.total.credit_bytes - ahead).min(budget_bytes / 2).min(MAX_OVERDRAFT_BYTES);
         if ahead > 0 && self.total.credit_bytes - excused + bytes > budget_bytes {
             self.budget.on_limited();
             return false;
