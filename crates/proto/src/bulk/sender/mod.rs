@@ -168,7 +168,9 @@ impl Sender {
     fn answer_nudges(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         let mut batch: Option<Transmit> = None;
         while let Some((key, mut held)) = self.nudges.pop_front() {
-            let Some(message) = self.messages.get(key) else { continue };
+            // A sender that wakes from a pause finds many nudges for each message, and only the last still stands.
+            let message = self.messages.get(key).filter(|message| !message.is_void(held.grant.number));
+            let Some(message) = message else { continue };
             if batch.is_some_and(|batch| !message.can_join(&batch, &held.grant)) {
                 self.nudges.push_front((key, held));
                 break;

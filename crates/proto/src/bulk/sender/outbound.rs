@@ -89,17 +89,22 @@ impl Outbound {
     /// Opens a grant that is new and still stands, and drops those that it voids.
     pub fn accept(&mut self, now: Time, packet: &Packet<'_>) -> Result<Held, Dropped> {
         let number = packet.header.grant();
-        if !self.seen.is_new(number.0.into()) || number < self.void_below {
+        if !self.seen.is_new(number.0.into()) || self.is_void(number) {
             return Err(Dropped::Replayed);
         }
         let grant = Grant::open(packet, &self.identity.grants, self.identity.layout)?;
         self.seen.record(number.0.into());
         self.granted_at = Some(now);
         self.void_below = self.void_below.max(grant.void_below);
-        while self.grants.front().is_some_and(|held| held.grant.number < self.void_below) {
+        while self.grants.front().is_some_and(|held| self.is_void(held.grant.number)) {
             self.grants.pop_front();
         }
         if self.grants.len() < MAX_GRANTS { Ok(Held { grant, since: now }) } else { Err(Dropped::NoRoom) }
+    }
+
+    /// Whether the receiver has given a grant up (rule G2).
+    pub fn is_void(&self, number: GrantNumber) -> bool {
+        number < self.void_below
     }
 
     /// The highest grant seen.
