@@ -61,12 +61,12 @@ pub(super) fn steps_kill(builder: &mut Builder) {
     workload.faults.extend(kills);
 }
 
-/// Uneven calls of many sizes among 48 hosts, through more than 1,000 outages in a minute.
+/// Uneven calls of many sizes among 48 hosts, through more than 1,000 outages in 45 s.
 pub(super) fn chaos(builder: &mut Builder) {
     builder.workload.topology = Topology::new(4, 12, 2.0, 10.0);
     let hosts = Popularity::zipf(0..builder.workload.topology.hosts(), 0.7, &mut builder.rng);
     let lone = builder.phase(Load::Lone, 500 * MS);
-    let flood = builder.phase(Load::Flood, 60 * SECOND);
+    let flood = builder.phase(Load::Flood, 45 * SECOND);
     let short = [builder.every(200 * US, lone), builder.poisson(8_000.0, flood.clone())].concat();
     for (starts, most) in [(short, Row::SHORT_BYTES), (builder.poisson(400.0, flood.clone()), 8 * MB)] {
         for start_ns in starts {
@@ -78,7 +78,7 @@ pub(super) fn chaos(builder: &mut Builder) {
             builder.add(Row { service_ns, ..Row::new(start_ns, src, dst, request, response) });
         }
     }
-    scatter_outages(builder, (flood.start..flood.end - 3 * SECOND).step_by(50 * MS as usize));
+    scatter_outages(builder, (flood.start..flood.end - 3 * SECOND).step_by(36 * MS as usize));
 }
 
 /// Starts an outage at each instant, of a host or switch that is not already in one. The first rack is
