@@ -13,6 +13,9 @@ use crate::units::{GrantNumber, Priority, Time};
 
 /// A level that has been silent for less may just have a long queue. Leaving it would starve that queue for good.
 const CLOGGED_AFTER: Duration = Duration::from_millis(5);
+/// The queue for nudges can take a quarter of a second. So a message whose turn brought nothing, though its sender
+/// has been heard from, keeps its place for this many tries.
+const PROMPT_RETRIES: u32 = 12;
 
 impl Receiver {
     pub fn handle_timeout(&mut self, now: Time, shared: &mut Shared) {
@@ -76,7 +79,12 @@ impl Receiver {
         let message = &mut self.messages[key];
         if message.ledger.oldest().is_none() && now >= message.nudge_at {
             message.nudge_at = Time::NEVER;
-            self.nudges.push_back(key);
+            let path = self.paths.get(&message.identity.peer);
+            let sender_lives = path.is_some_and(|path| path.heard_at > message.progress_at);
+            match message.strikes {
+                1..=PROMPT_RETRIES if sender_lives => self.nudges.push_front(key),
+                _ => self.nudges.push_back(key),
+            }
         }
         self.settle(key);
     }
