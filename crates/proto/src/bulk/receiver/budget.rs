@@ -27,6 +27,9 @@ const MAX_TARGET_DELAY: Duration = Duration::from_millis(2);
 /// Delay alone leaves this part of the best bandwidth-delay product seen. A busy machine, or another protocol's
 /// queue, adds delay that no cut removes. Receivers that crowd an uplink fourfold then queue one round trip.
 const DELAY_FLOOR_PART: f64 = 0.5;
+/// Nor does delay cut a window that the link clears within the target, up to this size, which a dozen neighbours can
+/// have in one port. Between hosts that wait milliseconds for a core, less would be a trickle on an idle link.
+const MAX_HARMLESS_BYTES: usize = 64_000;
 /// On a longer path a cut takes long to win back, so credit goes in lumps too small to be marked in an idle port.
 const LONG_PATH: Duration = Duration::from_millis(2);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
@@ -206,8 +209,7 @@ impl Budget {
         let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
         let by_loss =
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
-        let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
-        let floor = ((best_product as f64 * DELAY_FLOOR_PART) as usize).max(MIN_PACKETS * self.packet_bytes);
+        let floor = self.delay_floor();
         // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
         let is_vain = by_delay < 0.8 && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
@@ -226,6 +228,14 @@ impl Budget {
             self.slack_bytes = (self.slack_bytes + step).min(SLACK_BYTES);
         }
         self.window = self.window.min(self.ceiling(base, delay));
+    }
+
+    /// The least that delay alone may leave of the window.
+    fn delay_floor(&self) -> usize {
+        let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
+        let harmless = self.stated_rate.or(self.best.0).map_or(0, |rate| rate.bytes_in(TARGET_DELAY));
+        let harmless = (harmless.min(MAX_HARMLESS_BYTES) as f64 * self.share) as usize;
+        ((best_product as f64 * DELAY_FLOOR_PART) as usize).max(harmless).max(MIN_PACKETS * self.packet_bytes)
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {

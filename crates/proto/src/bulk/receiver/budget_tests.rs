@@ -77,3 +77,13 @@ fn a_delay_that_no_cut_removes_leaves_half_of_what_the_path_has_carried() {
     }
     assert!((product * 4 / 10..product * 6 / 10).contains(&budget.bytes()), "{}", budget.bytes());
 }
+
+/// Rule B2.
+#[test]
+fn hosts_that_wait_milliseconds_for_a_core_keep_more_than_a_trickle() {
+    let mut driver = Driver::grown(Config::default());
+    assert!(driver.rounds(200, false, Duration::from_millis(4)) >= 60_000);
+    (0..10).for_each(|_| driver.0.on_silence());
+    assert!(driver.rounds(5, false, Duration::from_millis(4)) >= 60_000);
+    assert!(driver.rounds(200, true, Duration::ZERO) < 20_000, "marks still cut it further");
+}
