@@ -10,7 +10,7 @@ use crate::express::channel::Channel;
 use crate::express::outbox::Outbox;
 use crate::rtt::Rtt;
 use crate::timers::Timers;
-use crate::units::{Seq, Time};
+use crate::units::{Rate, Seq, Time};
 use crate::wire::frame::Says;
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
@@ -21,6 +21,8 @@ const REST_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// The most of our heads that the server may have yet to read, so that a burst cannot overrun its socket.
 const WINDOW_BYTES: usize = 256 << 10;
+/// On a slow link it is only what that carries in this time and two round trips. More would wait in the host's queue.
+const WINDOW_TIME: Duration = Duration::from_millis(10);
 /// Losses shrink that, down to this, so that callers that fill a link wait at home and not in its port.
 const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// It then grows by about this much each time that all of it has been read.
@@ -44,6 +46,7 @@ pub(super) struct Session {
     /// Charged for calls that the server has not shown it has.
     unread_bytes: usize,
     window_bytes: usize,
+    full_window_bytes: usize,
     /// The first call to leave since the window last shrank.
     shrunk_at: Seq,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
@@ -58,16 +61,21 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time) -> Self {
-        channel.on_round_trip(now - hello_sent_at);
+    pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time, link: Option<Rate>) -> Self {
+        let round_trip = now - hello_sent_at;
+        channel.on_round_trip(round_trip);
+        let full_window_bytes = link.map_or(WINDOW_BYTES, |link| {
+            link.bytes_in(WINDOW_TIME + round_trip * 2).clamp(MIN_WINDOW_BYTES, WINDOW_BYTES)
+        });
         Self {
             channel,
-            rtt: Rtt::new(now - hello_sent_at),
+            rtt: Rtt::new(round_trip),
             news: News::default(),
             due: Time::NEVER,
             response_bytes: 0,
             unread_bytes: 0,
-            window_bytes: WINDOW_BYTES,
+            window_bytes: full_window_bytes,
+            full_window_bytes,
             shrunk_at: Seq(0),
             proven_at: Some(hello_sent_at),
             used_at: now,
@@ -102,7 +110,7 @@ impl Session {
     pub fn refund(&mut self, bytes: usize) {
         self.unread_bytes -= bytes;
         self.window_bytes =
-            WINDOW_BYTES.min(self.window_bytes + WINDOW_STEP_BYTES * bytes / self.window_bytes);
+            self.full_window_bytes.min(self.window_bytes + WINDOW_STEP_BYTES * bytes / self.window_bytes);
     }
 
     /// Something of call `seq` had to be sent again. Calls that were under way together count once (rule R8).
