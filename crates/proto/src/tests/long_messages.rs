@@ -62,6 +62,45 @@ fn credit_held_by_silent_senders_goes_to_the_others() {
     network.assert_nothing_is_left();
 }
 
+/// Rules G2 and G7.
+#[test]
+fn a_sender_that_wakes_from_a_pause_answers_only_the_last_nudge() {
+    let mut network = Network::new(2);
+    let call = network.call(1, 0, SINK, payload(5_000_000));
+    network.run(MS);
+    network.hosts[1].frozen = true;
+    network.run(10 * MS);
+    let asleep_from = network.sent.len();
+    network.run(400 * MS);
+
+    let waiting = network.sent.split_off(asleep_from);
+    assert!(waiting.len() > 10);
+    waiting.iter().for_each(|nudge| network.hosts[1].bulk.handle_packet(network.now, &nudge.bytes, false));
+    network.hosts[1].frozen = false;
+    network.run(US);
+    let answers = network.sent[asleep_from..].iter().filter(|packet| packet.bytes[0] == wire::kind::DATA);
+    assert!(answers.filter(|packet| packet.priority >= Priority::TOP_SCHEDULED).count() == 1);
+    assert!(network.finish(call).is_ok());
+    network.assert_nothing_is_left();
+}
+
+/// Rules G7 and B2.
+#[test]
+fn the_link_is_full_again_soon_after_the_better_half_of_an_incast_freezes() {
+    let (mut network, shard) = (Network::new(51), payload(16_000_000));
+    (1..=50).for_each(|host| _ = network.call(host, 0, SINK, shard.slice(..15_000_000 + 20_000 * host)));
+    network.run(5 * MS);
+    (1..=25).for_each(|host| network.hosts[host].frozen = true);
+    let rates = Vec::from_iter((0..40).map(|_| {
+        let before = network.hosts[0].bulk.counters().bulk_bytes_received;
+        network.run(MS);
+        Rate::of((network.hosts[0].bulk.counters().bulk_bytes_received - before) as usize, MS)
+    }));
+    let full_after_ms = rates.iter().rposition(|&rate| rate < Rate::from_gbps(9.0)).map_or(0, |ms| ms + 1);
+    println!("The link was full again after {full_after_ms} ms");
+    assert!(full_after_ms <= 20, "{rates:?}");
+}
+
 /// Rule A3.
 #[test]
 fn what_cannot_fit_is_refused_early_and_the_rest_finishes() {
