@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Judges the records in the folders given. Then it doctors them, to show that each rule can fail."""
+
+import copy
+import re
+import sys
+from collections import Counter
+from pathlib import Path
+
+import rules
+from record import Event, Record
+
+
+def with_end(call, **fields):
+    call.end = Event(**vars(call.end) | fields) if call.end else Event(t=call.t, **fields)
+    call.outcome = call.end.outcome
+
+
+# How to spoil a subject that a rule found in order.
+DOCTORINGS = {
+    rules.whole_requests: lambda call: setattr(call, "digest", "other"),
+    rules.whole_responses: lambda call: with_end(call, digest="other"),
+    rules.at_most_once: lambda call: setattr(call, "runs", [call, call]),
+    rules.not_executed_is_true: lambda call: setattr(call, "runs", [call]),
+    rules.executed_is_true: lambda call: setattr(call, "runs", []),
+    rules.calls_end: lambda call: with_end(call, t=call.t + 2.001),
+    rules.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
+    rules.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
+    rules.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
+    rules.messages_move: lambda gap: setattr(gap, "began", gap.t - 0.501),
+    rules.overload_is_refused_early: lambda call: with_end(call, outcome="unknown"),
+    rules.objects_are_whole: lambda call: with_end(call, digest="other"),
+    rules.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
+    rules.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
+}
+
+
+def catches_doctoring(record, rule, verdicts):
+    kept = [subject for subject, complaint in verdicts if not complaint and subject.action != "flood"]
+    if not kept:
+        return None
+    subject = kept[0]
+    original = copy.copy(vars(subject))
+    DOCTORINGS[rule](subject)
+    caught = any(complaint for judged, complaint in rule(record) if judged is subject)
+    vars(subject).clear()
+    vars(subject).update(original)
+    return caught
+
+
+def describe(record):
+    reason = lambda call: re.sub(r" ?[{(].*", "", re.sub(r"^\w+\(|\)$", "", call.end.reason or "")) if call.end else ""
+    print("  sent:", dict(Counter(call.kind for call in record.calls)))
+    print("  outcomes:", dict(Counter(f"{call.outcome} {reason(call)}".strip() for call in record.calls)))
+    print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
+    print("  relay:", record.events["relayed"][0].counts)
+    print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
+    lengths = {
+        "gap": [gap.t - gap.began for gap, _ in rules.messages_move(record)],
+        "drain": [fault.held - fault.began for fault in record.outages if fault.action == "drain"],
+        "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
+    }
+    print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
+
+
+def report(folder):
+    """Prints the verdicts, and returns whether every promise was kept."""
+    record, kept = Record(folder), True
+    print(folder)
+    describe(record)
+    for rule in rules.RULES:
+        verdicts = list(rule(record))
+        complaints = [(subject, complaint) for subject, complaint in verdicts if complaint]
+        broken = [pair for pair in complaints if not isinstance(pair[1], rules.Late)]
+        caught = catches_doctoring(record, rule, verdicts)
+        kept &= not broken and caught is not False
+        if verdicts:
+            doctored = {True: "caught", False: "MISSED", None: "not tried"}[caught]
+            counts = f"{len(verdicts):7} judged {len(broken):4} broken {len(complaints) - len(broken):4} late core"
+            print(f"  {rule.__name__:28}{counts}; doctoring {doctored}")
+        for subject, complaint in broken[:5]:
+            fields = {k: v for k, v in vars(subject).items() if v is not None and not isinstance(v, (Event, list))}
+            print(f"      {complaint}: {fields}")
+    return kept
+
+
+if __name__ == "__main__":
+    sys.exit(0 if all([report(Path(folder)) for folder in sys.argv[1:]]) else 1)

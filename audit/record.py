@@ -1,0 +1,53 @@
+"""Reads the records of one run, and answers what was being done to a host at a given time."""
+
+import json
+from collections import defaultdict
+from types import SimpleNamespace
+
+from cluster import WEATHER
+
+
+class Event(SimpleNamespace):
+    def __getattr__(self, name):
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return None  # A field that was not recorded.
+
+
+class Record:
+    """`calls` has each `send` event, with the events of the same id attached to it."""
+
+    def __init__(self, folder):
+        self.events, by_id = defaultdict(list), defaultdict(list)
+        for path in folder.glob("*.jsonl"):
+            host = int(path.stem.split("-")[0]) if "-" in path.stem else None
+            for line in path.read_text().split("\n")[:-1]:
+                event = Event(**{"host": host} | json.loads(line))
+                self.events[event.event].append(event)
+                by_id[event.event, event.id].append(event)
+        self.calls = sorted(self.events["send"], key=lambda call: call.t)
+        for call in self.calls:
+            call.runs = by_id.pop(("run", call.id), [])
+            for name in "end", "read", "reply", "cancel", "stopped", "touched":
+                setattr(call, name, by_id.get((name, call.id), [None])[0])
+            call.outcome = call.end and call.end.outcome
+        self.stray_runs = [run for (name, _), runs in by_id.items() if name == "run" for run in runs]
+        self.finish = self.events["finish"][0]
+        self.outages = [fault for fault in self.events["fault"] if fault.action not in WEATHER]
+        self.weather = [fault for fault in self.events["fault"] if fault.action in WEATHER]
+
+    def outages_of(self, hosts, began, ended, actions=None):
+        """A host of None stands for any."""
+        faults = _overlapping(self.outages, hosts, began, ended)
+        return [fault for fault in faults if actions is None or fault.action in actions]
+
+    def has_weather(self, hosts, began, ended):
+        return bool(_overlapping(self.weather, hosts, began, ended))
+
+    def lateness(self, hosts, began, ended):
+        """How long these hosts were ready to run and kept off the processor, by the kernel's count."""
+        return sum(late.waited for late in _overlapping(self.events["late"], hosts, began, ended))
+
+
+def _overlapping(spans, hosts, began, ended):
+    return [span for span in spans if span.began <= ended and span.t >= began and (span.host in hosts or None in hosts)]

@@ -1,0 +1,174 @@
+"""One function for each promise. It yields (subject, complaint) for all that it judges; None means kept.
+
+A time limit is never widened. A miss that the kernel's count of waiting for a processor covers is a `Late`, which
+is reported apart.
+"""
+
+from collections import defaultdict
+
+from cluster import BYSTANDER
+
+LIMIT = 2.0
+SLACK = 0.05  # A call gives up this long before the limit.
+SHORT = 8192
+CALLS = ("call", "step", "one-way")
+HANDLED = (*CALLS, "grpc")
+GONE = ("kill", "drain")
+
+
+class Late(str):
+    """A complaint that the scheduler accounts for."""
+
+
+def overdue(record, hosts, due, ended, what):
+    if ended <= due:
+        return None
+    waited = record.lateness(hosts, due - SLACK, ended)
+    return (Late if waited >= ended - due else str)(f"{what} {ended - due:.3f} s late; waited for a core {waited:.3f} s")
+
+
+def end_time(record, call):
+    """When it ended, or else when its caller did."""
+    deaths = record.outages_of([call.host], call.t, record.finish.t, GONE)
+    return call.end.t if call.end else min([f.held for f in deaths if f.held > call.t] + [record.finish.t])
+
+
+def whole_requests(record):
+    yield from ((run, "nobody sent it") for run in record.stray_runs)
+    for call in record.calls:
+        # A gRPC handler starts before it has read its stream.
+        for got in [event for event in (*call.runs, call.read) if event and event.digest is not None]:
+            yield call, "the handler got other bytes" if got.digest != call.digest else None
+
+
+def whole_responses(record):
+    for call in record.calls:
+        if call.outcome == "ok" and call.kind in HANDLED and call.kind != "one-way":
+            yield call, None if call.reply and call.reply.digest == call.end.digest else "not what the handler gave"
+
+
+def at_most_once(record):
+    for call in record.calls:
+        if call.kind in HANDLED:
+            yield call, f"ran {len(call.runs)} times" if len(call.runs) > 1 else None
+
+
+def not_executed_is_true(record):
+    for call in record.calls:
+        if call.outcome == "not_executed":
+            yield call, "it ran" if call.runs else None
+
+
+def executed_is_true(record):
+    for call in record.calls:
+        if call.outcome in ("ok", "executed") and call.kind in HANDLED:
+            # A handler can have started, and be killed before its first write.
+            killed = not call.runs and record.outages_of([call.peer], call.t, call.end.t + 0.1, GONE)
+            yield call, None if call.runs or killed else "it never ran"
+
+
+def calls_end(record):
+    for call in record.calls:
+        if call.kind in (*CALLS, "store", "load"):
+            # A caller that was stopped when its timer was due has the timer's usual slack once it runs again.
+            due = call.t + LIMIT
+            due = max([due] + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])])
+            yield call, overdue(record, [call.host], due, end_time(record, call), "ended")
+
+
+def silence_is_noticed(record):
+    """Transfers and gRPC calls have no deadline, but end within two seconds of a peer's silence."""
+    for call in record.calls:
+        if call.kind in ("push", "pull", "grpc"):
+            ended = end_time(record, call)
+            if not call.end and ended == record.finish.t:
+                yield call, "it never ended"
+            for fault in record.outages_of([call.peer], call.t, ended, ["kill", "pause", "cut", "mute", "deafen"]):
+                due = max(call.t, fault.held) + LIMIT
+                if fault.released > due and not record.outages_of([call.host], call.t, due, ["pause"]):
+                    yield call, overdue(record, [call.host], due, ended, f"noticed the {fault.action}")
+
+
+def handlers_are_stopped(record):
+    for call in record.calls:
+        if call.behaviour == "hang" and call.runs and call.kind != "one-way":
+            began, hosts = call.runs[0].t, [call.host, call.peer]
+            if not record.outages_of([call.peer], began, began + 3, ["kill", "pause", "drain"]):
+                cancelled = call.cancel and not record.outages_of(hosts, call.t, began + LIMIT)
+                due = max(began, call.cancel.t) + 0.5 if cancelled else began + LIMIT
+                yield call, overdue(record, hosts, due, (call.stopped or record.finish).t, "stopped")
+
+
+def is_excused(record, call):
+    """Whether a fault could have kept the call from its response."""
+    hosts, ended, is_short = [call.host, call.peer], call.end.t, call.bytes <= SHORT and call.kind in CALLS
+    for fault in record.outages_of(hosts, call.t - 3, ended):
+        if fault.action == "drain" and call.runs and call.runs[0].t < fault.began and fault.host != call.host:
+            continue
+        if fault.action == "pause" and call.kind == "grpc" and fault.t - fault.began < 0.9:
+            continue
+        if call.peer is None:  # A cache server that was taken for dead must first answer a probe.
+            over = fault.t + LIMIT
+        elif fault.action in GONE:  # A restart costs no call that begins a second later.
+            over = max(fault.t, fault.held + 1)
+        else:  # A short call that still has a second when the outage ends should succeed.
+            over = fault.t - 1 if is_short else fault.t + 0.05
+        if over >= call.t:
+            return True
+    return call.bytes > 1_000_000 and call.kind in CALLS and record.has_weather(hosts, call.t, ended)
+
+
+def no_needless_errors(record):
+    for call in record.calls:
+        if call.end and not call.impatient and call.behaviour != "hang" and not is_excused(record, call):
+            fails = call.behaviour in ("fail", "panic") and call.kind != "one-way"
+            right = call.outcome in (["executed"] if fails else ["ok", "miss"])
+            yield call, None if right else f"{call.end.reason} after {call.end.t - call.t:.3f} s"
+
+
+def messages_move(record):
+    for gap in record.events["gap"]:
+        hosts = [getattr(gap, "from"), gap.to]
+        if not any(fault.action != "flood" for fault in record.outages_of(hosts, gap.began - 0.05, gap.t)):
+            yield gap, overdue(record, [*hosts, BYSTANDER], gap.began + 0.5, gap.t, "its next byte was")
+
+
+def overload_is_refused_early(record):
+    """Of each flood some calls finish, and the rest are told in time that they may be sent again."""
+    for flood in (fault for fault in record.outages if fault.action == "flood"):
+        calls = [call for call in record.calls if flood.began <= call.t < flood.t]
+        yield flood, None if any(call.outcome == "ok" for call in calls) else "nothing finished"
+        for call in calls:
+            yield call, None if call.outcome in ("ok", "not_executed") else f"{call.end and call.end.reason}"
+
+
+def objects_are_whole(record):
+    """A read gives a value written under that name. With one writer, that is the last success or a later attempt."""
+    possible = defaultdict(set)
+    for call in record.calls:
+        if call.kind == "push" and call.outcome == "ok":
+            possible[call.name] = {call.digest}
+        elif call.kind in ("push", "store"):
+            possible[call.name] = (possible[call.name] or {None}) | {call.digest}
+        elif call.kind in ("pull", "load") and call.outcome in ("ok", "miss"):
+            yield call, None if call.end.digest in (possible[call.name] or {None}) else "stale, lost or never written"
+
+
+def buffers_are_let_go(record):
+    for call in record.calls:
+        if call.touched:
+            yield call, "its buffer changed after it ended" if call.touched.changed else None
+
+
+def processes_survive_and_drain(record):
+    yield record.finish, "a process died by itself" if record.finish.died else None
+    for fault in record.outages:
+        if fault.action == "drain":
+            yield fault, None if fault.status == 0 else f"exit status {fault.status}"
+
+
+RULES = [
+    whole_requests, whole_responses, at_most_once, not_executed_is_true, executed_is_true, calls_end,
+    silence_is_noticed, handlers_are_stopped, no_needless_errors, messages_move, overload_is_refused_early,
+    objects_are_whole, buffers_are_let_go, processes_survive_and_drain,
+]

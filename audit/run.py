@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Runs real processes under load and faults, and checks their record against docs/promises.md."""
+
+import argparse
+import subprocess
+import sys
+from pathlib import Path
+
+import check
+from cluster import LAYERS, ROOT, Cluster
+
+
+def prepare(layers):
+    subprocess.run("cargo build --release -p lanebreak-audit -p lanebreak-cli".split(), cwd=ROOT, check=True)
+    if set(layers) - {"rust", "overload"}:
+        subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
+        subprocess.run([ROOT / "target/audit-venv/bin/pip", "install", "--quiet", ROOT, "grpcio"], check=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("layers", nargs="*", default=LAYERS, help=f"any of {', '.join(LAYERS)}; all by default")
+    parser.add_argument("--seconds", type=float, default=30, help="of faults, for each layer")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--out", type=Path, default=ROOT / "runs/audit")
+    parser.add_argument("--no-build", action="store_true")
+    arguments = parser.parse_args()
+
+    if not arguments.no_build:
+        prepare(arguments.layers)
+    kept = True
+    for layer in arguments.layers:
+        out = arguments.out / f"{layer}-{arguments.seed}"
+        with Cluster(layer, arguments.seed, out) as cluster:
+            cluster.run(arguments.seconds)
+        kept &= check.report(out)
+    sys.exit(0 if kept else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,159 @@
+//! Carries every packet between hosts, and mistreats those of the hosts that it is told to.
+//!
+//! Each endpoint gets an alias of two ports. What arrives at B's alias from A leaves A's alias for B. The relay also
+//! watches DATA packets go by, which tells how long a message stood still without asking the library.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Mutex, RwLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use serde_json::json;
+
+use crate::record::{note, now};
+use crate::{real_address, relayed_address, setting};
+
+const DATA: u8 = 0x12;
+
+static ALIASES: Mutex<Vec<&'static Alias>> = Mutex::new(Vec::new());
+/// The host, what is done to its packets, and with what chance.
+static WEATHER: RwLock<Vec<(u8, String, f64)>> = RwLock::new(Vec::new());
+static DELAYED: Mutex<BTreeMap<Instant, Packet>> = Mutex::new(BTreeMap::new());
+static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+
+struct Alias {
+    host: u8,
+    real: SocketAddr,
+    lanes: [UdpSocket; 2],
+}
+
+#[derive(Clone)]
+struct Packet {
+    from: &'static Alias,
+    to: &'static Alias,
+    lane: u16,
+    bytes: Vec<u8>,
+}
+
+pub fn run() -> anyhow::Result<()> {
+    (0..setting("HOSTS")).for_each(|host| _ = alias(real_address(host)));
+    thread::spawn(release_delayed);
+    note("ready", json!({}));
+    for order in std::io::stdin().lines() {
+        let (host, action, chance): (u8, String, f64) = serde_json::from_str(&order?)?;
+        let mut weather = WEATHER.write().unwrap();
+        weather.retain(|old| (old.0, &old.1) != (host, &action));
+        weather.extend((chance > 0.0).then_some((host, action, chance)));
+    }
+    note("relayed", json!({ "counts": *COUNTS.lock().unwrap() }));
+    Ok(())
+}
+
+fn at_lane(address: SocketAddr, lane: u16) -> SocketAddr {
+    (address.ip(), address.port() + lane).into()
+}
+
+/// Endpoints with the same IP address belong to one host.
+fn alias(real: SocketAddr) -> &'static Alias {
+    let mut aliases = ALIASES.lock().unwrap();
+    if let Some(known) = aliases.iter().find(|alias| alias.real == real) {
+        return known;
+    }
+    let number = aliases.len() as u8;
+    let host = aliases.iter().find(|alias| alias.real.ip() == real.ip()).map_or(number, |alias| alias.host);
+    let lanes = [0, 1].map(|lane| {
+        let socket = UdpSocket::bind(at_lane(relayed_address(number), lane)).unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20).unwrap();
+        socket
+    });
+    let alias = &*Box::leak(Box::new(Alias { host, real, lanes }));
+    aliases.push(alias);
+    (0..2).for_each(|lane| _ = thread::spawn(move || carry(alias, lane)));
+    alias
+}
+
+fn carry(to: &'static Alias, lane: u16) {
+    let mut rng = Rng::with_seed(setting::<u64>("SEED") << 16 | u64::from(to.host) << 1 | u64::from(lane));
+    let (mut buffer, mut last_data) = ([0; 65_536], HashMap::<[u8; 8], f64>::new());
+    loop {
+        let (length, source) = to.lanes[usize::from(lane)].recv_from(&mut buffer).unwrap();
+        let from = alias((source.ip(), source.port() - lane).into());
+        if lane == 1 && buffer[0] == DATA {
+            match last_data.insert(buffer[2..10].try_into().unwrap(), now()) {
+                None => count("long messages"),
+                Some(began) if now() - began > 0.04 => {
+                    note("gap", json!({ "began": began, "from": from.host, "to": to.host }));
+                }
+                Some(_) => {}
+            }
+        }
+        Packet { from, to, lane, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
+    }
+}
+
+impl Packet {
+    fn mistreat(mut self, rng: &mut Rng) {
+        let weather =
+            Vec::from_iter(WEATHER.read().unwrap().iter().filter(|row| self.involves(row.0)).cloned());
+        for (_, action, chance) in &weather {
+            if rng.f64() >= *chance || self.bytes.is_empty() {
+                continue;
+            }
+            let place = rng.usize(..self.bytes.len());
+            if !["cut", "mute", "deafen"].contains(&action.as_str()) {
+                count(action);
+            }
+            match action.as_str() {
+                "duplicate" => self.send(),
+                "replay" => self.clone().delay(rng.f64() * 5.0),
+                "reorder" => return self.delay(rng.f64() * 0.005),
+                "hold" => return self.delay(rng.f64() * 3.0),
+                "corrupt" => self.bytes[place] ^= 1 << rng.u8(..8),
+                "truncate" => self.bytes.truncate(place),
+                "lose" => return,
+                _cut_mute_or_deafen => {}
+            }
+        }
+        self.send();
+    }
+
+    fn delay(self, seconds: f64) {
+        DELAYED.lock().unwrap().insert(Instant::now() + Duration::from_secs_f64(seconds), self);
+    }
+
+    fn involves(&self, host: u8) -> bool {
+        host == self.from.host || host == self.to.host
+    }
+
+    /// A cut stops copies and late packets too.
+    fn send(&self) {
+        let is_cut = WEATHER.read().unwrap().iter().any(|(host, action, _)| match action.as_str() {
+            "cut" => self.involves(*host),
+            "mute" => *host == self.from.host,
+            "deafen" => *host == self.to.host,
+            _ => false,
+        });
+        if is_cut {
+            return count("stopped by a cut");
+        }
+        _ = self.from.lanes[usize::from(self.lane)].send_to(&self.bytes, at_lane(self.to.real, self.lane));
+    }
+}
+
+fn release_delayed() {
+    loop {
+        let due = DELAYED
+            .lock()
+            .unwrap()
+            .first_entry()
+            .filter(|first| *first.key() <= Instant::now())
+            .map(|first| first.remove());
+        due.map_or_else(|| thread::sleep(Duration::from_micros(500)), |packet| packet.send());
+    }
+}
+
+fn count(what: &str) {
+    *COUNTS.lock().unwrap().entry(what.into()).or_default() += 1;
+}
