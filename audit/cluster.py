@@ -133,7 +133,9 @@ class Cluster:
     def storm(self, seconds):
         until = time.monotonic() + seconds
         threads = [
-            threading.Thread(target=harm, args=(host, random.Random(f"{self.seed} {self.layer} {host} {harm.__name__}"), until))
+            threading.Thread(
+                target=harm, args=(host, random.Random(f"{self.seed} {self.layer} {host} {harm.__name__}"), until)
+            )
             for host in self.hosts
             for harm in (self.outages, self.weather)
         ]

@@ -24,13 +24,16 @@ def overdue(record, hosts, due, ended, what):
     if ended <= due:
         return None
     waited = record.lateness(hosts, due - SLACK, ended)
-    return (Late if waited >= ended - due else str)(f"{what} {ended - due:.3f} s late; waited for a core {waited:.3f} s")
+    return (Late if waited >= ended - due else str)(
+        f"{what} {ended - due:.3f} s late; waited for a core {waited:.3f} s"
+    )
 
 
 def end_time(record, call):
     """When it ended, or else when its caller did."""
     deaths = record.outages_of([call.host], call.t, record.finish.t, GONE)
-    return call.end.t if call.end else min([f.held for f in deaths if f.held > call.t] + [record.finish.t])
+    times = [fault.began if fault.action == "kill" else fault.held for fault in deaths if fault.held > call.t]
+    return call.end.t if call.end else min([*times, record.finish.t])
 
 
 def whole_requests(record):
@@ -72,7 +75,9 @@ def calls_end(record):
         if call.kind in (*CALLS, "store", "load"):
             # A caller that was stopped when its timer was due has the timer's usual slack once it runs again.
             due = call.t + LIMIT
-            due = max([due] + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])])
+            due = max(
+                [due] + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])]
+            )
             yield call, overdue(record, [call.host], due, end_time(record, call), "ended")
 
 
@@ -168,7 +173,18 @@ def processes_survive_and_drain(record):
 
 
 RULES = [
-    whole_requests, whole_responses, at_most_once, not_executed_is_true, executed_is_true, calls_end,
-    silence_is_noticed, handlers_are_stopped, no_needless_errors, messages_move, overload_is_refused_early,
-    objects_are_whole, buffers_are_let_go, processes_survive_and_drain,
+    whole_requests,
+    whole_responses,
+    at_most_once,
+    not_executed_is_true,
+    executed_is_true,
+    calls_end,
+    silence_is_noticed,
+    handlers_are_stopped,
+    no_needless_errors,
+    messages_move,
+    overload_is_refused_early,
+    objects_are_whole,
+    buffers_are_let_go,
+    processes_survive_and_drain,
 ]

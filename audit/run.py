@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import check
-from cluster import LAYERS, ROOT, Cluster
+from cluster import CLIENTS, LAYERS, PYTHON, ROOT, Cluster
 
 
 def prepare(layers):
@@ -28,7 +28,7 @@ def main():
 
     if not arguments.no_build:
         prepare(arguments.layers)
-    kept = True
+    kept = "python" not in arguments.layers or subprocess.run([PYTHON, CLIENTS / "edges.py"]).returncode == 0
     for layer in arguments.layers:
         out = arguments.out / f"{layer}-{arguments.seed}"
         with Cluster(layer, arguments.seed, out) as cluster:

@@ -5,6 +5,7 @@ import select
 import time
 
 from common import HOSTS, IDS, POOL, address, digest, note, obey, payload
+
 from lanebreak.lmcache import Connector
 
 KEYS = 60

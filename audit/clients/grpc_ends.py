@@ -44,7 +44,16 @@ def call(rng):
     id, peer, impatient = next(IDS), pick_peer(rng), rng.random() < 0.15
     behaviour, requests, responses = plan(id)
     size = sum(map(len, requests + responses))
-    note("send", id=id, kind="grpc", peer=peer, digest=digest(*requests), bytes=size, behaviour=behaviour, impatient=impatient)
+    note(
+        "send",
+        id=id,
+        kind="grpc",
+        peer=peer,
+        digest=digest(*requests),
+        bytes=size,
+        behaviour=behaviour,
+        impatient=impatient,
+    )
     timeout = 2 ** rng.uniform(-10, -2) if impatient else None
     try:
         received = list(stubs[peer](iter(requests), timeout=timeout, metadata=[("id", str(id))]))

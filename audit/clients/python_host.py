@@ -5,8 +5,9 @@ import os
 import random
 import time
 
-import lanebreak
 from common import HOST, IDS, POOL, address, digest, note, obey, payload, pick_peer
+
+import lanebreak
 
 OUTCOMES = {lanebreak.NotExecuted: "not_executed", lanebreak.Executed: "executed", lanebreak.OutcomeUnknown: "unknown"}
 
@@ -36,7 +37,16 @@ def begin(kind, rng, impatient=False):
     behaviour, body, response = plan(id)
     request = bytearray(id.to_bytes(8)) + body
     size = max(len(request), len(response))
-    note("send", id=id, kind=kind, peer=peer, digest=digest(request), bytes=size, behaviour=behaviour, impatient=impatient)
+    note(
+        "send",
+        id=id,
+        kind=kind,
+        peer=peer,
+        digest=digest(request),
+        bytes=size,
+        behaviour=behaviour,
+        impatient=impatient,
+    )
     return id, (address(peer), "serve", request)
 
 
