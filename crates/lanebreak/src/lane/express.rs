@@ -13,6 +13,7 @@ use lanebreak_udp::{Inbox, Socket};
 
 use rustc_hash::FxHashMap;
 
+use super::hellos::Hellos;
 use super::staleness::Staleness;
 use super::wire::Wire;
 use super::{Lanes, Shard};
@@ -81,7 +82,9 @@ impl ExpressLane {
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let mut staleness = Staleness::new(clock.now());
+        let (mut hellos, mut express_busy) = (Hellos::default(), Duration::ZERO);
         while !shard.express.is_closed() {
+            let began = clock.now();
             let mut worked = self.take_commands(shard);
             if worked {
                 self.flush(shard);
@@ -98,7 +101,9 @@ impl ExpressLane {
                     lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
                     let waited = wait_of(batch.arrived);
                     for packet in batch.bytes.chunks(batch.segment_bytes) {
-                        self.express.handle_stale_packet(arrived, waited, batch.from, packet);
+                        if !hellos.hold(batch.from, packet) {
+                            self.express.handle_stale_packet(arrived, waited, batch.from, packet);
+                        }
                     }
                 }
             }
@@ -106,17 +111,26 @@ impl ExpressLane {
                 self.flush(shard);
                 worked = true;
             }
+            if let Some((from, hello)) = hellos.next(inbox.emptied_socket()) {
+                self.express.handle_packet(now, from, &hello);
+                self.flush(shard);
+                worked = true;
+            }
             if inbox.emptied_socket() {
                 staleness.emptied(now);
             }
             let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
-            if self.express.poll_timeout().is_some_and(|at| now >= at + grace) {
+            let timed_out = self.express.poll_timeout().is_some_and(|at| now >= at + grace);
+            if timed_out {
                 self.express.handle_timeout(now);
                 self.flush(shard);
                 self.wire.changed(now);
             }
+            if worked || timed_out {
+                express_busy += clock.now() - began;
+            }
             self.check_drained(now);
-            self.wire.publish(now, &shard.express_stats, || stats(&self.express));
+            self.wire.publish(now, &shard.express_stats, || Stats { express_busy, ..stats(&self.express) });
             if worked || self.has_more_to_send {
                 self.wire.worked(now);
             } else {

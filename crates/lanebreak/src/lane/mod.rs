@@ -5,6 +5,7 @@
 
 mod bulk;
 mod express;
+mod hellos;
 mod mailbox;
 mod sockets;
 mod staleness;

@@ -5,6 +5,7 @@
 use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::kind;
 use super::{SessionHeader, Terms};
 use crate::crypto::TRAILER_BYTES;
 
@@ -56,3 +57,11 @@ pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() <= size_of::<SessionHeader>() + TRAILER_BYTES);
+
+/// A hello of this version, as it is on the wire.
+pub type HelloPacket = [u8; size_of::<Hello>() + TRAILER_BYTES];
+
+/// The packet, if it looks like a hello: for a driver that puts those off in favour of open sessions.
+pub fn as_hello(packet: &[u8]) -> Option<&HelloPacket> {
+    packet.try_into().ok().filter(|_| packet[0] == kind::HELLO)
+}
