@@ -10,7 +10,7 @@ use rayon::prelude::*;
 /// Links, shards and call rates are shrunk by this, so that the table takes seconds.
 const SCALE: f64 = 0.05;
 /// These differ from `fleet-600` and `rack-loss` in size and speed alone.
-const LEFT_OUT: [&str; 4] = ["fleet", "fleet-10k", "fleet-400g", "rack-loss-long"];
+const LEFT_OUT: [&str; 5] = ["fleet", "fleet-light", "fleet-10k", "fleet-400g", "rack-loss-long"];
 
 fn line(cells: [&str; 9]) -> String {
     let [name, rest @ ..] = cells;

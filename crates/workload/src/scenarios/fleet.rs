@@ -1,9 +1,9 @@
-//! Scenarios of thousands of hosts, for the simulator.
+//! Scenarios of thousands of hosts, most of them for the simulator.
 
 use std::ops::Range;
 
 use super::builder::{Builder, Direction, MB, Popularity, RECEIVER, TOKEN_BYTES, whole_microseconds};
-use crate::{Action, Fault, Host, Load, MS, Row, Topology, US};
+use crate::{Action, Fault, Host, Load, MS, Row, SECOND, Topology, US};
 
 /// The length of the flood at full load.
 const PEAK_NS: u64 = 20 * MS;
@@ -27,6 +27,30 @@ pub(super) fn rack_loss(builder: &mut Builder, length_ns: u64, outage_ns: u64) {
     let at_ns = traffic(builder, length_ns).start + length_ns / 4;
     let hosts = builder.workload.topology.hosts_in(1);
     builder.workload.faults.extend(hosts.map(|host| Fault::outage(at_ns, Action::Kill, host.0, outage_ns)));
+}
+
+/// The fleet's hosts under a load that one machine can carry as processes: steps, incasts, and kills among them.
+pub(super) fn light(builder: &mut Builder) {
+    set_racks(builder, 60, 1.0);
+    let hosts = builder.workload.topology.hosts();
+    let popularity = Popularity::zipf(0..hosts, Popularity::skew_for(hosts, 10.0), &mut builder.rng);
+    let flood = builder.phase(Load::Flood, 10 * SECOND);
+    for start_ns in builder.poisson(200.0, flood.clone()) {
+        let src = popularity.draw(&mut builder.rng);
+        builder.step(start_ns, src, 36, &popularity);
+    }
+    let mut kills = Vec::from_iter(builder.workload.topology.hosts_in(1).map(|host| (4 * SECOND, host)));
+    for (number, start_ns) in flood.step_by(SECOND as usize).enumerate() {
+        let (receiver, direction) =
+            (popularity.draw(&mut builder.rng), [Direction::Push, Direction::Pull][number % 2]);
+        for _ in 0..50 {
+            let sender = builder.other_than(receiver);
+            builder.shard(start_ns, direction, sender, receiver, MB);
+        }
+        kills.extend((number % 3 == 2).then_some((start_ns + 100 * MS, receiver)));
+    }
+    let kill = |(at_ns, Host(host))| Fault::outage(at_ns, Action::Kill, host, 500 * MS);
+    builder.workload.faults.extend(kills.into_iter().map(kill));
 }
 
 /// Every other host calls the receiver at one instant.

@@ -66,6 +66,7 @@ pub const ALL: &[Scenario] = &[
     scenario("fleet-600", NoErrors, |b| fleet::fleet(b, 15, 100.0)),
     scenario("fleet-10k", NoErrors, |b| fleet::fleet(b, 250, 100.0)),
     scenario("fleet-400g", NoErrors, |b| fleet::fleet(b, 60, 400.0)),
+    scenario("fleet-light", ErrorsNearFaults, fleet::light),
     scenario("rack-loss", ErrorsNearFaults, |b| fleet::rack_loss(b, 20 * MS, 10 * MS)),
     scenario("rack-loss-long", ErrorsNearFaults, |b| fleet::rack_loss(b, 6 * SECOND, 3 * SECOND)),
     scenario("machines-incast", NoErrors, |b| apart::incast(b, Direction::Push)),
