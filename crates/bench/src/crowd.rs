@@ -1,17 +1,16 @@
 //! Many callers on one thread, each with a socket of its own and one call at a time.
 //!
-//! So no two calls share a packet, and the server pays for each as it would for calls from separate hosts. The
-//! callers are the real protocol without the library's threads, of which a machine could not run so many.
+//! So no two calls share a packet, and the server pays for each as it would for calls from separate hosts.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use lanebreak::{Bytes, Key, Keys, MAX_TIMEOUT};
-use lanebreak_proto::{Config, Event, Express, MAX_BATCH_BYTES, NewCall, Time};
-use lanebreak_udp::{Ecn, Envelope, Options, Socket};
+use lanebreak::{Bytes, Keys};
+use lanebreak_proto::{MAX_BATCH_BYTES, Time};
+use lanebreak_udp::{Options, Socket};
 
-use crate::subject::ECHO;
+use crate::peer::{Buffer, Peer, envelope};
 use crate::{CALL_BYTES, cores, pattern};
 
 /// A bare caller sends again after this long.
@@ -21,16 +20,16 @@ pub struct Crowd {
     server: SocketAddr,
     callers: Vec<Caller>,
     request: Bytes,
-    buffer: Box<[u8; MAX_BATCH_BYTES]>,
+    buffer: Box<Buffer>,
     zero: Instant,
 }
 
-struct Caller {
-    socket: Socket,
-    /// `None` for one that sends bare packets.
-    express: Option<Express<()>>,
-    /// When its call was made, if it has one.
-    called_at: Option<Time>,
+/// With when its call was made, if it has one.
+struct Caller(Kind, Option<Time>);
+
+enum Kind {
+    Bare(Socket),
+    Peer(Box<Peer>),
 }
 
 impl Crowd {
@@ -41,10 +40,9 @@ impl Crowd {
         keys: Option<&Keys>,
         size: usize,
     ) -> anyhow::Result<Self> {
-        let caller = |_| {
-            let express =
-                keys.map(|keys| Express::new(Config::default(), keys.clone(), Key::generate().into()));
-            anyhow::Ok(Caller { socket: Socket::bind(local, &Options::default())?, express, called_at: None })
+        let caller = |_| match keys {
+            Some(keys) => anyhow::Ok(Caller(Kind::Peer(Peer::new(local, keys)?.into()), None)),
+            None => Ok(Caller(Kind::Bare(Socket::bind(local, &Options::default())?), None)),
         };
         let callers = (0..size).map(caller).collect::<Result<_, _>>()?;
         let (request, buffer) = (pattern(CALL_BYTES).into(), Box::new([0; MAX_BATCH_BYTES]));
@@ -66,53 +64,29 @@ impl Crowd {
     /// Returns whether a call ended.
     fn turn(&mut self, index: usize) -> anyhow::Result<bool> {
         let Self { server, callers, request, buffer, zero } = self;
-        let (Caller { socket, express, called_at }, now) = (&mut callers[index], Time(0) + zero.elapsed());
-        let envelope =
-            |segment_bytes| Envelope { to: *server, from: None, segment_bytes, dscp: 0, ecn: Ecn::NotEct };
-        let arrived = socket.receive_into(&mut buffer[..])?;
-        let Some(express) = express else {
-            ensure!(arrived.as_ref().is_none_or(|batch| *batch.bytes == **request), "a response was wrong");
-            if arrived.is_some() || called_at.is_none_or(|at| now > at + BARE_RETRY) {
-                socket.send(&envelope(request.len()), request)?;
-                *called_at = Some(now);
+        let (Caller(kind, called_at), now) = (&mut callers[index], Time(0) + zero.elapsed());
+        match kind {
+            Kind::Bare(socket) => {
+                let arrived = socket.receive_into(&mut buffer[..])?;
+                ensure!(
+                    arrived.as_ref().is_none_or(|batch| *batch.bytes == **request),
+                    "a response was wrong"
+                );
+                if arrived.is_some() || called_at.is_none_or(|at| now > at + BARE_RETRY) {
+                    socket.send(&envelope(*server, request.len()), request)?;
+                    *called_at = Some(now);
+                }
+                Ok(arrived.is_some())
             }
-            return Ok(arrived.is_some());
-        };
-
-        if let Some(batch) = arrived {
-            batch
-                .bytes
-                .chunks(batch.segment_bytes)
-                .for_each(|packet| express.handle_packet(now, batch.from, packet));
-        }
-        express.handle_timeout(now);
-        let mut ended = false;
-        while let Some(event) = express.poll_event() {
-            if let Event::Ended((), response) = event {
-                ensure!(response? == *request, "a response was wrong");
-                ended = true;
+            Kind::Peer(peer) => {
+                let ended = peer.receive(now, buffer)? > 0;
+                if ended || called_at.is_none() {
+                    peer.call(now, *server, request);
+                    *called_at = Some(now);
+                }
+                peer.send(buffer)?;
+                Ok(ended)
             }
         }
-        if ended || called_at.is_none() {
-            let body = request.clone();
-            express.call(
-                now,
-                NewCall {
-                    peer: *server,
-                    method: ECHO,
-                    body,
-                    issued: now,
-                    timeout: MAX_TIMEOUT,
-                    one_way: false,
-                    into: None,
-                },
-                (),
-            );
-            *called_at = Some(now);
-        }
-        while let Some(transmit) = express.poll_transmit(buffer) {
-            socket.send(&envelope(transmit.segment_bytes), &buffer[..transmit.bytes])?;
-        }
-        Ok(ended)
     }
 }

@@ -7,6 +7,8 @@ mod bulk;
 mod call_rate;
 mod cores;
 mod crowd;
+mod peer;
+mod peers;
 mod round_trip;
 mod stage;
 mod subject;
@@ -24,6 +26,8 @@ pub enum Measure {
     CallRate,
     /// 64 MB messages.
     Bulk,
+    /// Thousands of peers beside ten. Always on this machine.
+    Peers,
 }
 
 impl Measure {
@@ -32,6 +36,7 @@ impl Measure {
         match self {
             Self::RoundTrip => round_trip::run(remote, span, print),
             Self::CallRate => call_rate::run(remote, span, print),
+            Self::Peers => peers::run(&remote.keys, span, print),
             Self::Bulk => bulk::run(remote, span, print),
         }
     }

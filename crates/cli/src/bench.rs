@@ -35,6 +35,7 @@ enum Group {
     RoundTrip,
     CallRate,
     Bulk,
+    Peers,
 }
 
 impl Arguments {
@@ -67,6 +68,7 @@ impl Arguments {
             (Group::RoundTrip, Measure::RoundTrip),
             (Group::CallRate, Measure::CallRate),
             (Group::Bulk, Measure::Bulk),
+            (Group::Peers, Measure::Peers),
         ] {
             if self.only.is_empty() || self.only.contains(&group) {
                 measure
