@@ -50,9 +50,9 @@ impl Node {
 }
 
 /// All that a lane holds, `idle` after it has called and been called by every peer.
-fn bytes_a_peer(idle: Duration) -> usize {
+fn held_bytes(peers: u16, idle: Duration) -> usize {
     let (mut node, mut buffer) = (Node::new(1), Box::new([0; MAX_BATCH_BYTES]));
-    for mut peer in (0..PEERS).map(|nth| Node::new(2 + nth)) {
+    for mut peer in (0..peers).map(|nth| Node::new(2 + nth)) {
         node.call(&peer);
         peer.call(&node);
         for _ in 0..4 {
@@ -63,10 +63,15 @@ fn bytes_a_peer(idle: Duration) -> usize {
     while let Some(at) = node.0.poll_timeout().filter(|&at| at <= Time(0) + idle) {
         node.0.handle_timeout(at);
     }
-    assert_eq!((node.0.counters().calls_ok, node.0.sessions()), (PEERS.into(), 2 * usize::from(PEERS)));
+    assert_eq!((node.0.counters().calls_ok, node.0.sessions()), (peers.into(), 2 * usize::from(peers)));
     let region = Region::new(ALLOCATOR);
     drop(node);
-    region.change().bytes_deallocated / usize::from(PEERS)
+    region.change().bytes_deallocated
+}
+
+/// What more peers add. That leaves out the lane's pool of buffers, which is full with the first 2,400.
+fn bytes_a_peer(idle: Duration) -> usize {
+    (held_bytes(2 * PEERS, idle) - held_bytes(PEERS, idle)) / usize::from(PEERS)
 }
 
 #[test]
