@@ -24,12 +24,12 @@ const MIN_PACKETS: usize = 4;
 /// machines 1.5 ms apart, an idle path's delay wanders by half a round trip.
 const TARGET_DELAY: Duration = Duration::from_micros(300);
 const MAX_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// Delay alone leaves this part of the best bandwidth-delay product seen. A busy machine, or another protocol's
-/// queue, adds delay that no cut removes. Receivers that crowd an uplink fourfold then queue one round trip.
-const DELAY_FLOOR_PART: f64 = 0.5;
-/// Nor does delay cut a window that the link clears within the target, up to this size, which a dozen neighbours can
+/// Delay does not cut a window that the link clears within the target, up to this size, which a dozen neighbours can
 /// have in one port. Between hosts that wait milliseconds for a core, less would be a trickle on an idle link.
 const MAX_HARMLESS_BYTES: usize = 64_000;
+/// A path this long runs through software, and its packets are late by milliseconds at a time. It gets the headroom
+/// twice.
+const UNSTEADY_PATH: Duration = Duration::from_micros(750);
 /// On a longer path a cut takes long to win back, so credit goes in lumps too small to be marked in an idle port.
 const LONG_PATH: Duration = Duration::from_millis(2);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
@@ -231,11 +231,13 @@ impl Budget {
     }
 
     /// The least that delay alone may leave of the window.
+    /// The best bandwidth-delay product seen, at the least. A busy machine, or another protocol's queue, adds delay that
+    /// no cut removes.
     fn delay_floor(&self) -> usize {
         let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
         let harmless = self.stated_rate.or(self.best.0).map_or(0, |rate| rate.bytes_in(TARGET_DELAY));
         let harmless = (harmless.min(MAX_HARMLESS_BYTES) as f64 * self.share) as usize;
-        ((best_product as f64 * DELAY_FLOOR_PART) as usize).max(harmless).max(MIN_PACKETS * self.packet_bytes)
+        (best_product).max(harmless).max(MIN_PACKETS * self.packet_bytes)
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {
@@ -255,7 +257,8 @@ impl Budget {
         // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
         let untried = self.stated_rate.is_none() && delay < base / 16;
         let more = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
-        let headroom = ((HEADROOM_BYTES + self.slack_bytes) as f64 * self.share) as usize;
+        let for_jitter = if base >= UNSTEADY_PATH { HEADROOM_BYTES } else { 0 };
+        let headroom = ((HEADROOM_BYTES + self.slack_bytes.max(for_jitter)) as f64 * self.share) as usize;
         (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
     }
 }

@@ -64,7 +64,7 @@ fn a_delay_that_the_least_budget_does_not_cure_is_put_down_to_distance() {
 
 /// Rule B2.
 #[test]
-fn a_delay_that_no_cut_removes_leaves_half_of_what_the_path_has_carried() {
+fn a_delay_that_no_cut_removes_leaves_what_the_path_has_carried() {
     let (base, delay) = (Duration::from_millis(2), Duration::from_millis(6));
     let (mut budget, mut now) = (Budget::new(&Config::default()), Time(0));
     let product = Rate::from_gbps(2.0).bytes_in(base);
@@ -75,7 +75,7 @@ fn a_delay_that_no_cut_removes_leaves_half_of_what_the_path_has_carried() {
         budget.on_data(budget.bytes().min(product), false);
         budget.on_answer(now, issued, base, delay);
     }
-    assert!((product * 4 / 10..product * 6 / 10).contains(&budget.bytes()), "{}", budget.bytes());
+    assert!((product * 9 / 10..product * 11 / 10).contains(&budget.bytes()), "{}", budget.bytes());
 }
 
 /// Rule B2.
