@@ -230,14 +230,13 @@ impl Budget {
         self.window = self.window.min(self.ceiling(base, delay));
     }
 
-    /// The least that delay alone may leave of the window.
-    /// The best bandwidth-delay product seen, at the least. A busy machine, or another protocol's queue, adds delay that
-    /// no cut removes.
+    /// The least that delay alone may leave of the window: the best bandwidth-delay product seen. A busy machine, or
+    /// another protocol's queue, adds delay that no cut removes.
     fn delay_floor(&self) -> usize {
         let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
         let harmless = self.stated_rate.or(self.best.0).map_or(0, |rate| rate.bytes_in(TARGET_DELAY));
         let harmless = (harmless.min(MAX_HARMLESS_BYTES) as f64 * self.share) as usize;
-        (best_product).max(harmless).max(MIN_PACKETS * self.packet_bytes)
+        best_product.max(harmless).max(MIN_PACKETS * self.packet_bytes)
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {
