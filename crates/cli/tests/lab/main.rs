@@ -4,6 +4,8 @@
 
 mod apart;
 mod commands;
+#[path = "../common/exit.rs"]
+mod exit;
 mod faults;
 mod processes;
 mod support;

@@ -1,10 +1,12 @@
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 use std::sync::LazyLock;
 
 use lanebreak_lab::Machine;
 use lanebreak_workload::{History, Host, MS, Outcome, Row, Topology, Workload};
 use tempfile::TempDir;
+
+pub use crate::exit::expect_exit;
 
 /// The command. While the tests hold the cores, no lab polls on them.
 pub fn lanebreak() -> Command {
@@ -61,14 +63,6 @@ impl Folders {
         command.arg("lab").arg(self.input()).arg("--out").arg(self.out());
         command
     }
-}
-
-#[track_caller]
-pub fn expect_exit(command: &mut Command, code: i32) -> String {
-    let Output { status, stdout, stderr } = command.output().unwrap();
-    let said = String::from_utf8([stdout, stderr].concat()).unwrap();
-    assert_eq!(status.code(), Some(code), "{said}");
-    said
 }
 
 /// Runs the lab, which must find every promise kept.

@@ -3,6 +3,8 @@
 mod copying;
 mod doctor;
 mod documents;
+#[path = "../common/exit.rs"]
+mod exit;
 mod faults;
 mod rack;
 mod relay;

@@ -2,12 +2,14 @@ use std::fs;
 use std::io::{BufRead, BufReader, Lines};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStderr, Command, ExitStatus, Output, Stdio};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Endpoint, KEY_FILE_VARIABLE, Key};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+
+pub use crate::exit::expect_exit;
 
 pub const LANEBREAK: &str = env!("CARGO_BIN_EXE_lanebreak");
 
@@ -100,15 +102,6 @@ impl Drop for Process {
         let _ = self.child.kill();
         self.wait();
     }
-}
-
-/// Returns all that it printed.
-#[track_caller]
-pub fn expect_exit(command: &mut Command, code: i32) -> String {
-    let Output { status, stdout, stderr } = command.output().unwrap();
-    let said = String::from_utf8([stdout, stderr].concat()).unwrap();
-    assert_eq!(status.code(), Some(code), "{said}");
-    said
 }
 
 #[track_caller]
