@@ -105,14 +105,16 @@ impl Receiver {
                 shared.report(message.identity.id, Report::Refused { retry_after });
             }
         }
-        let mut greatest = Urgency::Relaxed;
+        let (mut greatest, mut short_of_time) = (Urgency::Relaxed, false);
         for (key, urgency) in recent.into_iter().flat_map(|rate| plan.urgencies(rate)) {
             greatest = greatest.max(urgency);
+            short_of_time |= urgency != Urgency::Relaxed;
             if let Some(message) = self.messages.get_mut(key).filter(|message| message.urgency != urgency) {
                 message.urgency = urgency;
                 self.settle(key);
             }
         }
+        self.budget.set_short_of_time(short_of_time);
         self.evict_abandoned(now, shared);
         self.admission.leeway.on_plan(greatest, shared.counters.bulk_bytes_received);
         self.offer_memory();

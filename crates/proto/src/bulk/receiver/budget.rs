@@ -36,6 +36,8 @@ const LONG_PATH: Duration = Duration::from_millis(2);
 const TOLERATED_LOSS: f64 = 0.06;
 /// Loss alone does not slow a lane below this, or a bad link with a long round trip would carry next to nothing.
 const LOSS_FLOOR_GBPS: f64 = 0.1;
+/// Fewer marks or losses than this are no evidence of a queue.
+const NEGLIGIBLE_PART: f64 = 0.01;
 /// The weight of each round in the averages of marks and loss.
 const GAIN: f64 = 0.125;
 /// After this many rounds with no sign of congestion, growth turns from additive to multiplicative.
@@ -81,6 +83,8 @@ pub(super) struct Budget {
     measuring: (Time, usize),
     /// The highest rate and the least base round trip that were ever measured.
     best: (Option<Rate>, Duration),
+    /// Whether the latest plan found a message near its deadline, or likely to miss it.
+    short_of_time: bool,
     /// This lane's part of the endpoint's link.
     share: f64,
 }
@@ -108,6 +112,7 @@ impl Budget {
             rates: [None; 8],
             measuring: (Time(0), 0),
             best: (None, Duration::MAX),
+            short_of_time: false,
             share: 1.0,
         }
     }
@@ -157,6 +162,10 @@ impl Budget {
 
     pub fn set_share(&mut self, share: f64) {
         self.share = share;
+    }
+
+    pub fn set_short_of_time(&mut self, short_of_time: bool) {
+        self.short_of_time = short_of_time;
     }
 
     pub fn on_limited(&mut self) {
@@ -213,7 +222,9 @@ impl Budget {
         // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
         let is_vain = by_delay < 0.8 && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
-        let cut = by_marks.min(by_delay.max(floor as f64 / self.window as f64)).min(by_loss);
+        let owed = self.owed_to_deadlines();
+        self.doubling_until = self.doubling_until.max(owed);
+        let cut = by_marks.min(by_delay.max(floor.max(owed) as f64 / self.window as f64)).min(by_loss);
         if cut < 1.0 {
             self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);
             (self.doubling_until, self.calm_rounds) = (0, 0);
@@ -237,6 +248,15 @@ impl Budget {
         let harmless = self.stated_rate.or(self.best.0).map_or(0, |rate| rate.bytes_in(TARGET_DELAY));
         let harmless = (harmless.min(MAX_HARMLESS_BYTES) as f64 * self.share) as usize;
         best_product.max(harmless).max(MIN_PACKETS * self.packet_bytes)
+    }
+
+    /// A call that fails costs more than a queue. So while one is in danger, and neither marks nor loss bear the
+    /// delay out, it does not keep the window under the headroom.
+    fn owed_to_deadlines(&self) -> usize {
+        let applies = self.short_of_time && self.marked_part.max(self.lost_part) < NEGLIGIBLE_PART;
+        let rate = self.stated_rate.or(self.best.0).filter(|_| applies);
+        (rate.map_or(0, |rate| rate.bytes_in(MAX_TARGET_DELAY)).min(HEADROOM_BYTES) as f64 * self.share)
+            as usize
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {

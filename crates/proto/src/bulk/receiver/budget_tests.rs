@@ -87,3 +87,13 @@ fn hosts_that_wait_milliseconds_for_a_core_keep_more_than_a_trickle() {
     assert!(driver.rounds(5, false, Duration::from_millis(4)) >= 60_000);
     assert!(driver.rounds(200, true, Duration::ZERO) < 20_000, "marks still cut it further");
 }
+
+/// Rule B2.
+#[test]
+fn a_deadline_in_danger_outweighs_delay_but_not_marks() {
+    let (mut driver, delay) = (Driver::grown(Config::default()), Duration::from_millis(15));
+    assert!(driver.rounds(20, false, delay) < 100_000);
+    driver.0.set_short_of_time(true);
+    assert!(driver.rounds(3, false, delay) >= 250_000);
+    assert!(driver.rounds(100, true, delay) < 20_000);
+}
