@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use lanebreak_lab::{Machine, Options};
 
 use crate::interrupt;
-use crate::scenario::ScenarioArguments;
+use crate::scenario::{ScenarioArguments, conclude};
 use crate::transport::TransportName;
 
 #[derive(clap::Args)]
@@ -44,9 +44,7 @@ impl Arguments {
         };
         let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
         drop(machine);
-        let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
-        print!("{report}");
-        Ok(report.exit_code().into())
+        conclude(&dir, &workload, &history)
     }
 }
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use lanebreak_workload::read_events;
 
-use crate::scenario::ScaledScenario;
+use crate::scenario::{ScaledScenario, conclude};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,8 +27,6 @@ impl Arguments {
         let workload = self.scenario.load()?;
         let cuts = self.cuts.map(|path| read_events(&path, &workload)).transpose()?.unwrap_or_default();
         let history = lanebreak_lab::merge(&workload, self.scenario.seed, &self.records, &cuts)?;
-        let report = lanebreak_workload::conclude(&self.out, &workload, &history)?;
-        print!("{report}");
-        Ok(report.exit_code().into())
+        conclude(&self.out, &workload, &history)
     }
 }

@@ -1,10 +1,11 @@
-//! The arguments of every subcommand that runs a scenario.
+//! The arguments of every subcommand that runs a scenario, and how each of them ends.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::{fs, io};
 
 use anyhow::Context;
-use lanebreak_workload::{FileError, Workload};
+use lanebreak_workload::{FileError, History, Workload};
 
 #[derive(clap::Args)]
 pub struct ScenarioArguments {
@@ -62,6 +63,14 @@ impl ScaledScenario {
     pub fn load(&self) -> Result<Workload, FileError> {
         Workload::load(&self.scenario, self.seed, self.scale)
     }
+}
+
+/// Judges a run, writes its files to `dir`, and prints the summary.
+pub fn conclude(dir: &Path, workload: &Workload, history: &History) -> anyhow::Result<ExitCode> {
+    let report = lanebreak_workload::conclude(dir, workload, history)?;
+    eprintln!("Wrote {}", dir.join("report.html").display());
+    print!("{report}");
+    Ok(report.exit_code().into())
 }
 
 fn parse_scale(text: &str) -> anyhow::Result<f64> {

@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use lanebreak_sim::Options;
 use lanebreak_workload::FileError;
 
-use crate::scenario::ScenarioArguments;
+use crate::scenario::{ScenarioArguments, conclude};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,9 +55,6 @@ impl Arguments {
             line: None,
             problem: error.to_string(),
         })?;
-        let report = lanebreak_workload::conclude(&dir, &workload, &history)?;
-        eprintln!("Wrote {}", dir.join("report.html").display());
-        print!("{report}");
-        Ok(report.exit_code().into())
+        conclude(&dir, &workload, &history)
     }
 }
