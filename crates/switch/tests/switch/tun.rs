@@ -137,10 +137,10 @@ fn the_first_packet_after_a_switch_is_ready_gets_through() {
 }
 
 #[test]
-fn a_host_learns_the_mtu_from_its_port() {
+fn a_host_learns_the_mtu_from_its_port_and_no_speed() {
     let Some(network) = start(Fabric { mtu: 9000, ..fast_fabric() }, 1) else { return };
     let link =
         network.on_host(0, || lanebreak_udp::link_toward(network.plan.peer_address(0, 1).ip())).unwrap();
-    // Every TUN device claims this speed, whatever the port's rate.
-    assert_eq!((link.mtu, link.bits_per_second), (9000, Some(10_000_000_000)));
+    // Every TUN device claims 10 Gbit/s, whatever the port's rate, so that must not be believed.
+    assert_eq!((link.mtu, link.bits_per_second), (9000, None));
 }
