@@ -27,7 +27,7 @@ DOCTORINGS = {
     rules.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
     rules.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
     rules.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
-    rules.messages_move: lambda gap: setattr(gap, "began", gap.t - 0.501),
+    rules.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
     rules.overload_is_refused_early: lambda call: with_end(call, outcome="unknown"),
     rules.objects_are_whole: lambda call: with_end(call, digest="other"),
     rules.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
@@ -48,15 +48,22 @@ def catches_doctoring(record, rule, verdicts):
     return caught
 
 
+def reason(call):
+    """The name of its error, without the outcome around it or the details inside."""
+    return re.sub(r" ?[{(].*", "", re.sub(r"^\w+\(|\)$", "", call.end.reason or "")) if call.end else ""
+
+
 def describe(record):
-    reason = lambda call: re.sub(r" ?[{(].*", "", re.sub(r"^\w+\(|\)$", "", call.end.reason or "")) if call.end else ""
+    def is_clear(gap):
+        return all(fault.action == "flood" for fault in record.outages_of(gap.hosts, gap.began, gap.t))
+
     print("  sent:", dict(Counter(call.kind for call in record.calls)))
     print("  outcomes:", dict(Counter(f"{call.outcome} {reason(call)}".strip() for call in record.calls)))
     print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
     print("  relay:", record.events["relayed"][0].counts)
     print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
     lengths = {
-        "gap": [gap.t - gap.began for gap, _ in rules.messages_move(record)],
+        "gap": [gap.t - gap.began for gap, _ in rules.messages_move(record) if is_clear(gap)],
         "drain": [fault.held - fault.began for fault in record.outages if fault.action == "drain"],
         "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
     }

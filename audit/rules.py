@@ -133,9 +133,11 @@ def no_needless_errors(record):
 
 def messages_move(record):
     for gap in record.events["gap"]:
-        hosts = [getattr(gap, "from"), gap.to]
-        if not any(fault.action != "flood" for fault in record.outages_of(hosts, gap.began - 0.05, gap.t)):
-            yield gap, overdue(record, [*hosts, BYSTANDER], gap.began + 0.5, gap.t, "its next byte was")
+        hosts = gap.hosts = [getattr(gap, "from"), gap.to]
+        outages = [fault for fault in record.outages_of(hosts, gap.began, gap.t) if fault.action != "flood"]
+        since = max([gap.began] + [fault.t for fault in outages])
+        if since < gap.t:
+            yield gap, overdue(record, [*hosts, BYSTANDER], since + 0.5, gap.t, "its next byte was")
 
 
 def overload_is_refused_early(record):
