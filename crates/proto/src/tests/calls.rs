@@ -66,6 +66,27 @@ fn a_handler_that_never_answers_is_cancelled_and_its_call_ends_unknown() {
 
 /// Rule R4.
 #[test]
+fn a_handler_is_cancelled_at_its_deadline_even_if_its_caller_has_died() {
+    for timeout in [70 * MS, 1_100 * MS] {
+        let mut network = warm(2);
+        network.start(0, NewCall { timeout, ..network.new_call(1, HOLD, payload(10)) });
+        network.run(MS);
+        network.hosts[0].frozen = true;
+        network.run(timeout + 25 * MS);
+        assert_eq!(network.cancelled.len(), 1);
+    }
+}
+
+#[test]
+fn a_request_that_is_still_being_sent_at_its_deadline_ends_not_executed() {
+    let mut network = warm(2);
+    let (call, _) =
+        network.start(0, NewCall { timeout: 20 * MS, ..network.new_call(1, ECHO, payload(30_000_000)) });
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Expired)));
+    network.assert_nothing_is_left();
+}
+
+#[test]
 fn a_slow_answer_that_is_lost_is_fetched_within_round_trips() {
     let mut network = warm(2);
     let call = network.call(0, 1, HOLD, payload(10));

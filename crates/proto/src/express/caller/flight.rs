@@ -20,6 +20,9 @@ use crate::wire::{Dropped, Sealed, SessionHeader};
 /// Sending a head this small again costs no more than asking whether it arrived, and saves a round trip.
 const RESEND_UNASKED_BYTES: usize = 512;
 
+/// How long before its deadline an unfinished request is withdrawn, at most.
+const MAX_LAST_CHANCE: Duration = Duration::from_millis(12);
+
 type Ending = Result<Bytes, Failure>;
 
 pub(super) struct Flight {
@@ -239,6 +242,13 @@ impl Flight {
         Ok(None)
     }
 
+    /// When to withdraw a request that is still being sent. It can hardly succeed by then, and the server's verdict
+    /// lets it end "not executed" rather than in doubt (rule D1).
+    fn last_chance(&self) -> Time {
+        let margin = ((self.deadline - self.sent_at) / 128).min(MAX_LAST_CHANCE);
+        if self.sending && self.cancelled.is_none() { self.deadline - margin } else { Time::NEVER }
+    }
+
     /// Whether nothing is expected for a while, so that silence does not suggest loss.
     fn is_patient(&self) -> bool {
         matches!(self.reply, Reply::Working | Reply::InBulk { .. })
@@ -376,6 +386,10 @@ impl<T> Caller<T> {
         if let Stage::Sent(flight) = &mut self.calls[handle].stage
             && let Some(session) = self.sessions.get_mut(&flight.session)
         {
+            if now >= flight.last_chance() {
+                (flight.cancelled, flight.probes) = (Some(Refusal::Expired), 0);
+                flight.stop_sending(session, shared);
+            }
             let is_first_cancel = flight.cancelled.is_some() && flight.probes == 0;
             let waited = self.patience.before_probe(session.rtt, flight.probes);
             if is_first_cancel || flight.is_patient() || session.news.allow_probe(now, flight.seq, waited) {
@@ -396,7 +410,7 @@ impl<T> Caller<T> {
             && let Some(session) = self.sessions.get(&flight.session)
         {
             let in_bulk = flight.sending || matches!(flight.reply, Reply::InBulk { .. });
-            at = at.min(match flight.is_patient() {
+            at = at.min(flight.last_chance()).min(match flight.is_patient() {
                 true if in_bulk => Patience::while_in_bulk(now, flight.session),
                 true => now + self.patience.while_working(session.rtt, now - flight.sent_at),
                 false => now + self.patience.before_probe(session.rtt, flight.probes),

@@ -28,6 +28,8 @@ use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, kind};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// Sooner if a handler's time runs out, since a dead caller cannot cancel it. But no more often than this.
+const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session gives up its spare memory after this long.
 const REST_AFTER: Duration = Duration::from_secs(2);
 /// It is no longer vouched for after this long, so that no call is sent to it just as it is forgotten.
@@ -168,6 +170,7 @@ impl Server {
         while let Some((mut frame, data)) = Frame::read(&mut body)? {
             if let Says::Request { time_left, .. } = &mut frame.says {
                 *time_left = time_left.saturating_sub(waited);
+                self.timers.advance(id, &mut session.due, now + MIN_SWEEP_GAP.max(*time_left));
             }
             if let Err(dropped) = session.handle_frame(frame, data, &mut turn) {
                 dropped.count(&mut turn.shared.counters);
@@ -242,7 +245,7 @@ impl Server {
         }
         session.sweep(now, &mut Turn { now, shared, common: &mut self.common });
         let at = if now < session.heard_at + REST_AFTER {
-            now + SWEEP_EVERY
+            session.first_running_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
         } else {
             // Every deadline has passed, so the sweep has left nothing.
             session.rest();

@@ -322,6 +322,12 @@ impl Session {
         self.calls = calls;
     }
 
+    /// The first deadline among the calls that have a handler, or may get one.
+    pub fn first_running_deadline(&self) -> Time {
+        let unfinished = self.calls.iter().filter(|call| call.stage.tally().unfinished > 0);
+        unfinished.map(|call| call.deadline).min().unwrap_or(Time::NEVER)
+    }
+
     /// Frees calls that have ended at the caller.
     fn release<T>(&mut self, numbers: Range<Seq>, turn: &mut Turn<'_, T>) {
         let mut calls = std::mem::take(&mut self.calls);
