@@ -23,6 +23,8 @@ use crate::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refus
 /// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
 const PING_AFTER: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
+/// A peer that has just restarted may be bound a moment before it is given its store.
+const STORE_GRACE: Duration = Duration::from_millis(500);
 /// How long to wait when the peer gives no hint.
 pub(super) const PAUSE: Duration = Duration::from_millis(50);
 /// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
@@ -45,6 +47,8 @@ pub(super) struct Link<'a> {
     waker: Waker,
     heard_at: Instant,
     ping: Option<Call>,
+    /// Since when the peer has been saying that it serves no objects.
+    storeless_since: Option<Instant>,
 }
 
 impl<'a> Link<'a> {
@@ -61,7 +65,16 @@ impl<'a> Link<'a> {
         }
         let peer = endpoint.resolve(peer).map_err(TransferError::Call)?[0];
         let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::wait::waker());
-        Ok(Self { endpoint, peer, name, controls, waker, heard_at: Instant::now(), ping: None })
+        Ok(Self {
+            endpoint,
+            peer,
+            name,
+            controls,
+            waker,
+            heard_at: Instant::now(),
+            ping: None,
+            storeless_since: None,
+        })
     }
 
     /// Repeats `attempt` while its ticket goes stale.
@@ -183,12 +196,17 @@ impl<'a> Link<'a> {
                 | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
                 Failure::Executed(Fault::Handler(text)) => self.objection(Objection::parse(text))?,
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
+                    if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
+                        self.heard();
+                        return Ok(Reply::Later(PAUSE));
+                    }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there".into()));
                 }
                 _ => return Err(TransferError::Call(error).into()),
             },
         };
         self.heard();
+        self.storeless_since = None;
         Ok(reply)
     }
 
