@@ -13,7 +13,7 @@ const BUSY_BULK_GBPS: f64 = 2.0;
 const BUSY_BULK_SHARE: f64 = 0.2;
 /// A switch gets another express thread for each so many calls a second, and another bulk thread likewise.
 const CALLS_A_SWITCH_THREAD: f64 = 10_000.0;
-const GBPS_A_SWITCH_THREAD: f64 = 8.0;
+const GBPS_A_SWITCH_THREAD: f64 = 3.0;
 /// The same for traffic that is costly to relay.
 const COSTLY_GBPS_A_SWITCH_THREAD: f64 = 1.0;
 

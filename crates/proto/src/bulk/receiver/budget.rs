@@ -12,10 +12,7 @@ use crate::units::{Rate, Time};
 
 /// The queue that keeps the link full while a thread is late. A quarter of a 1 MB port.
 const HEADROOM_BYTES: usize = 256_000;
-/// Slow or unsteady hosts hold much of that themselves. So the budget may grow by this much more, for as long as
-/// the standing delay is under `SLACK_BELOW`.
-const SLACK_BYTES: usize = 200_000;
-const SLACK_BELOW: Duration = Duration::from_micros(170);
+
 /// A socket this large is no limit. It need only hold the queue, not all that is on its way along a long path.
 const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 96_000;
@@ -70,8 +67,7 @@ pub(super) struct Budget {
     /// Below this the window doubles each round.
     doubling_until: usize,
     calm_rounds: u32,
-    /// How much of `SLACK_BYTES` is in use.
-    slack_bytes: usize,
+
     vain_rounds: u32,
     marked_part: f64,
     lost_part: f64,
@@ -103,7 +99,7 @@ impl Budget {
             window: FIRST_BYTES,
             doubling_until: usize::MAX,
             calm_rounds: 0,
-            slack_bytes: 0,
+
             vain_rounds: 0,
             marked_part: 1.0,
             lost_part: 0.0,
@@ -127,6 +123,12 @@ impl Budget {
         self.bytes() - (self.bytes() / 4).min(HEADROOM_BYTES / 3)
     }
 
+    /// The most for one of a crowd of senders with long messages. Which of them is first hardly matters, and with
+    /// several at work no one thread, core or path has to keep the link full.
+    pub fn crowd_member_bytes(&self) -> usize {
+        self.bytes() / 2
+    }
+
     /// The most for one grant: small enough that several are always under way.
     pub fn grant_bytes(&self) -> usize {
         (self.bytes() / 4).clamp(self.packet_bytes, 63_000)
@@ -148,7 +150,7 @@ impl Budget {
 
     /// The rate at which to hand out a budget too large for the port to take in one lump.
     pub fn pace(&self) -> Option<(Rate, Duration)> {
-        let is_large = self.bytes() > 2 * HEADROOM_BYTES + SLACK_BYTES / 2;
+        let is_large = self.bytes() > 2 * HEADROOM_BYTES + HEADROOM_BYTES / 3;
         let base = self.base_rtt.filter(|&base| base >= LONG_PATH || is_large)?;
         let rate = Rate::of(self.bytes(), base).times(1.1);
         Some((rate, rate.time_for(if base >= LONG_PATH { HEADROOM_BYTES / 4 } else { HEADROOM_BYTES })))
@@ -232,12 +234,6 @@ impl Budget {
             self.calm_rounds += 1;
             self.window += self.growth(delay < target / 4);
         }
-        let step = 2 * self.packet_bytes;
-        if delay >= SLACK_BELOW {
-            self.slack_bytes = self.slack_bytes.saturating_sub(step / 4);
-        } else if round.limited && self.window >= self.ceiling(base, delay) {
-            self.slack_bytes = (self.slack_bytes + step).min(SLACK_BYTES);
-        }
         self.window = self.window.min(self.ceiling(base, delay));
     }
 
@@ -277,7 +273,7 @@ impl Budget {
         let untried = self.stated_rate.is_none() && delay < base / 16;
         let more = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
         let for_jitter = if base >= UNSTEADY_PATH { HEADROOM_BYTES } else { 0 };
-        let headroom = ((HEADROOM_BYTES + self.slack_bytes.max(for_jitter)) as f64 * self.share) as usize;
+        let headroom = ((HEADROOM_BYTES + for_jitter) as f64 * self.share) as usize;
         (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
     }
 }

@@ -25,6 +25,10 @@ const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
 const TRY_SHUT_EVERY: Duration = Duration::from_millis(4);
 
+/// So many senders are a crowd, if their messages are this long.
+const CROWD: usize = 8;
+const SHARD_BYTES: usize = 2_000_000;
+
 impl Receiver {
     pub fn grant(&mut self, now: Time, shared: &mut Shared) {
         self.settle_all();
@@ -52,11 +56,16 @@ impl Receiver {
         let (patience, priority) = (self.patience(key), self.level_for(key));
         let budget_bytes =
             (self.budget.bytes() as f64 * self.demand().deference(shared.siblings.inbound)) as usize;
+        let sender_bytes = if self.is_one_of_a_crowd(key) {
+            self.budget.crowd_member_bytes()
+        } else {
+            self.budget.sender_bytes()
+        };
         let message = &mut self.messages[key];
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return false };
         let chunk_bytes = message.identity.layout.chunk_bytes;
         // Marks cut the budget and the path's part of it both, and one chunk a round trip would be a trickle.
-        let full_window = path.window(self.budget.sender_bytes()).max(2 * chunk_bytes);
+        let full_window = path.window(sender_bytes).max(2 * chunk_bytes);
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
         let window = if path.heard_at < self.doubt_at { 0 } else { full_window };
@@ -119,6 +128,14 @@ impl Receiver {
             .leader()
             .filter(|leader| leader.urgency >= Urgency::Pressed && leader.rank() < message.rank());
         pressed.map_or(Priority::TOP, Inbound::priority).min(message.priority())
+    }
+
+    /// Whether a message is a shard among many like it, from as many senders (rule B3).
+    fn is_one_of_a_crowd(&self, key: InboundKey) -> bool {
+        let length = self.messages[key].identity.layout.length;
+        length >= SHARD_BYTES
+            && self.candidates.len() >= CROWD
+            && self.total.remaining_bytes >= CROWD * length
     }
 
     /// Lets the messages that were waiting for memory try again.
