@@ -1,7 +1,7 @@
 //! `lanebreak._native`: the half of the Python package that touches the library. `../lanebreak` is the other.
 //!
-//! No lane or worker ever takes the GIL. They see Python's memory only as [`loan`]s, and reach Python only by
-//! waking an [`operation`], filling an [`inbox`] or ringing a [`bell`].
+//! No lane or worker ever takes the GIL. They see Python's memory only as `loan`s, and reach Python only by
+//! waking an `operation`, filling an `inbox` or ringing a `bell`.
 
 #![cfg(feature = "extension")]
 
