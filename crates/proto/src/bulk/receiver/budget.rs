@@ -41,6 +41,8 @@ const GAIN: f64 = 0.125;
 const CALM_ROUNDS: u32 = 8;
 /// How many rounds under the least budget give any queue of ours the time to drain.
 const VAIN_ROUNDS: u32 = 32;
+/// A shorter delay may be the neighbours' least budgets, in a 1 MB port at 10 Gbit/s, and is not taken for distance.
+const FULL_PORT_DELAY: Duration = Duration::from_millis(1);
 /// The shortest time over which a delivery rate is measured.
 const RATE_SPAN: Duration = Duration::from_millis(1);
 
@@ -222,7 +224,7 @@ impl Budget {
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
         let floor = self.delay_floor();
         // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
-        let is_vain = by_delay < 0.8 && self.window <= floor + 2 * self.packet_bytes;
+        let is_vain = by_delay < 0.8 && delay > FULL_PORT_DELAY && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
         let owed = self.owed_to_deadlines();
         self.doubling_until = self.doubling_until.max(owed);
