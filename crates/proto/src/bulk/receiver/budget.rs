@@ -224,7 +224,8 @@ impl Budget {
             if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
         let floor = self.delay_floor();
         // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
-        let is_vain = by_delay < 0.8 && delay > FULL_PORT_DELAY && self.window <= floor + 2 * self.packet_bytes;
+        let is_vain =
+            by_delay < 0.8 && delay > FULL_PORT_DELAY && self.window <= floor + 2 * self.packet_bytes;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
         let owed = self.owed_to_deadlines();
         self.doubling_until = self.doubling_until.max(owed);
