@@ -25,6 +25,8 @@ const OVERLOAD_LINGERS: Duration = Duration::from_millis(100);
 const OVERLOAD_MARGIN: Duration = Duration::from_millis(25);
 /// A message whose sender has been silent for this long gives up its buffer to one that waits for memory.
 const ABANDONED_AFTER: Duration = Duration::from_millis(500);
+/// Or for this long once it is twice that old, or a packet now and then would keep the buffer to the end.
+const OLD_ABANDONED_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -127,7 +129,9 @@ impl Receiver {
         }
         let abandoned = self.messages.iter().find(|(_, message)| {
             let holds_memory = matches!(message.storage, Storage::Reserved(..));
-            holds_memory && message.strikes > 0 && now >= message.progress_at + ABANDONED_AFTER
+            let is_old = now >= message.identity.began + ABANDONED_AFTER * 2;
+            let silence = if is_old { OLD_ABANDONED_AFTER } else { ABANDONED_AFTER };
+            holds_memory && message.strikes > 0 && now >= message.progress_at + silence
         });
         if let Some(message) = abandoned.map(|(key, _)| key).and_then(|key| self.remove(now, key, shared)) {
             shared.counters.messages_shed += 1;
