@@ -19,8 +19,9 @@ pub struct Arguments {
     #[arg(long)]
     tun: bool,
     /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
-    lane_threads: u8,
+    /// [default: one for each 12.5 Gbit/s of the link, up to 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
+    lane_threads: Option<u8>,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll
     #[arg(long)]
     sleeping_hosts: bool,
@@ -37,7 +38,9 @@ impl Arguments {
         let usual = self.scenario.lab_options(self.transport);
         let options = Options {
             tun: usual.tun || self.tun,
-            lane_threads: self.lane_threads.into(),
+            lane_threads: self
+                .lane_threads
+                .map_or_else(|| lane_threads_for(workload.topology.link_gbps), usize::from),
             sleeping_hosts: self.sleeping_hosts,
             pcap_folder: self.pcap.then(|| dir.clone()),
             ..usual
@@ -46,6 +49,11 @@ impl Arguments {
         drop(machine);
         conclude(&dir, &workload, &history)
     }
+}
+
+/// As a service would choose: one thread receives about half of a 25 Gbit/s link.
+fn lane_threads_for(link_gbps: f64) -> usize {
+    ((link_gbps / 12.5).ceil() as usize).clamp(1, 3)
 }
 
 impl ScenarioArguments {
