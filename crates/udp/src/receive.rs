@@ -99,6 +99,11 @@ impl Inbox {
         }
     }
 
+    /// Takes the page faults now, rather than when the slots first fill.
+    pub fn touch(&mut self) {
+        self.bytes.fill(1);
+    }
+
     /// Whether the last receive took all that the socket had.
     pub fn emptied_socket(&self) -> bool {
         self.filled < self.asked

@@ -8,6 +8,7 @@ use lanebreak_proto::{Bulk, Config, Load, Time, Transmit};
 use lanebreak_udp::{Ecn, Inbox, Socket};
 
 use super::staleness::Staleness;
+use super::warmth::warm;
 use super::wire::Wire;
 use super::{Command, Lanes, Shard};
 use crate::memory::Pool;
@@ -45,6 +46,7 @@ impl BulkLane {
         let lanes = self.lanes.clone();
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        let _warmth = warm(lanes.settings.bulk_polling, &mut inbox);
         let mut staleness = Staleness::new(clock.now());
         while !shard.bulk.is_closed() {
             let began = clock.now();

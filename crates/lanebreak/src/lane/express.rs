@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::hellos::Hellos;
 use super::staleness::Staleness;
+use super::warmth::warm;
 use super::wire::Wire;
 use super::{Lanes, Shard};
 use crate::metrics::Meter;
@@ -81,6 +82,7 @@ impl ExpressLane {
         let lanes = self.lanes.clone();
         let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
+        let _warmth = warm(lanes.settings.express_polling, &mut inbox);
         let mut staleness = Staleness::new(clock.now());
         let (mut hellos, mut express_busy) = (Hellos::default(), Duration::ZERO);
         while !shard.express.is_closed() {
@@ -165,7 +167,7 @@ impl ExpressLane {
                 self.start(ending, |express, ending| express.connect(now, peer, ending))
             }
             Command::Step(calls) => {
-                warm(&calls);
+                read_ahead(&calls);
                 calls.into_iter().for_each(|call| self.obey(now, call));
             }
             Command::Cancel(slot) => {
@@ -275,7 +277,7 @@ impl ExpressLane {
 }
 
 /// Reads the short requests of a step once. Their cache misses then overlap, instead of stalling each seal in turn.
-fn warm(calls: &[Command]) {
+fn read_ahead(calls: &[Command]) {
     const LINE_BYTES: usize = 64;
     const MOST_BYTES: usize = 2_048;
     let bodies = calls

@@ -21,6 +21,9 @@ const FRAME_STRIDE: usize = MAX_FRAME_BYTES + 256;
 /// The longest that a packet which has left its last port waits for the rest of its batch.
 const HOLD_NS: u64 = 25_000;
 
+const TOUCHED_FRAMES: FlightId = 128;
+const TOUCHED_BYTES: usize = 4_096;
+
 type FlightId = u16;
 
 /// Stands for one packet inside the model.
@@ -65,6 +68,11 @@ impl Flights {
     pub(super) fn new() -> io::Result<Self> {
         let frames = MmapOptions::new().len(MAX_FLIGHTS * FRAME_STRIDE).no_reserve_swap().map_anon()?;
         Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: VecDeque::new() })
+    }
+
+    /// Takes the page faults of the first frames now, so that a burst of short packets does not wait for them.
+    pub(super) fn touch(&mut self) {
+        (0..TOUCHED_FRAMES).for_each(|id| frame(&mut self.frames, id)[..TOUCHED_BYTES].fill(1));
     }
 
     /// The frame that the next flight will have, unless all are in use.

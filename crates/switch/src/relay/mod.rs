@@ -80,6 +80,9 @@ impl<'a, M: Medium> Relay<'a, M> {
     /// A turn reads one batch and sends one run at most. So the model is never left for long, and an express
     /// thread that comes to a port finds little of the bulk threads' arithmetic undone.
     pub(crate) fn run(&mut self, stop: &AtomicBool, doorbell: &Doorbell) -> io::Result<()> {
+        if self.waiting == Waiting::Poll {
+            self.flights.touch();
+        }
         while !stop.load(Relaxed) {
             let read = self.read()?;
             let now_ns = now_ns();
