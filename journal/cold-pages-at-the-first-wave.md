@@ -27,7 +27,8 @@ A lane that sleeps does neither, so an ordinary endpoint costs what it did.
 |---|---|
 | `incast` before (ffd45d0) | 11,878; 648; 119 |
 | `incast-pull` before | 3,436; 619; 19,666 |
-AFTER
+| `incast` after (b772d35) | 179; 260; 603 |
+| `incast-pull` after | 451; 664; 548 |
 
 ## What is left
 

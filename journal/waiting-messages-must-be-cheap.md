@@ -27,7 +27,7 @@ repeated within 20 ms. That cost system calls, not bytes. Once a switch's thread
 | `overload`, shards that finished | 26 | 31 |
 | longest stall | 33 to 36 ms | 56 to 70 ms |
 
-The price is the last row. The aim is 100 ms.
+The price is the last row. The aim is 100 ms. The test that pins the nudges' interval had its limit raised with it, from 40 to 60 ms.
 
 ## What it taught
 
