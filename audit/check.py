@@ -27,21 +27,31 @@ DOCTORINGS = {
     rules.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
     rules.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
     rules.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
+    rules.no_needless_misses: lambda call: with_end(call, outcome="miss"),
+    rules.restarts_are_ridden_out: lambda call: with_end(call, outcome="failed"),
     rules.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
-    rules.overload_is_refused_early: lambda call: with_end(call, outcome="unknown"),
+    rules.overload_is_refused: lambda call: with_end(call, outcome="unknown"),
+    rules.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
     rules.objects_are_whole: lambda call: with_end(call, digest="other"),
     rules.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
     rules.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
+    rules.drains_end: lambda fault: setattr(fault, "held", fault.began + 2.5),
 }
+# A long wait that runs into the outages, which must not excuse it.
+SECOND_DOCTORINGS = {rules.messages_move: lambda gap: vars(gap).update(began=0, t=gap.t + 60)}
 
 
 def catches_doctoring(record, rule, verdicts):
     kept = [subject for subject, complaint in verdicts if not complaint and subject.action != "flood"]
     if not kept:
         return None
-    subject = kept[0]
+    doctorings = [table[rule] for table in (DOCTORINGS, SECOND_DOCTORINGS) if rule in table]
+    return all(catches(record, rule, kept[0], doctor) for doctor in doctorings)
+
+
+def catches(record, rule, subject, doctor):
     original = copy.copy(vars(subject))
-    DOCTORINGS[rule](subject)
+    doctor(subject)
     caught = any(complaint for judged, complaint in rule(record) if judged is subject)
     vars(subject).clear()
     vars(subject).update(original)
@@ -62,6 +72,8 @@ def describe(record):
     print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
     print("  relay:", record.events["relayed"][0].counts)
     print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
+    long_calls = [call for call in rules.should_succeed(record) if rules.is_long_on_a_bad_link(record, call)]
+    print("  long calls on bad links, not judged:", dict(Counter(map(rules.unplanned_error, long_calls))))
     lengths = {
         "gap": [gap.t - gap.began for gap, _ in rules.messages_move(record) if is_clear(gap)],
         "drain": [fault.held - fault.began for fault in record.outages if fault.action == "drain"],

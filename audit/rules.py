@@ -4,12 +4,16 @@ A time limit is never widened. A miss that the kernel's count of waiting for a p
 is reported apart.
 """
 
+import signal
 from collections import defaultdict
 
 from cluster import BYSTANDER
 
 LIMIT = 2.0
 SLACK = 0.05  # A call gives up this long before the limit.
+DRAIN = 2.2  # "About two seconds", to the exit of the process.
+EARLY = 1.0  # The documents give no figure. A later refusal has used up most of the call's time.
+QUICK_RESTART = 1.4  # "Within about 1.5 s".
 SHORT = 8192
 CALLS = ("call", "step", "one-way")
 HANDLED = (*CALLS, "grpc")
@@ -42,6 +46,8 @@ def whole_requests(record):
         # A gRPC handler starts before it has read its stream.
         for got in [event for event in (*call.runs, call.read) if event and event.digest is not None]:
             yield call, "the handler got other bytes" if got.digest != call.digest else None
+        if call.cut_short:
+            yield call, None if call.cut_short.is_prefix else "the handler got other messages before the reset"
 
 
 def whole_responses(record):
@@ -66,7 +72,7 @@ def executed_is_true(record):
     for call in record.calls:
         if call.outcome in ("ok", "executed") and call.kind in HANDLED:
             # A handler can have started, and be killed before its first write.
-            killed = not call.runs and record.outages_of([call.peer], call.t, call.end.t + 0.1, GONE)
+            killed = not call.runs and record.outages_of([call.peer], call.t, call.end.t + 0.1, ["kill"])
             yield call, None if call.runs or killed else "it never ran"
 
 
@@ -101,11 +107,13 @@ def handlers_are_stopped(record):
             if not record.outages_of([call.peer], began, began + 3, ["kill", "pause", "drain"]):
                 cancelled = call.cancel and not record.outages_of(hosts, call.t, began + LIMIT)
                 due = max(began, call.cancel.t) + 0.5 if cancelled else began + LIMIT
+                if call.timeout:
+                    due = min(due, began + call.timeout.seconds + SLACK)
                 yield call, overdue(record, hosts, due, (call.stopped or record.finish).t, "stopped")
 
 
 def is_excused(record, call):
-    """Whether a fault could have kept the call from its response."""
+    """Whether an outage could have kept the call from its response."""
     hosts, ended, is_short = [call.host, call.peer], call.end.t, call.bytes <= SHORT and call.kind in CALLS
     for fault in record.outages_of(hosts, call.t - 3, ended):
         if fault.action == "drain" and call.runs and call.runs[0].t < fault.began and fault.host != call.host:
@@ -120,33 +128,83 @@ def is_excused(record, call):
             over = fault.t - 1 if is_short else fault.t + 0.05
         if over >= call.t:
             return True
-    return call.bytes > 1_000_000 and call.kind in CALLS and record.has_weather(hosts, call.t, ended)
+    return False
+
+
+def is_long_on_a_bad_link(record, call):
+    is_long = call.bytes > 1_000_000 and call.kind in CALLS
+    return is_long and record.has_weather([call.host, call.peer], call.t, call.end.t)
+
+
+def should_succeed(record):
+    patient = (call for call in record.calls if call.end and not call.impatient and call.behaviour != "hang")
+    return (call for call in patient if not is_excused(record, call))
+
+
+def unplanned_error(call):
+    fails = call.behaviour in ("fail", "panic") and call.kind != "one-way"
+    right = call.outcome in (["executed"] if fails else ["ok", "miss"])
+    return None if right else f"{call.end.reason} after {call.end.t - call.t:.3f} s"
 
 
 def no_needless_errors(record):
+    for call in should_succeed(record):
+        if not is_long_on_a_bad_link(record, call):
+            yield call, unplanned_error(call)
+
+
+def no_needless_misses(record):
+    """The cache has room for every key, so only a server's end can lose a value."""
+    stores = defaultdict(list)
     for call in record.calls:
-        if call.end and not call.impatient and call.behaviour != "hang" and not is_excused(record, call):
-            fails = call.behaviour in ("fail", "panic") and call.kind != "one-way"
-            right = call.outcome in (["executed"] if fails else ["ok", "miss"])
-            yield call, None if right else f"{call.end.reason} after {call.end.t - call.t:.3f} s"
+        if call.kind == "store" and call.outcome == "ok":
+            stores[call.name].append(call)
+    for load in (call for call in should_succeed(record) if call.kind == "load"):
+        stored = [store.t for store in stores[load.name] if store.end.t < load.t]
+        if stored and not record.outages_of([None], stored[-1], load.end.t, GONE):
+            yield load, None if load.outcome == "ok" else "a stored value was missed"
+
+
+def restarts_are_ridden_out(record):
+    for call in record.calls:
+        if call.kind in ("push", "pull") and call.end and not call.impatient:
+            match record.outages_of([call.host, call.peer], call.t, call.end.t):
+                case [fault] if fault.action == "kill" and fault.host != call.host:
+                    if fault.t - fault.began < QUICK_RESTART:
+                        yield call, unplanned_error(call)
 
 
 def messages_move(record):
     for gap in record.events["gap"]:
         hosts = gap.hosts = [getattr(gap, "from"), gap.to]
         outages = [fault for fault in record.outages_of(hosts, gap.began, gap.t) if fault.action != "flood"]
-        since = max([gap.began] + [fault.t for fault in outages])
-        if since < gap.t:
-            yield gap, overdue(record, [*hosts, BYSTANDER], since + 0.5, gap.t, "its next byte was")
+        for since, until in stretches_between(outages, gap.began, gap.t):
+            yield gap, overdue(record, [*hosts, BYSTANDER], since + 0.5, until, "its next byte was")
 
 
-def overload_is_refused_early(record):
-    """Of each flood some calls finish, and the rest are told in time that they may be sent again."""
+def stretches_between(outages, since, until):
+    for fault in sorted(outages, key=lambda fault: fault.began):
+        if since < fault.began:
+            yield since, fault.began
+        since = max(since, fault.t)
+    if since < until:
+        yield since, until
+
+
+def overload_is_refused(record):
+    """Of each flood some calls finish, and the rest are told that they may be sent again."""
     for flood in (fault for fault in record.outages if fault.action == "flood"):
         calls = [call for call in record.calls if flood.began <= call.t < flood.t]
         yield flood, None if any(call.outcome == "ok" for call in calls) else "nothing finished"
         for call in calls:
             yield call, None if call.outcome in ("ok", "not_executed") else f"{call.end and call.end.reason}"
+
+
+def refusals_come_early(record):
+    for call in record.calls:
+        if call.outcome == "not_executed" and record.outages_of([call.peer], call.t, call.t, ["flood"]):
+            waited = call.end.t - call.t
+            yield call, None if waited <= EARLY else f"{call.end.reason} after {waited:.3f} s"
 
 
 def objects_are_whole(record):
@@ -170,8 +228,17 @@ def buffers_are_let_go(record):
 def processes_survive_and_drain(record):
     yield record.finish, "a process died by itself" if record.finish.died else None
     for fault in record.outages:
-        if fault.action == "drain":
-            yield fault, None if fault.status == 0 else f"exit status {fault.status}"
+        if fault.action in GONE:
+            expected = 0 if fault.action == "drain" else -signal.SIGKILL
+            yield fault, None if fault.status == expected else f"exit status {fault.status}"
+
+
+def drains_end(record):
+    """But for a proxy's, which lasts as long as its gRPC calls do."""
+    if not any(call.kind == "grpc" for call in record.calls):
+        for fault in record.outages:
+            if fault.action == "drain":
+                yield fault, overdue(record, [fault.host], fault.began + DRAIN, fault.held, "exited")
 
 
 RULES = [
@@ -184,9 +251,13 @@ RULES = [
     silence_is_noticed,
     handlers_are_stopped,
     no_needless_errors,
+    no_needless_misses,
+    restarts_are_ridden_out,
     messages_move,
-    overload_is_refused_early,
+    overload_is_refused,
+    refusals_come_early,
     objects_are_whole,
     buffers_are_let_go,
     processes_survive_and_drain,
+    drains_end,
 ]

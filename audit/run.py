@@ -7,14 +7,14 @@ import sys
 from pathlib import Path
 
 import check
-from cluster import CLIENTS, LAYERS, PYTHON, ROOT, Cluster
+from cluster import CLI, CLIENTS, LAYERS, PYTHON, ROOT, Cluster
 
 
 def prepare(layers):
     subprocess.run("cargo build --release -p lanebreak-audit -p lanebreak-cli".split(), cwd=ROOT, check=True)
     if set(layers) - {"rust", "overload"}:
         subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
-        subprocess.run([ROOT / "target/audit-venv/bin/pip", "install", "--quiet", ROOT, "grpcio"], check=True)
+        subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", ROOT, "grpcio"], check=True)
 
 
 def main():
@@ -29,6 +29,7 @@ def main():
     if not arguments.no_build:
         prepare(arguments.layers)
     kept = "python" not in arguments.layers or subprocess.run([PYTHON, CLIENTS / "edges.py"]).returncode == 0
+    kept &= "grpc" not in arguments.layers or subprocess.run([PYTHON, CLIENTS / "grpc_edges.py", CLI]).returncode == 0
     for layer in arguments.layers:
         out = arguments.out / f"{layer}-{arguments.seed}"
         with Cluster(layer, arguments.seed, out) as cluster:

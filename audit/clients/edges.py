@@ -2,6 +2,8 @@
 
 import os
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import lanebreak
@@ -49,4 +51,19 @@ for name in "../secret", "link/secret", str(secret):
 assert secret.read_text() == "secret"
 server.serve_folder(served, read_only=True)
 refused(errors.ObjectRefused, client.push, peer, "new", b"")
+
+if (child := os.fork()) == 0:
+    refused(lanebreak.ForkError, client.call, peer, "keep")
+    os._exit(0)
+assert os.waitpid(child, 0)[1] == 0
+
+# A restarted server listens for a moment before it is given its folder.
+server.close()
+push = ThreadPoolExecutor().submit(client.push, peer, "late", b"late", resume_for=5)
+time.sleep(0.2)
+server = lanebreak.Endpoint(peer, key=key)
+time.sleep(0.1)
+server.serve_folder(served)
+push.result()
+assert (served / "late").read_bytes() == b"late"
 print("limits and refusals: as documented")

@@ -21,11 +21,13 @@ def serve(requests, context):
     id = int(dict(context.invocation_metadata())["id"])
     note("run", id=id)
     behaviour, expected, responses = plan(id)
-    received = digest(*requests)
-    if received != digest(*expected):
+    received = list(requests)
+    if received != expected:
         time.sleep(0.1)  # With or without proxies, grpcio ends a reset stream's iterator before it marks the call.
     if context.is_active():
-        note("read", id=id, digest=received)
+        note("read", id=id, digest=digest(*received))
+    else:
+        note("cut_short", id=id, is_prefix=received == expected[: len(received)])
     if behaviour == "fail":
         context.abort(grpc.StatusCode.FAILED_PRECONDITION, "as planned")
     note("reply", id=id, digest=digest(*responses))

@@ -92,7 +92,9 @@ def call_with_timeout(rng):
     into = bytearray(len(plan(id)[2]))
 
     def make_call():
-        result = attempt(endpoint.call_into, *arguments, into, timeout=2 ** rng.uniform(-12, -3))
+        timeout = 2 ** rng.uniform(-12, -3)
+        note("timeout", id=id, seconds=timeout)
+        result = attempt(endpoint.call_into, *arguments, into, timeout=timeout)
         end(id, result if isinstance(result, Exception) else memoryview(into)[:result])
 
     lend_buffers(id, arguments[2], into, make_call)

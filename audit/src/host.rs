@@ -81,6 +81,7 @@ async fn call(mut endpoint: Endpoint, peer: u8, class: Class, impatience: Option
     let (id, request) = begin("call", peer, class, impatience.is_some());
     if let Some(Impatience::Timeout(limit)) = impatience {
         endpoint = endpoint.with_timeout(limit);
+        note("timeout", json!({ "id": id, "seconds": limit.as_secs_f64() }));
     }
     let mut call = endpoint.call(relayed_address(peer), Method(id), request);
     if let Some(Impatience::Cancel(after)) = impatience {
