@@ -43,6 +43,7 @@ SECOND_DOCTORINGS = {rules.messages_move: lambda gap: vars(gap).update(began=0, 
 
 def catches_doctoring(record, rule, verdicts):
     kept = [subject for subject, complaint in verdicts if not complaint and subject.action != "flood"]
+    kept = [subject for subject in kept if subject.event != "send" or subject.end]  # A killed caller's has no end.
     if not kept:
         return None
     doctorings = [table[rule] for table in (DOCTORINGS, SECOND_DOCTORINGS) if rule in table]

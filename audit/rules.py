@@ -37,6 +37,7 @@ def end_time(record, call):
     """When it ended, or else when its caller did."""
     deaths = record.outages_of([call.host], call.t, record.finish.t, GONE)
     times = [fault.began if fault.action == "kill" else fault.held for fault in deaths if fault.held > call.t]
+    times += [exit.t for exit in record.events["exit"] if exit.host == call.host and exit.t > call.t]
     return call.end.t if call.end else min([*times, record.finish.t])
 
 

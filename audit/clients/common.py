@@ -56,4 +56,5 @@ def obey(loops, drain=None):
         if order == "drain\n":
             drain()
             break
+    note("exit")
     os._exit(0)

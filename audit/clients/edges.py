@@ -53,7 +53,7 @@ server.serve_folder(served, read_only=True)
 refused(errors.ObjectRefused, client.push, peer, "new", b"")
 
 if (child := os.fork()) == 0:
-    refused(lanebreak.ForkError, client.call, peer, "keep")
+    refused(errors.ForkError, client.call, peer, "keep")
     os._exit(0)
 assert os.waitpid(child, 0)[1] == 0
 

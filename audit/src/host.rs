@@ -46,6 +46,7 @@ pub fn run() -> anyhow::Result<()> {
             }
         }
     }
+    note("exit", json!({}));
     std::process::exit(0)
 }
 
