@@ -43,7 +43,8 @@ fn header(report: &Report, workload: &Workload) -> String {
         topology.racks, topology.hosts_per_rack, topology.link_gbps, topology.uplink_gbps, topology.mtu
     );
     format!(
-        "{}<h1><span>Lanebreak</span> {}</h1>{}<div class=verdicts>{}</div>{}{}",
+        "{}<h1><span>Lanebreak</span> {}</h1>{}<div class=verdicts>{}</div>{}\
+<details><summary>How it ran</summary>{}</details>",
         paragraphs("warning", &setup.warnings),
         escape(&report.facts.scenario),
         paragraphs("note", &[[report.title(), network, report.outcomes()].join(" · ")]),
