@@ -62,6 +62,7 @@ pub(crate) struct Settings {
     pub lane_threads: usize,
     pub offloads: bool,
     pub handler_queue: usize,
+    pub reserve_bytes: usize,
     pub on_thread_start: Hook<Role>,
     pub on_stall: Hook<Stall>,
     pub watch: Arc<Watch>,
@@ -87,6 +88,7 @@ impl Builder {
             lane_threads: 1,
             offloads: true,
             handler_queue: 65_536,
+            reserve_bytes: 0,
             on_thread_start: Arc::new(|_| ()),
             on_stall: Arc::new(|_| ()),
             watch: Arc::default(),
@@ -159,6 +161,17 @@ impl Builder {
         self
     }
 
+    /// Faults in so much of that memory during [`bind`](Self::bind), and keeps it, for long messages of any size.
+    /// None by default.
+    ///
+    /// In a virtual machine the first touch of memory can be slower than the link, and then a burst after a quiet
+    /// time is slow. Allow for five or six of the longest messages, and for those that the program holds on to.
+    /// What does not fit gets fresh memory.
+    pub fn reserve_bytes(mut self, bytes: usize) -> Self {
+        self.settings.reserve_bytes = bytes;
+        self
+    }
+
     /// How many requests may wait for their handlers to start: 65,536 by default. More are refused.
     pub fn handler_queue(mut self, requests: usize) -> Self {
         self.settings.handler_queue = requests;
@@ -210,11 +223,15 @@ impl Builder {
     }
 
     fn check(&self) -> Result<(), BindError> {
-        let Settings { dscp, lane_threads, .. } = &self.settings;
+        let Settings { dscp, lane_threads, reserve_bytes, config, .. } = &self.settings;
         let complaint = if let Some(code) = dscp.iter().find(|&&code| code > 63) {
             format!("{code} is no DSCP: use 0 to 63")
         } else if !(1..=MAX_LANE_THREADS).contains(lane_threads) {
             format!("a lane cannot have {lane_threads} threads: use 1 to {MAX_LANE_THREADS}")
+        } else if *reserve_bytes > config.memory_bytes {
+            format!(
+                "a reserve of {reserve_bytes} bytes is more than the endpoint may use: raise `memory_bytes`"
+            )
         } else if let Some(gbps) = self.link_gbps.filter(|gbps| !(gbps.is_finite() && *gbps > 0.0)) {
             format!("a link cannot run at {gbps} Gbit/s: give a positive rate, or none")
         } else {

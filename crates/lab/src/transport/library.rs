@@ -13,6 +13,9 @@ use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
 use crate::{HostPlan, Seat, Server, Waiting};
 
+/// For a host whose bulk lane has cores of its own. It is the same whatever the trace's sizes.
+const RESERVE_BYTES: usize = 384 << 20;
+
 /// Lanebreak as it comes.
 pub type Lanebreak = Library<false>;
 /// The same engine with Homa's default settings: an imitation of Homa.
@@ -28,6 +31,10 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         let mut builder = Endpoint::builder();
         if let Some(fabric) = plan.network.fabric() {
             builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+        }
+        // A killed host's successor does without, since it has to be back on time.
+        if plan.incarnation == 0 && waiting_of(&plan.bulk) == Waiting::Polls {
+            builder = builder.reserve_bytes(RESERVE_BYTES);
         }
         let builder = builder
             .keys(Key::from(plan.secret))

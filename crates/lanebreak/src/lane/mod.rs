@@ -204,7 +204,7 @@ pub(crate) fn start(
     routes: &Routes,
 ) -> Result<(Arc<Lanes>, Threads), BindError> {
     let sockets = sockets::bind(address, &settings)?;
-    let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2));
+    let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes));
     let to_trim = shelves.clone();
     let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
         .map_err(BindError::Threads)?;

@@ -20,6 +20,15 @@ fn messages_of_any_length_come_back_whole() {
 }
 
 #[test]
+fn messages_are_whole_in_a_reserve_and_beyond_it_and_outlive_their_endpoint() {
+    let (server, client) = (bind(echo_builder()), bind(builder().reserve_bytes(6_000_000)));
+    let echo = |length| client.call(server.address(), "echo", payload(length)).wait().unwrap();
+    let kept = [LENGTHS.map(echo), LENGTHS.map(echo)];
+    drop(client);
+    assert!(kept.iter().all(|responses| *responses == LENGTHS.map(payload)));
+}
+
+#[test]
 fn calls_work_without_offloads_or_keys_and_between_different_mtus() {
     let server = bind(echo_builder().without_keys().without_offloads().mtu(9_000));
     for client in [builder().mtu(576), builder().mtu(9_000), builder().without_offloads()] {

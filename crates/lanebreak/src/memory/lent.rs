@@ -1,0 +1,59 @@
+//! A caller's own buffer as the place for a response.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanebreak_proto::Buffer;
+
+use crate::slot::Slot;
+use crate::workers::Workers;
+
+/// A caller's own buffer, while the lanes have it. It goes back through the call's slot.
+pub(crate) struct Lent<B: Send + 'static> {
+    buffer: Option<B>,
+    capacity: usize,
+    /// `None` once the buffer is in it.
+    slot: Option<Arc<Slot>>,
+    length: usize,
+    workers: Workers,
+}
+
+impl<B: AsMut<[u8]> + Send> Lent<B> {
+    pub fn new(mut buffer: B, slot: Arc<Slot>, workers: Workers) -> Self {
+        Self { capacity: buffer.as_mut().len(), buffer: Some(buffer), slot: Some(slot), length: 0, workers }
+    }
+
+    /// The buffer and the length of the response in it, from the slot of a call that succeeded.
+    pub fn reclaim(slot: &Slot) -> (B, usize) {
+        let lent = slot.take_buffer().and_then(|lent| lent.downcast::<Self>().ok());
+        let filled = lent.and_then(|mut lent| Some((lent.buffer.take()?, lent.length)));
+        filled.expect("a call into a buffer succeeds only once that buffer is back")
+    }
+}
+
+impl<B: AsMut<[u8]> + Send> Buffer for Lent<B> {
+    fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    fn window(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.buffer.as_mut().map_or(&mut [], |buffer| &mut buffer.as_mut()[range])
+    }
+
+    fn finish(mut self: Box<Self>, length: usize) -> Bytes {
+        self.length = length;
+        if let Some(slot) = self.slot.take() {
+            slot.put_buffer(self);
+        }
+        Bytes::new()
+    }
+}
+
+impl<B: Send> Drop for Lent<B> {
+    fn drop(&mut self) {
+        if let Some(buffer) = self.buffer.take() {
+            self.workers.run(move || drop(buffer));
+        }
+    }
+}
