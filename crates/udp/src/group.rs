@@ -1,7 +1,7 @@
 //! Several sockets on one port, with each peer always steered to the same one.
 //!
 //! The kernel picks the socket by running [`steering_program`]; users predict it with [`shard_of`]. The two
-//! must compute the same function.
+//! must compute the same function. A relay steers by both ends instead, with [`Socket::steer_by_both_ends`].
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -51,6 +51,23 @@ impl Socket {
         Ok(group)
     }
 
+    /// Makes the `n` IPv4 sockets that share this one's port divide its traffic by source and destination address.
+    /// Left alone, the kernel ignores the destination when it picks among sockets on a wildcard.
+    pub fn steer_by_both_ends(&self, n: usize) -> io::Result<()> {
+        self.steer(&mut [
+            op(BPF_LD | BPF_W | BPF_ABS, ip_header(12)),
+            op(BPF_MISC | BPF_TAX, 0),
+            op(BPF_LD | BPF_W | BPF_ABS, ip_header(16)),
+            op(BPF_ALU | BPF_ADD | BPF_X, 0),
+            op(BPF_ALU | BPF_MUL, SPREAD),
+            // The top bits, scaled to `n`: any run of neighbouring addresses is then divided almost evenly.
+            op(BPF_ALU | BPF_RSH, 16),
+            op(BPF_ALU | BPF_MUL, n as u32),
+            op(BPF_ALU | BPF_RSH, 16),
+            op(BPF_RET | libc::BPF_A, 0),
+        ])
+    }
+
     fn steer(&self, program: &mut [sock_filter]) -> io::Result<()> {
         let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
         let (fd, length) = (self.inner.as_raw_fd(), size_of_val(&program) as _);
@@ -65,8 +82,6 @@ impl Socket {
 
 /// [`shard_of`] in classic BPF. IPv6 extension headers are not followed.
 fn steering_program(n: u32, port_offset: u16) -> Vec<sock_filter> {
-    let op = |code: u32, k: u32| sock_filter { code: code as u16, jt: 0, jf: 0, k };
-    let ip_header = |offset: i32| (libc::SKF_NET_OFF + offset) as u32;
     let port_into_x =
         [op(BPF_ALU | BPF_SUB, port_offset.into()), op(BPF_ALU | BPF_AND, 0xffff), op(BPF_MISC | BPF_TAX, 0)];
     // Each leaves the peer's port in X, and the low word of its address in A.
@@ -96,4 +111,12 @@ fn steering_program(n: u32, port_offset: u16) -> Vec<sock_filter> {
         op(BPF_RET | libc::BPF_A, 0),
     ];
     [&by_version[..], &v4, &v6, &hash].concat()
+}
+
+fn op(code: u32, k: u32) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+fn ip_header(offset: i32) -> u32 {
+    (libc::SKF_NET_OFF + offset) as u32
 }

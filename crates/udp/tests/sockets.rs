@@ -120,6 +120,22 @@ fn a_group_steers_each_peer_to_its_shard() {
 }
 
 #[test]
+fn a_relay_spreads_one_hosts_fan_out_over_its_sockets() {
+    let shared = Options { share_port: true, ..Options::default() };
+    let first = bind("0.0.0.0:0", &shared);
+    let address = first.local_addr();
+    let group = [first, Socket::bind(address, &shared).unwrap(), Socket::bind(address, &shared).unwrap()];
+    group[0].steer_by_both_ends(group.len()).unwrap();
+    let caller = bind("127.0.0.1:0", &Options::default());
+    for host in 1..=30 {
+        caller.send(&envelope(([127, 0, 3, host], address.port()).into()), b"hello").unwrap();
+    }
+    for socket in &group {
+        assert!(receive(socket, 8).len() >= 8);
+    }
+}
+
+#[test]
 fn a_second_group_cannot_join_the_first() {
     let group = Socket::bind_group("127.0.0.1:0".parse().unwrap(), &Options::default(), 2, 0).unwrap();
     let error = Socket::bind_group(group[0].local_addr(), &Options::default(), 2, 0).unwrap_err();

@@ -46,7 +46,9 @@ impl Loopback {
             socket.stamp_arrivals()?;
             Ok(Self { socket: socket.into(), plan: config.plan.clone(), rack: config.rack, lane })
         };
-        (0..config.threads(lane).count).map(open_one).collect()
+        let media = (0..config.threads(lane).count).map(open_one).collect::<io::Result<Vec<_>>>()?;
+        media[0].socket.steer_by_both_ends(media.len())?;
+        Ok(media)
     }
 
     /// Sends `bytes` as one datagram, whatever their length, the way that `arrival` is going.
