@@ -9,6 +9,7 @@
 //! The data is gRPC's own length-prefixed messages, cut anywhere.
 
 mod headers;
+mod own;
 #[cfg(test)]
 mod tests;
 
@@ -105,7 +106,7 @@ impl Ask {
         }
         turn.into_iter().for_each(|turn| out.put_u64(turn.0));
         chunk.into_iter().for_each(|chunk| chunk.write(&mut out));
-        out.into()
+        own::lend(out)
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<(StreamId, Self), Malformed> {
@@ -137,7 +138,7 @@ impl Chunk {
     pub fn encode(&self) -> Bytes {
         let mut out = Vec::with_capacity(USUAL_OVERHEAD_BYTES + self.data_bytes());
         self.write(&mut out);
-        out.into()
+        own::lend(out)
     }
 
     fn write(&self, out: &mut Vec<u8>) {
