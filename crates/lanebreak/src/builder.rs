@@ -59,7 +59,8 @@ pub(crate) struct Settings {
     pub dscp: [u8; Priority::COUNT],
     pub express_polling: Polling,
     pub bulk_polling: Polling,
-    pub lane_threads: usize,
+    pub express_threads: usize,
+    pub bulk_threads: usize,
     pub offloads: bool,
     pub handler_queue: usize,
     pub reserve_bytes: usize,
@@ -85,7 +86,8 @@ impl Builder {
             dscp: std::array::from_fn(|level| (level as u8) << 3),
             express_polling: Polling::default(),
             bulk_polling: Polling::default(),
-            lane_threads: 1,
+            express_threads: 1,
+            bulk_threads: 1,
             offloads: true,
             handler_queue: 65_536,
             reserve_bytes: 0,
@@ -149,8 +151,18 @@ impl Builder {
     }
 
     /// How many threads each lane has. Peers are spread over them by address, so one peer uses one.
-    pub fn lane_threads(mut self, threads: usize) -> Self {
-        self.settings.lane_threads = threads;
+    pub fn lane_threads(self, threads: usize) -> Self {
+        self.threads(Lane::Express, threads).threads(Lane::Bulk, threads)
+    }
+
+    /// How many threads one lane has. The express lane's must be a multiple of the bulk lane's.
+    ///
+    /// A step is sent by all the express threads at once, so more of them shorten it long before one would be busy.
+    pub fn threads(mut self, lane: Lane, threads: usize) -> Self {
+        match lane {
+            Lane::Express => self.settings.express_threads = threads,
+            Lane::Bulk => self.settings.bulk_threads = threads,
+        }
         self
     }
 
@@ -223,11 +235,18 @@ impl Builder {
     }
 
     fn check(&self) -> Result<(), BindError> {
-        let Settings { dscp, lane_threads, reserve_bytes, config, .. } = &self.settings;
+        let Settings { dscp, express_threads, bulk_threads, reserve_bytes, config, .. } = &self.settings;
         let complaint = if let Some(code) = dscp.iter().find(|&&code| code > 63) {
             format!("{code} is no DSCP: use 0 to 63")
-        } else if !(1..=MAX_LANE_THREADS).contains(lane_threads) {
-            format!("a lane cannot have {lane_threads} threads: use 1 to {MAX_LANE_THREADS}")
+        } else if let Some(threads) = [express_threads, bulk_threads]
+            .into_iter()
+            .find(|threads| !(1..=MAX_LANE_THREADS).contains(*threads))
+        {
+            format!("a lane cannot have {threads} threads: use 1 to {MAX_LANE_THREADS}")
+        } else if !express_threads.is_multiple_of(*bulk_threads) {
+            format!(
+                "{express_threads} express threads cannot share {bulk_threads} bulk threads: use a multiple"
+            )
         } else if *reserve_bytes > config.memory_bytes {
             format!(
                 "a reserve of {reserve_bytes} bytes is more than the endpoint may use: raise `memory_bytes`"

@@ -107,9 +107,9 @@ impl Endpoint {
         let calls = calls.into_iter();
         // One delivery for each express thread: a mailbox that is being polled costs several cache misses an item.
         let mut mail: Vec<_> = lanes
-            .shards
+            .express
             .iter()
-            .map(|_| Vec::with_capacity(calls.size_hint().0 / lanes.shards.len()))
+            .map(|_| Vec::with_capacity(calls.size_hint().0 / lanes.express.len()))
             .collect();
         let start = |(peer, method, request): (P, M, B)| {
             let (peer, call, slot) =
@@ -163,7 +163,7 @@ impl Endpoint {
 
     /// Answers new requests "not executed" from now on. It ends when every call that had begun has ended.
     pub fn drain(&self) -> Step<()> {
-        let drains = (0..self.inner.lanes.shards.len()).map(|shard| {
+        let drains = (0..self.inner.lanes.express.len()).map(|shard| {
             let slot = Slot::take();
             self.inner.lanes.command(shard, Command::Drain(Ending::new(slot.clone())));
             Call::new(slot, self.inner.lanes.clone(), None, |_, _| ()).detached()

@@ -16,9 +16,14 @@ use crate::units::{Seq, SessionId, Time};
 #[derive(Debug)]
 pub struct ToBulk(pub(crate) Order);
 
-/// From the bulk lane to the express lane. Opaque to whoever carries it.
+/// From the bulk lane to the express lane. Whoever carries it sees only whom it concerns.
 #[derive(Debug)]
-pub struct ToExpress(pub(crate) MessageId, pub(crate) Report);
+pub struct ToExpress {
+    /// The other end of the message that it is about.
+    pub peer: SocketAddr,
+    pub(crate) id: MessageId,
+    pub(crate) report: Report,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Leg {

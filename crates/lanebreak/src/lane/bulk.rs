@@ -10,7 +10,7 @@ use lanebreak_udp::{Ecn, Inbox, Socket};
 use super::staleness::Staleness;
 use super::warmth::warm;
 use super::wire::Wire;
-use super::{Command, Lanes, Shard};
+use super::{BulkShard, Command, Lanes};
 use crate::memory::Pool;
 use crate::{Lane, Stats};
 
@@ -34,7 +34,7 @@ impl BulkLane {
         let settings = &lanes.settings;
         let config = Config {
             socket_bytes: socket.receive_buffer_bytes(),
-            memory_bytes: settings.config.memory_bytes / settings.lane_threads,
+            memory_bytes: settings.config.memory_bytes / settings.bulk_threads,
             ..settings.config.clone()
         };
         let (bulk, wire) =
@@ -44,18 +44,18 @@ impl BulkLane {
 
     pub fn run(mut self) {
         let lanes = self.lanes.clone();
-        let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
+        let (clock, shard) = (lanes.clock, &lanes.bulk[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let _warmth = warm(lanes.settings.bulk_polling, &mut inbox);
         let mut staleness = Staleness::new(clock.now());
-        while !shard.bulk.is_closed() {
+        while !shard.mailbox.is_closed() {
             let began = clock.now();
             self.yield_to_express(began);
             let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
             let (now, mut worked) = (clock.now(), batches > 0);
             let wait_of = staleness.waits(now);
             // Mail first: the order to send a message was posted before any grant for it could be made.
-            while let Some(handoff) = shard.bulk.take() {
+            while let Some(handoff) = shard.mailbox.take() {
                 self.bulk.handle_handoff(now, handoff);
                 worked = true;
             }
@@ -77,13 +77,13 @@ impl BulkLane {
             self.report(shard);
             worked |= self.send();
 
-            self.wire.publish(now, &shard.bulk_stats, || stats(&self.bulk));
+            self.wire.publish(now, &shard.stats, || stats(&self.bulk));
             if worked {
                 self.wire.worked(now);
             } else {
                 // While the socket is full the pacer's timer is always due, and only the socket can end that.
                 let blocked = self.blocked.is_some();
-                self.wire.rest(now, &shard.bulk, blocked, || {
+                self.wire.rest(now, &shard.mailbox, blocked, || {
                     if blocked { Some(now + MAX_TIMER_DELAY) } else { self.bulk.poll_timeout() }
                 });
             }
@@ -92,28 +92,26 @@ impl BulkLane {
 
     fn yield_to_express(&mut self, now: Time) {
         let before = std::mem::replace(&mut self.express_wire_bytes, self.lanes.express_wire_bytes());
-        self.bulk.handle_express_traffic(
-            now,
-            (self.express_wire_bytes - before) as usize / self.lanes.shards.len(),
-        );
+        self.bulk
+            .handle_express_traffic(now, (self.express_wire_bytes - before) as usize / self.lanes.bulk.len());
     }
 
-    fn report(&mut self, shard: &Shard) {
+    fn report(&mut self, shard: &BulkShard) {
         while let Some(handoff) = self.bulk.poll_handoff() {
-            shard.express.post(Command::FromBulk(handoff));
+            self.lanes.command(self.lanes.shard_of(handoff.peer), Command::FromBulk(handoff));
         }
         while let Some(stall) = self.bulk.poll_stall() {
             (self.lanes.settings.on_stall)(stall);
         }
-        if self.lanes.shards.len() > 1 {
+        if self.lanes.bulk.len() > 1 {
             self.trade_loads(shard);
         }
     }
 
     /// The bulk threads of one endpoint divide one budget and one link by how much each has to do.
-    fn trade_loads(&mut self, shard: &Shard) {
+    fn trade_loads(&mut self, shard: &BulkShard) {
         shard.load.iter().zip(self.bulk.load().to_words()).for_each(|(word, own)| word.store(own, Relaxed));
-        let others = self.lanes.shards.iter().filter(|other| !std::ptr::eq(*other, shard));
+        let others = self.lanes.bulk.iter().filter(|other| !std::ptr::eq(*other, shard));
         let siblings =
             others.map(|other| Load::from_words(other.load.each_ref().map(|word| word.load(Relaxed))));
         self.bulk.handle_siblings(siblings.sum());

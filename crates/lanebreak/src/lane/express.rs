@@ -17,7 +17,7 @@ use super::hellos::Hellos;
 use super::staleness::Staleness;
 use super::warmth::warm;
 use super::wire::Wire;
-use super::{Lanes, Shard};
+use super::{ExpressShard, Lanes};
 use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
 use crate::slot::{Ending, Slot};
@@ -65,8 +65,8 @@ impl ExpressLane {
         let settings = &lanes.settings;
         Self {
             express: Express::new(settings.config.clone(), keys, Key::generate().into()),
-            dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.shards[index].express.clone()),
-            meter: Meter::new(lanes.shards[index].latencies.clone(), lanes.clock),
+            dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.express[index].mailbox.clone()),
+            meter: Meter::new(lanes.express[index].latencies.clone(), lanes.clock),
             wire: Wire::new(socket, settings.dscp, settings.express_polling),
             lanes,
             index,
@@ -80,12 +80,12 @@ impl ExpressLane {
 
     pub fn run(mut self) {
         let lanes = self.lanes.clone();
-        let (clock, shard) = (lanes.clock, &lanes.shards[self.index]);
+        let (clock, shard) = (lanes.clock, &lanes.express[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let _warmth = warm(lanes.settings.express_polling, &mut inbox);
         let mut staleness = Staleness::new(clock.now());
         let (mut hellos, mut express_busy) = (Hellos::default(), Duration::ZERO);
-        while !shard.express.is_closed() {
+        while !shard.mailbox.is_closed() {
             let began = clock.now();
             let mut worked = self.take_commands(shard);
             if worked {
@@ -132,12 +132,12 @@ impl ExpressLane {
                 express_busy += clock.now() - began;
             }
             self.check_drained(now);
-            self.wire.publish(now, &shard.express_stats, || Stats { express_busy, ..stats(&self.express) });
+            self.wire.publish(now, &shard.stats, || Stats { express_busy, ..stats(&self.express) });
             if worked || self.has_more_to_send {
                 self.wire.worked(now);
             } else {
                 let drained_at = (!self.draining.is_empty()).then_some(self.drained_at);
-                self.wire.rest(now, &shard.express, false, || {
+                self.wire.rest(now, &shard.mailbox, false, || {
                     self.express.poll_timeout().into_iter().chain(drained_at).min()
                 });
             }
@@ -150,8 +150,8 @@ impl ExpressLane {
     }
 
     /// Returns whether there were any.
-    fn take_commands(&mut self, shard: &Shard) -> bool {
-        let mut commands = std::iter::from_fn(|| shard.express.take()).take(COMMANDS_PER_TURN).peekable();
+    fn take_commands(&mut self, shard: &ExpressShard) -> bool {
+        let mut commands = std::iter::from_fn(|| shard.mailbox.take()).take(COMMANDS_PER_TURN).peekable();
         let Some(now) = commands.peek().map(|_| self.lanes.clock.now()) else { return false };
         commands.for_each(|command| self.obey(now, command));
         true
@@ -197,7 +197,7 @@ impl ExpressLane {
 
     /// Acts on all that the protocol has to say, and sends a turn's worth. Then the socket is read again, so that
     /// others' calls do not wait for the whole of a wide step of ours.
-    fn flush(&mut self, shard: &Shard) {
+    fn flush(&mut self, shard: &ExpressShard) {
         let mut dispatched = false;
         loop {
             while let Some(event) = self.express.poll_event() {
@@ -209,7 +209,7 @@ impl ExpressLane {
             }
         }
         while let Some(handoff) = self.express.poll_handoff() {
-            shard.bulk.post(handoff);
+            self.lanes.bulk[self.index % self.lanes.bulk.len()].mailbox.post(handoff);
         }
         self.has_more_to_send = true;
         for _ in 0..BATCHES_PER_TURN {
@@ -219,7 +219,7 @@ impl ExpressLane {
             // With megabytes already waiting to leave, dropping is what the next hop would do.
             self.wire.send(&transmit);
             self.wire_bytes += transmit.wire_bytes() as u64;
-            shard.express_wire_bytes.store(self.wire_bytes, Relaxed);
+            shard.wire_bytes.store(self.wire_bytes, Relaxed);
         }
     }
 

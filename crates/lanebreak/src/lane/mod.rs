@@ -1,6 +1,6 @@
-//! The threads that drive the protocol: for each shard of the peers, one express and one bulk.
+//! The threads that drive the protocol. Each lane divides the peers among its threads, by address.
 //!
-//! A thread owns its socket and its state machine outright. All that others can reach of it is in its [`Shard`]:
+//! A thread owns its socket and its state machine outright. All that others can reach of it is in its shard:
 //! a mailbox and a few published numbers. No lane ever waits for a lock that the other holds.
 
 mod bulk;
@@ -41,36 +41,42 @@ pub(crate) struct Lanes {
     pub address: SocketAddr,
     pub settings: Settings,
     pub clock: Clock,
-    pub shards: Vec<Shard>,
+    pub express: Vec<ExpressShard>,
+    /// As many, or a whole fraction of that. So all the peers of one express thread have the same bulk thread.
+    bulk: Vec<BulkShard>,
     pub workers: Workers,
     pub queue: Arc<Queue>,
 }
 
-/// The way to one express thread and its bulk thread.
-pub(crate) struct Shard {
-    express: Arc<Mailbox<Command>>,
-    bulk: Mailbox<ToBulk>,
-    /// All that the express thread has put on the link, for bulk to yield to.
-    express_wire_bytes: CachePadded<AtomicU64>,
-    /// The bulk thread's load, for its siblings.
-    load: CachePadded<[AtomicU64; Load::WORDS]>,
-    /// Of each thread. A lane only ever tries these locks.
-    express_stats: Mutex<Stats>,
-    bulk_stats: Mutex<Stats>,
+/// The way to one express thread.
+pub(crate) struct ExpressShard {
+    mailbox: Arc<Mailbox<Command>>,
+    /// All that the thread has put on the link, for bulk to yield to.
+    wire_bytes: CachePadded<AtomicU64>,
+    /// The thread only ever tries this lock.
+    stats: Mutex<Stats>,
     pub latencies: Arc<Latencies>,
 }
 
-impl Shard {
+/// The way to one bulk thread.
+struct BulkShard {
+    mailbox: Mailbox<ToBulk>,
+    /// The thread's load, for its siblings.
+    load: CachePadded<[AtomicU64; Load::WORDS]>,
+    /// The thread only ever tries this lock.
+    stats: Mutex<Stats>,
+}
+
+impl ExpressShard {
     fn new() -> io::Result<Self> {
-        Ok(Self {
-            express: Arc::new(Mailbox::new()?),
-            bulk: Mailbox::new()?,
-            express_wire_bytes: CachePadded::default(),
-            load: CachePadded::default(),
-            express_stats: Mutex::default(),
-            bulk_stats: Mutex::default(),
-            latencies: Arc::default(),
-        })
+        let (wire_bytes, stats, latencies) = Default::default();
+        Ok(Self { mailbox: Arc::new(Mailbox::new()?), wire_bytes, stats, latencies })
+    }
+}
+
+impl BulkShard {
+    fn new() -> io::Result<Self> {
+        Ok(Self { mailbox: Mailbox::new()?, load: CachePadded::default(), stats: Mutex::default() })
     }
 }
 
@@ -102,14 +108,19 @@ impl Lanes {
             Some(call) => Command::Call(NewCall { peer, ..call }, ending),
             None => Command::Connect(peer, ending),
         };
-        Some((lanebreak_udp::shard_of(peer, self.shards.len()), command))
+        Some((self.shard_of(peer), command))
     }
 
     /// Asks that a call stop. One that waits for its peer's name is stopped by whoever looks that up.
     pub fn cancel(&self, slot: &Arc<Slot>) {
         if let Some(peer) = slot.cancel() {
-            self.command(lanebreak_udp::shard_of(peer, self.shards.len()), Command::Cancel(slot.clone()));
+            self.command(self.shard_of(peer), Command::Cancel(slot.clone()));
         }
+    }
+
+    /// Which express thread serves `peer`.
+    fn shard_of(&self, peer: SocketAddr) -> usize {
+        lanebreak_udp::shard_of(peer, self.express.len())
     }
 
     pub fn can_reach(&self, peer: SocketAddr) -> bool {
@@ -118,30 +129,29 @@ impl Lanes {
     }
 
     pub fn command(&self, shard: usize, command: Command) {
-        self.shards[shard].express.post(command);
+        self.express[shard].mailbox.post(command);
     }
 
     pub fn command_all(&self, command: impl Fn() -> Command) {
-        self.shards.iter().for_each(|shard| shard.express.post(command()));
+        self.express.iter().for_each(|shard| shard.mailbox.post(command()));
     }
 
     pub fn stats(&self) -> Stats {
         let mut sum = Stats::default();
-        for stats in self.shards.iter().flat_map(|shard| [&shard.express_stats, &shard.bulk_stats]) {
+        let of_bulk = self.bulk.iter().map(|shard| &shard.stats);
+        for stats in self.express.iter().map(|shard| &shard.stats).chain(of_bulk) {
             sum += &stats.lock().unwrap_or_else(PoisonError::into_inner);
         }
         sum
     }
 
     fn express_wire_bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.express_wire_bytes.load(Relaxed)).sum()
+        self.express.iter().map(|shard| shard.wire_bytes.load(Relaxed)).sum()
     }
 
     fn close(&self) {
-        for shard in &self.shards {
-            shard.express.close();
-            shard.bulk.close();
-        }
+        self.express.iter().for_each(|shard| shard.mailbox.close());
+        self.bulk.iter().for_each(|shard| shard.mailbox.close());
     }
 }
 
@@ -203,30 +213,33 @@ pub(crate) fn start(
     keys: &Keys,
     routes: &Routes,
 ) -> Result<(Arc<Lanes>, Threads), BindError> {
-    let sockets = sockets::bind(address, &settings)?;
+    let [express_sockets, bulk_sockets] = sockets::bind(address, &settings)?;
     let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes));
     let to_trim = shelves.clone();
     let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
         .map_err(BindError::Threads)?;
     let lanes = Arc::new(Lanes {
-        address: sockets[0].0.local_addr(),
-        shards: sockets
-            .iter()
-            .map(|_| Shard::new())
-            .collect::<io::Result<_>>()
-            .map_err(BindError::Threads)?,
+        address: express_sockets[0].local_addr(),
+        express: shards(settings.express_threads, ExpressShard::new)?,
+        bulk: shards(settings.bulk_threads, BulkShard::new)?,
         settings,
         clock: Clock::start(),
         workers,
         queue: Arc::default(),
     });
     let mut threads = Threads { lanes: lanes.clone(), handles: Mutex::default() };
-    for (index, (express, bulk)) in sockets.into_iter().enumerate() {
-        let express = ExpressLane::new(lanes.clone(), index, express, keys.clone(), routes.clone());
-        let bulk =
-            BulkLane::new(lanes.clone(), index, bulk, Pool::new(shelves.clone(), lanes.workers.clone()));
+    for (index, socket) in express_sockets.into_iter().enumerate() {
+        let express = ExpressLane::new(lanes.clone(), index, socket, keys.clone(), routes.clone());
         threads.spawn("lb-express", Role::Express(index), move || express.run())?;
+    }
+    for (index, socket) in bulk_sockets.into_iter().enumerate() {
+        let pool = Pool::new(shelves.clone(), lanes.workers.clone());
+        let bulk = BulkLane::new(lanes.clone(), index, socket, pool);
         threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;
     }
     Ok((lanes, threads))
+}
+
+fn shards<T>(count: usize, new: fn() -> io::Result<T>) -> Result<Vec<T>, BindError> {
+    (0..count).map(|_| new().map_err(BindError::Threads)).collect()
 }

@@ -30,7 +30,7 @@ pub struct Metrics(Arc<Lanes>);
 
 impl Metrics {
     pub(crate) fn start(lanes: Arc<Lanes>) -> Self {
-        lanes.shards.iter().for_each(|shard| shard.latencies.wanted.store(true, Relaxed));
+        lanes.express.iter().for_each(|shard| shard.latencies.wanted.store(true, Relaxed));
         Self(lanes)
     }
 
@@ -44,7 +44,7 @@ impl Metrics {
         for (size, (_, size_label)) in SIZES.iter().enumerate() {
             for (result, result_label) in ["error", "ok"].iter().enumerate() {
                 let parts: Vec<_> =
-                    self.0.shards.iter().map(|shard| &table(&shard.latencies)[size][result]).collect();
+                    self.0.express.iter().map(|shard| &table(&shard.latencies)[size][result]).collect();
                 let (buckets, seconds) = add_up(&parts);
                 let count = buckets.iter().map(|(_, count)| count).sum();
                 if count > 0 {

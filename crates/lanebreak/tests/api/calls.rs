@@ -47,7 +47,15 @@ fn a_dual_stack_server_serves_both_ip_versions() {
 
 #[test]
 fn several_lane_threads_serve_and_call_many_peers() {
-    let hub = bind(echo_builder().lane_threads(4));
+    serves_and_calls_many_peers(&bind(echo_builder().lane_threads(4)));
+}
+
+#[test]
+fn express_threads_can_share_bulk_threads() {
+    serves_and_calls_many_peers(&bind(echo_builder().lane_threads(2).threads(lanebreak::Lane::Express, 6)));
+}
+
+fn serves_and_calls_many_peers(hub: &lanebreak::Endpoint) {
     let peers: Vec<_> = (0..8).map(|_| bind(echo_builder())).collect();
     for length in [100, 400_000] {
         let outward = hub.step(peers.iter().map(|peer| (peer.address(), "echo", payload(length))));

@@ -82,8 +82,8 @@ struct Shared {
 }
 
 impl Shared {
-    fn report(&mut self, id: MessageId, report: Report) {
-        self.handoffs.push_back(ToExpress(id, report));
+    fn report(&mut self, message: &Identity, report: Report) {
+        self.handoffs.push_back(ToExpress { peer: message.peer, id: message.id, report });
     }
 
     fn send_grant(&mut self, message: &Identity, grant: &Grant) {

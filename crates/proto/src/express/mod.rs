@@ -227,7 +227,7 @@ impl<T> Express<T> {
     }
 
     /// Takes news from the bulk lane.
-    pub fn handle_handoff(&mut self, now: Time, ToExpress(id, report): ToExpress) {
+    pub fn handle_handoff(&mut self, now: Time, ToExpress { id, report, .. }: ToExpress) {
         let we_sent_it = matches!(report, Report::Sent | Report::Withdrawn { .. });
         if we_sent_it == (id.leg == Leg::Request) {
             self.caller.handle_report(now, id, report, &mut self.shared);

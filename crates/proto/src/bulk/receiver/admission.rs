@@ -109,7 +109,7 @@ impl Receiver {
                 misfits.into_iter().filter_map(|key| self.remove(now, key, shared)).collect::<Vec<_>>()
             {
                 shared.counters.messages_shed += 1;
-                shared.report(message.identity.id, Report::Refused { retry_after });
+                shared.report(&message.identity, Report::Refused { retry_after });
             }
         }
         let (mut greatest, mut short_of_time) = (Urgency::Relaxed, false);
@@ -140,7 +140,7 @@ impl Receiver {
         });
         if let Some(message) = abandoned.map(|(key, _)| key).and_then(|key| self.remove(now, key, shared)) {
             shared.counters.messages_shed += 1;
-            shared.report(message.identity.id, Report::Refused { retry_after: PLAN_EVERY });
+            shared.report(&message.identity, Report::Refused { retry_after: PLAN_EVERY });
         }
     }
 }

@@ -121,7 +121,7 @@ impl Receiver {
         shared: &mut Shared,
     ) {
         if into.is_none() && identity.layout.length > shared.config.memory_bytes {
-            return shared.report(identity.id, Report::TooLarge);
+            return shared.report(&identity, Report::TooLarge);
         }
         self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = (identity.id, identity.tag);
@@ -175,7 +175,7 @@ impl Receiver {
             && let Some(Inbound { identity, ledger, storage, .. }) = self.remove(now, key, shared)
         {
             shared.send_bare(&identity, kind::DONE, ledger.next_number());
-            shared.report(identity.id, Report::Received(storage.finish(identity.layout.length)));
+            shared.report(&identity, Report::Received(storage.finish(identity.layout.length)));
         }
         Ok(())
     }

@@ -299,7 +299,7 @@ impl Sender {
         self.by_id.remove(&identity.id);
         shared.memory.release(data);
         if let Some(report) = report {
-            shared.report(identity.id, report);
+            shared.report(&identity, report);
         }
     }
 
