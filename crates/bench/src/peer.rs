@@ -51,7 +51,16 @@ impl Peer {
 
     pub fn call(&mut self, now: Time, peer: SocketAddr, request: &Bytes) {
         let (body, timeout) = (request.clone(), MAX_TIMEOUT);
-        let call = NewCall { peer, method: ECHO, body, issued: now, timeout, one_way: false, into: None };
+        let call = NewCall {
+            peer,
+            method: ECHO,
+            body,
+            issued: now,
+            timeout,
+            one_way: false,
+            fan_out: 1,
+            into: None,
+        };
         self.express.call(now, call, request.clone());
     }
 

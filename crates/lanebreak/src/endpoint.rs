@@ -124,6 +124,12 @@ impl Endpoint {
             Call::new(slot, lanes.clone(), None, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
+        let fan_out = mail.iter().map(Vec::len).sum::<usize>().try_into().unwrap_or(u16::MAX);
+        for command in mail.iter_mut().flatten() {
+            if let Command::Call(call, _) = command {
+                call.fan_out = fan_out;
+            }
+        }
         for (shard, commands) in mail.into_iter().enumerate().filter(|(_, commands)| !commands.is_empty()) {
             lanes.command(shard, Command::Step(commands));
         }
@@ -200,6 +206,7 @@ impl Endpoint {
             issued: lanes.clock.now(),
             timeout: self.timeout,
             one_way: false,
+            fan_out: 1,
             into: None,
         }
     }

@@ -30,6 +30,7 @@ impl Node {
             issued: Time(0),
             timeout,
             one_way: false,
+            fan_out: 1,
             into: None,
         };
         self.0.call(Time(0), call, ());

@@ -142,15 +142,15 @@ impl<'a> World<'a> {
     fn start_rows(&mut self) {
         let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
         let (now_ns, trace) = (agenda.now_ns(), &script.workload.trace);
-        while let Some(row) = trace.get(self.next_row).filter(|row| recorder.zero_ns + row.start_ns == now_ns)
-        {
-            self.machines[row.src.index()].assign(
-                now_ns,
-                Chore::Issue { row: self.next_row },
-                row.dst,
-                agenda,
-            );
-            self.next_row += 1;
+        let rows = &trace[self.next_row..];
+        let rows = &rows[..rows.iter().take_while(|row| recorder.zero_ns + row.start_ns == now_ns).count()];
+        for step in rows.chunk_by(|a, b| a.step.is_some() && (a.step, a.src) == (b.step, b.src)) {
+            let fan_out = step.len().try_into().unwrap_or(u16::MAX);
+            for row in step {
+                let chore = Chore::Issue { row: self.next_row, fan_out };
+                self.machines[row.src.index()].assign(now_ns, chore, row.dst, agenda);
+                self.next_row += 1;
+            }
         }
         self.expect_next_row();
     }

@@ -55,6 +55,7 @@ pub(super) struct ExpressLane {
     wire: Wire,
     wire_bytes: u64,
     has_more_to_send: bool,
+    turn_began: Time,
     /// Those who wait for the drain to end, and when it will if no call is left by then.
     draining: Vec<Ending>,
     drained_at: Time,
@@ -73,6 +74,7 @@ impl ExpressLane {
             handles: FxHashMap::default(),
             wire_bytes: 0,
             has_more_to_send: false,
+            turn_began: Time(0),
             draining: Vec::new(),
             drained_at: Time(0),
         }
@@ -86,7 +88,7 @@ impl ExpressLane {
         let mut staleness = Staleness::new(clock.now());
         let (mut hellos, mut express_busy) = (Hellos::default(), Duration::ZERO);
         while !shard.mailbox.is_closed() {
-            let began = clock.now();
+            self.turn_began = clock.now();
             let mut worked = self.take_commands(shard);
             if worked {
                 self.flush(shard);
@@ -129,7 +131,7 @@ impl ExpressLane {
                 self.wire.changed(now);
             }
             if worked || timed_out {
-                express_busy += clock.now() - began;
+                express_busy += clock.now() - self.turn_began;
             }
             self.check_drained(now);
             self.wire.publish(now, &shard.stats, || Stats { express_busy, ..stats(&self.express) });
@@ -220,6 +222,9 @@ impl ExpressLane {
             self.wire.send(&transmit);
             self.wire_bytes += transmit.wire_bytes() as u64;
             shard.wire_bytes.store(self.wire_bytes, Relaxed);
+            if self.express.should_read(self.turn_began) {
+                return;
+            }
         }
     }
 

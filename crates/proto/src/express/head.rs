@@ -64,6 +64,7 @@ impl Outgoing {
         &self,
         now: Time,
         (seq, lacking): (Seq, Option<Gap>),
+        due: Option<Time>,
         frame: impl FnOnce(Piece) -> Says,
         channel: &Channel,
         shared: &mut Shared<T>,
@@ -78,7 +79,7 @@ impl Outgoing {
         // The first try may have been starved by higher levels rather than lost.
         let priority = if piece.again { Priority::TOP } else { channel.theirs.priority(self.length) };
         shared.counters.heads_resent += u64::from(piece.again);
-        shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority);
+        shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }
 }
 

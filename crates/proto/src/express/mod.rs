@@ -33,6 +33,9 @@ use crate::{MAX_BATCH_BYTES, Stall};
 
 pub use self::caller::CallHandle;
 
+/// A lane that has been called within this time expects more calls.
+const IN_DEMAND_FOR: Duration = Duration::from_millis(1);
+
 /// A call to start.
 #[derive(Debug)]
 pub struct NewCall {
@@ -48,6 +51,8 @@ pub struct NewCall {
     pub timeout: Duration,
     /// Tells the server that the caller waits only for the handler to start.
     pub one_way: bool,
+    /// How many calls its step has, or 1. A wide step lets narrow ones go first.
+    pub fan_out: u16,
     /// Where to put the response, instead of memory of the endpoint's own.
     pub into: Option<Box<dyn Buffer>>,
 }
@@ -144,6 +149,7 @@ pub struct Express<T> {
     shared: Shared<T>,
     /// Where a packet's body is opened.
     scratch: Box<[u8]>,
+    in_demand_until: Time,
 }
 
 impl<T> Express<T> {
@@ -154,6 +160,7 @@ impl<T> Express<T> {
             caller: Caller::new(crypto::expand(&seed, &[b"caller"]), &config),
             server: Server::new(crypto::expand(&seed, &[b"server"])),
             scratch: vec![0; config.mtu.min(MAX_MTU)].into(),
+            in_demand_until: Time(0),
             shared: Shared {
                 config,
                 keys,
@@ -212,6 +219,7 @@ impl<T> Express<T> {
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {
+                self.in_demand_until = now + IN_DEMAND_FOR;
                 self.server.handle_frames(now, (from, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::FROM_SERVER) => self.caller.handle_frames(now, packet, &mut self.scratch, shared),
@@ -274,6 +282,12 @@ impl<T> Express<T> {
         };
         self.shared.counters.packets_sent += transmit.packets() as u64;
         Some(transmit)
+    }
+
+    /// After a send: whether to read the socket before the next. A lane that others are calling does so between
+    /// its own calls, or their requests would wait behind its step, and then behind all of that step's responses.
+    pub fn should_read(&self, now: Time) -> bool {
+        now < self.in_demand_until && self.shared.outbox.is_between_calls()
     }
 
     /// Totals so far.

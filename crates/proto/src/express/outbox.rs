@@ -3,16 +3,18 @@
 //! Higher priorities leave first, which makes a sender serve its shorter messages first. Frames for one session
 //! that are waiting together share packets; nothing is ever held back to wait for company. Within a priority
 //! answers go before our own calls, so that a busy host delays its own steps and not those of everyone who calls it.
+//! Among our own calls those of a narrow step pass those of a wide one, for a time that the wide one can afford.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 
 use super::channel::{Channel, Side};
 use crate::crypto::TRAILER_BYTES;
-use crate::units::{Priority, Seq, SessionId};
+use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
 use crate::wire::{self, Dropped, SessionHeader, Transmit};
 
@@ -21,7 +23,10 @@ const LOOKAHEAD: usize = 64;
 /// A send ends with the packet that passes this, so that it does not hold up the next for long.
 const BATCH_BYTES: usize = 16_000;
 /// After this many sends of the server's, the caller gets one, so that it never starves.
-const ANSWERS_PER_CALL: usize = 7;
+const ANSWERS_PER_CALL: usize = 15;
+/// A request lets later ones pass for this long for each call of its step: about as long as the step takes alone.
+const SLACK_PER_CALL: Duration = Duration::from_micros(3);
+const MAX_SLACK: Duration = Duration::from_millis(2);
 /// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
 const MAX_HANDSHAKES: usize = 16_384;
 
@@ -31,10 +36,18 @@ struct Waiting {
     data: Bytes,
 }
 
+/// In order of when they are due. `None` is a frame that left early; it is never at the front.
+type Queue = VecDeque<(Time, Option<Waiting>)>;
+
+/// When a request that could leave `now` is due, if its step has `fan_out` calls.
+pub(super) fn due(now: Time, fan_out: u16) -> Time {
+    now + (SLACK_PER_CALL * fan_out.into()).min(MAX_SLACK)
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// A queue for each priority and side. `None` is a frame that left early; it is never at the front.
-    frames: [[VecDeque<Option<Waiting>>; 2]; Priority::COUNT],
+    /// For each priority and side.
+    frames: [[Queue; 2]; Priority::COUNT],
     /// How many of the latest sends were the server's.
     answers_in_a_row: usize,
     /// For each side. They go after that side's frames.
@@ -44,16 +57,26 @@ pub(super) struct Outbox {
 impl Outbox {
     /// Queues a frame that has no data.
     pub fn say(&mut self, channel: &Channel, seq: Seq, says: Says) {
-        self.push(channel, Frame { seq, says }, Bytes::new(), Priority::TOP);
+        self.push(channel, Frame { seq, says }, Bytes::new(), Priority::TOP, None);
     }
 
-    /// Queues a frame, which is cut into several if its data needs more than one packet.
-    pub fn push(&mut self, channel: &Channel, frame: Frame, data: Bytes, priority: Priority) {
-        self.frames[priority.level()][channel.side as usize].push_back(Some(Waiting {
-            owner: (channel.side, channel.id),
-            frame,
-            data,
-        }));
+    /// Queues a frame, which is cut into several if its data needs more than one packet. It passes the frames that
+    /// are [`due`] later, and none if it has no such time: a probe must not get there before its request.
+    pub fn push(
+        &mut self,
+        channel: &Channel,
+        frame: Frame,
+        data: Bytes,
+        priority: Priority,
+        due: Option<Time>,
+    ) {
+        let queue = &mut self.frames[priority.level()][channel.side as usize];
+        let waiting = Some(Waiting { owner: (channel.side, channel.id), frame, data });
+        let last = queue.back().map_or(Time(0), |&(due, _)| due);
+        match due.unwrap_or(last) {
+            due if due < last => queue.insert(queue.partition_point(|other| other.0 <= due), (due, waiting)),
+            due => queue.push_back((due, waiting)),
+        }
     }
 
     /// Queues a packet that belongs to no session.
@@ -78,14 +101,19 @@ impl Outbox {
     /// Whose frame is next, unless it is the turn of a handshake packet.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
         let (priority, side) = self.next_queue()?;
-        Some(self.frames[priority.level()][side as usize].front()?.as_ref()?.owner)
+        Some(self.frames[priority.level()][side as usize].front()?.1.as_ref()?.owner)
+    }
+
+    /// Whether the last send was the caller's, and the next would be too.
+    pub fn is_between_calls(&self) -> bool {
+        self.answers_in_a_row == 0 && self.next_queue().is_some_and(|(_, side)| side == Side::Caller)
     }
 
     /// Drops the next frame, whose session is gone.
     pub fn skip_frame(&mut self) {
         if let Some((priority, side)) = self.next_queue() {
             let queue = &mut self.frames[priority.level()][side as usize];
-            queue[0] = None;
+            queue[0].1 = None;
             trim(queue);
         }
     }
@@ -98,7 +126,7 @@ impl Outbox {
         let owner = (channel.side, channel.id);
         let mut batch = Batch { channel, buffer, start: 0, end: size_of::<SessionHeader>() };
         let mut others = 0;
-        for slot in queue.iter_mut() {
+        for (_, slot) in queue.iter_mut() {
             match slot.take_if(|waiting| waiting.owner == owner) {
                 Some(waiting) => batch.add(waiting),
                 None => others += 1,
@@ -135,8 +163,8 @@ impl Outbox {
     }
 }
 
-fn trim(queue: &mut VecDeque<Option<Waiting>>) {
-    while let Some(None) = queue.front() {
+fn trim(queue: &mut Queue) {
+    while let Some((_, None)) = queue.front() {
         queue.pop_front();
     }
 }

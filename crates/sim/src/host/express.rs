@@ -19,7 +19,7 @@ use crate::script::Quirk;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Chore {
     Connect(Host),
-    Issue { row: usize },
+    Issue { row: usize, fan_out: u16 },
     Cancel(CallHandle),
     Answer { row: usize, id: RequestId },
 }
@@ -38,7 +38,7 @@ impl ExpressLane {
         Self { protocol, from_bulk: VecDeque::new(), to_bulk: VecDeque::new(), chores: BTreeSet::new() }
     }
 
-    fn issue(&mut self, row: usize, due_ns: u64, context: &mut Context) {
+    fn issue(&mut self, row: usize, fan_out: u16, due_ns: u64, context: &mut Context) {
         let (quirk, issued_ns) = (context.script.quirk(row), due_ns.max(context.running_since_ns));
         let call = NewCall {
             peer: address_of(context.script.workload.trace[row].dst),
@@ -47,6 +47,7 @@ impl ExpressLane {
             issued: context.clock.read(issued_ns),
             timeout: if let Some(Quirk::Timeout(timeout)) = quirk { timeout } else { MAX_TIMEOUT },
             one_way: false,
+            fan_out,
             into: None,
         };
         let handle = self.protocol.call(context.now, call, Some(row));
@@ -95,7 +96,7 @@ impl Lane for ExpressLane {
             self.chores.pop_first();
             match chore {
                 Chore::Connect(peer) => _ = self.protocol.connect(context.now, address_of(peer), None),
-                Chore::Issue { row } => self.issue(row, due_ns, context),
+                Chore::Issue { row, fan_out } => self.issue(row, fan_out, due_ns, context),
                 Chore::Cancel(handle) => self.protocol.cancel(context.now, handle),
                 Chore::Answer { row, id } => self.answer(row, id, context),
             }
@@ -126,6 +127,10 @@ impl Lane for ExpressLane {
 
     fn poll_transmit(&mut self, _: &mut Context, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
         self.protocol.poll_transmit(buffer)
+    }
+
+    fn should_read(&self, now: Time) -> bool {
+        self.protocol.should_read(now)
     }
 
     fn next_due_ns(&mut self, context: &Context) -> Option<u64> {

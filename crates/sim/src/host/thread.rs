@@ -31,6 +31,10 @@ pub(super) trait Lane {
         context: &mut Context,
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) -> Option<Transmit>;
+    /// Whether the send that it has just made ends the turn.
+    fn should_read(&self, _now: Time) -> bool {
+        false
+    }
     /// When it next has something to do without a packet, in true time.
     fn next_due_ns(&mut self, context: &Context) -> Option<u64>;
 }
@@ -115,7 +119,7 @@ impl Thread {
         if let Stage::Sending { batches: batches @ 1.. } = &mut self.stage
             && let Some(transmit) = lane.poll_transmit(context, buffer)
         {
-            *batches -= 1;
+            *batches = if lane.should_read(context.now) { 0 } else { *batches - 1 };
             self.leaving = Some(Batch::new(context.host, L::KIND, transmit, buffer));
             return Some(after_cost_ns);
         }

@@ -1,5 +1,7 @@
 //! Costs, delays and faults come out as arithmetic says they should.
 
+use std::ops::Range;
+
 use lanebreak_sim::{Options, simulate};
 use lanebreak_workload::{Action, Fault, History, Host, MS, Outcome, Report, Row, Topology, US, Workload};
 
@@ -118,4 +120,32 @@ fn each_impairment_shows_in_the_protocols_counters() {
 fn an_mtu_that_the_protocol_cannot_use_is_an_error() {
     let workload = Workload::new(Topology { mtu: 20_000, ..Topology::new(1, 2, 10.0, 10.0) });
     assert!(simulate(&workload, Options::default(), |_| ()).is_err());
+}
+
+/// How long each of these steps takes, on one lane thread a host. A step is its start in µs, its caller and its servers.
+fn step_times_us<const N: usize>(steps: [(u64, u32, Range<u32>); N]) -> [u64; N] {
+    let rows = (0..).zip(steps).flat_map(|(step, (start_us, src, servers))| {
+        servers.map(move |dst| Row { step: Some(step), start_ns: start_us * US, ..call(0, src, dst, 100) })
+    });
+    let topology = Topology { lane_threads: 1, ..Topology::new(1, 400, 100.0, 100.0) };
+    let workload = Workload { trace: rows.collect(), ..Workload::new(topology) };
+    let history = run(&workload, warm());
+    std::array::from_fn(|step| {
+        let rows = (0..workload.trace.len()).filter(|&row| workload.trace[row].step == Some(step as i64));
+        rows.map(|row| latency_ns(&workload, &history, row) / US).max().unwrap()
+    })
+}
+
+#[test]
+fn a_narrow_step_passes_a_wide_one_but_equal_steps_keep_their_order() {
+    let [wide, narrow] = step_times_us([(0, 0, 100..400), (50, 0, 1..9)]);
+    assert!(narrow < 100 && wide < 650, "{narrow} and {wide} us");
+    let [first, _] = step_times_us([(0, 0, 100..200), (50, 0, 200..300)]);
+    assert!(first < 230, "{first} us");
+}
+
+#[test]
+fn a_host_in_demand_answers_between_its_own_calls() {
+    let [alone, _, beside] = step_times_us([(0, 1, 0..1), (100, 0, 100..400), (200, 2, 0..1)]);
+    assert!(beside <= alone + 6, "{beside} us against {alone}");
 }

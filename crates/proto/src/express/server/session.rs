@@ -288,7 +288,7 @@ impl Session {
             failed,
             piece: Piece { again: piece.again || *again, ..piece },
         };
-        response.send(turn.now, (*seq, lacking), frame, &self.channel, turn.shared);
+        response.send(turn.now, (*seq, lacking), None, frame, &self.channel, turn.shared);
     }
 
     fn judge<T>(&mut self, at: usize, verdict: Verdict, turn: &mut Turn<'_, T>) {

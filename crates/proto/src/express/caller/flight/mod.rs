@@ -11,7 +11,7 @@ use super::patience::Lesson;
 use super::session::Session;
 use crate::bulk::Buffer;
 use crate::express::head::{Incoming, Outgoing};
-use crate::express::{NewCall, Shared};
+use crate::express::{NewCall, Shared, outbox};
 use crate::failure::{Failure, Fault, Refusal, Verdict};
 use crate::handoff::{Leg, Order};
 use crate::units::{Method, Seq, SessionId, Time};
@@ -31,6 +31,7 @@ pub(super) struct Flight {
     seq: Seq,
     method: Method,
     one_way: bool,
+    fan_out: u16,
     deadline: Time,
     sent_at: Time,
     request: Outgoing,
@@ -83,6 +84,7 @@ impl Flight {
             seq,
             method: call.method,
             one_way: call.one_way,
+            fan_out: call.fan_out,
             deadline,
             sent_at: now,
             charge_bytes: session.charge(request.bytes()),
@@ -131,7 +133,8 @@ impl Flight {
         let (floor, method, one_way, time_left) =
             (session.floor(), self.method, self.one_way, self.deadline - now);
         let frame = |piece| Says::Request { floor, method, time_left, one_way, piece };
-        self.request.send(now, (self.seq, lacking), frame, &session.channel, shared);
+        let due = lacking.is_none().then(|| outbox::due(now, self.fan_out));
+        self.request.send(now, (self.seq, lacking), due, frame, &session.channel, shared);
     }
 
     fn probe<T>(&mut self, now: Time, session: &Session, shared: &mut Shared<T>) {
