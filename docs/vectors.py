@@ -1,12 +1,12 @@
 """Prints the test vectors of protocol.md, made by its rules alone: python3 docs/vectors.py > docs/vectors.txt
 
-It needs the `cryptography` package. The Rust tests check that the real packets are the same.
+It needs the `pyaegis` package. The Rust tests check that the real packets are the same.
 """
 
 import hmac
 from struct import pack
 
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from pyaegis import Aegis128L
 
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
@@ -66,15 +66,15 @@ def packets(key):
 
     def sign(packet):
         if not key:
-            return packet + checksum(bytes(12), packet, b"")
+            return packet + checksum(bytes(16), packet, b"")
         return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), packet, "sha256")[:16]
 
     def seal(info, number, header, body):
-        material = expand(secret, info, 28)
+        material = expand(secret, info, 32)
         if not key:
             return header + body + checksum(material[16:], header, body)
-        nonce = (int.from_bytes(material[16:], "big") ^ number).to_bytes(12, "big")
-        return header + AESGCM(material[:16]).encrypt(nonce, body, header)
+        nonce = (int.from_bytes(material[16:], "big") ^ number).to_bytes(16, "big")
+        return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body):
         return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, number), body)

@@ -58,3 +58,12 @@ impl Buffer for Vec<u8> {
         Bytes::from(*self)
     }
 }
+
+/// Asks the processor for the bytes two chunks past `chunk`. A long message is in no cache, and the work on each packet
+/// between one copy and the next hides from the hardware that this is a stream.
+pub(super) fn fetch_ahead(chunk: &[u8]) {
+    const CACHE_LINE_BYTES: usize = 64;
+    for at in (2 * chunk.len()..3 * chunk.len()).step_by(CACHE_LINE_BYTES) {
+        prefetch_index::prefetch_index(chunk, at);
+    }
+}

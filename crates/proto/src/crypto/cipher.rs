@@ -1,8 +1,8 @@
-//! Seals and opens packets: AES-128-GCM with a key, CRC32C without. The layout is the same for both.
+//! Seals and opens packets: AEGIS-128L (RFC 10032) with a key, CRC32C without. The layout is the same for both.
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aegis::aegis128l::{Aegis128L, Key, Nonce};
 use crc_fast::crc32_iscsi as crc32c;
 
 use super::expand;
@@ -40,15 +40,14 @@ impl Secret {
     }
 
     pub fn cipher(&self, purpose: Purpose) -> Cipher {
-        let material: [u8; 28] = match purpose {
+        let material: [u8; 32] = match purpose {
             Purpose::FromCaller(epoch) => self.derive(b"caller", epoch),
             Purpose::FromServer(epoch) => self.derive(b"server", epoch),
             Purpose::Data(message) => self.derive(b"data", number(message)),
             Purpose::Grants(message) => self.derive(b"grants", number(message)),
         };
-        let key = || UnboundKey::new(&AES_128_GCM, &material[..16]).expect("AES-128 takes 16 bytes");
-        let iv = *material.last_chunk().expect("28 bytes hold 12");
-        Cipher { key: self.encrypt.then(|| LessSafeKey::new(key())), iv }
+        let half = |at: usize| std::array::from_fn(|index| material[at + index]);
+        Cipher { key: self.encrypt.then(|| half(0)), iv: half(16) }
     }
 
     pub fn tag(&self, message: MessageId) -> Tag {
@@ -72,10 +71,9 @@ fn number(message: MessageId) -> u64 {
 }
 
 /// Protects one direction. Whoever seals must never use a number twice for different bytes.
-#[derive(Debug)]
 pub(crate) struct Cipher {
-    key: Option<LessSafeKey>,
-    iv: [u8; 12],
+    key: Option<Key>,
+    iv: Nonce,
 }
 
 impl Cipher {
@@ -83,25 +81,10 @@ impl Cipher {
     pub fn seal(&self, number: u64, packet: &mut [u8], header_bytes: usize) {
         let (header, rest) = packet.split_at_mut(header_bytes);
         let (body, trailer) = rest.split_at_mut(rest.len() - TRAILER_BYTES);
-        match &self.key {
-            Some(key) => {
-                let tag = key.seal_in_place_separate_tag(self.nonce(number), Aad::from(&*header), body);
-                trailer.copy_from_slice(tag.expect("a packet is short enough for GCM").as_ref());
-            }
-            None => trailer.copy_from_slice(&checksum(self.iv, header, body)),
-        }
-    }
-
-    /// Like [`Self::seal`], but takes the body from elsewhere: sealing is the sender's one copy.
-    pub fn seal_from(&self, number: u64, body: &[u8], packet: &mut [u8], header_bytes: usize) {
-        let (header, rest) = packet.split_at_mut(header_bytes);
-        let (sealed, trailer) = rest.split_at_mut(body.len());
-        let Some(key) = &self.key else {
-            sealed.copy_from_slice(body);
-            return self.seal(number, packet, header_bytes);
-        };
-        key.seal_out_of_place_scatter(self.nonce(number), Aad::from(&*header), body, sealed, &[], trailer)
-            .expect("a packet is short enough for GCM");
+        trailer.copy_from_slice(&match self.for_packet(number) {
+            Some(aegis) => aegis.encrypt_in_place(body, header),
+            None => checksum(self.iv, header, body),
+        });
     }
 
     /// Opens `sealed` into `body`, of the same length: the receiver's one copy. On failure `body` is junk.
@@ -114,22 +97,27 @@ impl Cipher {
         trailer: &Trailer,
         body: &mut [u8],
     ) -> bool {
-        let Some(key) = &self.key else {
-            body.copy_from_slice(sealed);
-            return checksum(self.iv, header, body) == *trailer;
-        };
-        key.open_separate_gather(self.nonce(number), Aad::from(header), sealed, trailer, body).is_ok()
+        body.copy_from_slice(sealed);
+        match self.for_packet(number) {
+            Some(aegis) => aegis.decrypt_in_place(body, trailer, header).is_ok(),
+            None => checksum(self.iv, header, body) == *trailer,
+        }
     }
 
-    fn nonce(&self, number: u64) -> Nonce {
-        let mut nonce = self.iv;
-        nonce[4..].iter_mut().zip(number.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
-        Nonce::assume_unique_for_key(nonce)
+    fn for_packet(&self, number: u64) -> Option<Aegis128L<TRAILER_BYTES>> {
+        let nonce = u128::from_be_bytes(self.iv) ^ u128::from(number);
+        self.key.as_ref().map(|key| Aegis128L::new(key, &nonce.to_be_bytes()))
+    }
+}
+
+impl fmt::Debug for Cipher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Cipher(..)")
     }
 }
 
 /// The trailer without a key (rule K5). The salt ties a packet to its session as a key would.
-pub(super) fn checksum(salt: [u8; 12], header: &[u8], body: &[u8]) -> Trailer {
+pub(super) fn checksum(salt: Nonce, header: &[u8], body: &[u8]) -> Trailer {
     let mut trailer = [0; TRAILER_BYTES];
     trailer[..4].copy_from_slice(&crc32c(header).to_be_bytes());
     trailer[4..8].copy_from_slice(&crc32c(body).to_be_bytes());

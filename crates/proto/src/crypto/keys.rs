@@ -128,7 +128,7 @@ impl Credential {
     pub fn sign(&self, packet: &[u8]) -> Trailer {
         match &self.signer {
             Some(signer) => *hmac::sign(signer, packet).as_ref().first_chunk().expect("SHA-256 has 32 bytes"),
-            None => cipher::checksum([0; 12], packet, &[]),
+            None => cipher::checksum([0; 16], packet, &[]),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
 
-/// A key protects 2^24 packets, well within what AES-GCM allows.
+/// A key protects 2^24 packets, far fewer than the cipher allows.
 const EPOCH_BITS: u32 = 24;
 
 /// Which end of a session this endpoint is.

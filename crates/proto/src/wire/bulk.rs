@@ -119,7 +119,8 @@ impl Header {
     pub fn seal(&self, cipher: &Cipher, body: &[u8], out: &mut [u8]) -> usize {
         let packet = &mut out[..BARE_BYTES + body.len()];
         let header_bytes = put(packet, self);
-        cipher.seal_from(self.nonce(), body, packet, header_bytes);
+        put(&mut packet[header_bytes..], body);
+        cipher.seal(self.nonce(), packet, header_bytes);
         packet.len()
     }
 }

@@ -29,6 +29,7 @@ use self::ledger::Arrival;
 use self::path::Path;
 use self::storage::Storage;
 use super::load::Demand;
+use super::memory::fetch_ahead;
 use super::pacer::Pacer;
 use super::plan::{Rank, relist};
 use super::{Buffer, Identity, Shared};
@@ -158,6 +159,7 @@ impl Receiver {
         }
         // A forgery scribbles only on a chunk that is still missing, and so will be written again.
         let place = message.storage.window(message.identity.layout.bytes(header.chunk()));
+        fetch_ahead(place);
         packet.open(&message.identity.data, place)?;
 
         let arrival = message.ledger.arrive(now, header.grant(), header.chunk());

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::MAX_BATCH_BYTES;
 use crate::bulk::Identity;
+use crate::bulk::memory::fetch_ahead;
 use crate::bulk::plan::{Rank, Urgency};
 use crate::bulk_address;
 use crate::crypto::ReplayWindow;
@@ -139,7 +140,9 @@ impl Outbound {
         for _ in 0..count {
             let Some(chunk) = held.grant.chunks.pop_first() else { break };
             let header = Header::data(*tag, &held.grant, chunk, now - held.since, busy);
-            bytes += header.seal(cipher, &self.data[layout.bytes(chunk)], &mut buffer[bytes..]);
+            let body = &self.data[layout.bytes(chunk)];
+            fetch_ahead(body);
+            bytes += header.seal(cipher, body, &mut buffer[bytes..]);
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
         }
         let (to, priority) = (bulk_address(*peer), held.grant.priority);
