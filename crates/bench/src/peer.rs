@@ -54,6 +54,7 @@ impl Peer {
         let call = NewCall {
             peer,
             method: ECHO,
+            preface: Box::default(),
             body,
             issued: now,
             timeout,

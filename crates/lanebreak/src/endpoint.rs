@@ -81,6 +81,20 @@ impl Endpoint {
         self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
     }
 
+    /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put before a
+    /// large buffer without copying that. The handler sees one request.
+    #[must_use = "dropping a call cancels it"]
+    pub fn call_with_preface(
+        &self,
+        peer: impl ToPeer,
+        method: impl Into<Method>,
+        preface: &[u8],
+        body: impl Into<Bytes>,
+    ) -> Call {
+        let call = NewCall { preface: preface.into(), ..self.new_call(method.into(), body.into()) };
+        self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
+    }
+
     /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with the
     /// response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let go of it.
     #[must_use = "dropping a call cancels it"]
@@ -202,6 +216,7 @@ impl Endpoint {
         NewCall {
             peer: lanes.address,
             method,
+            preface: Box::default(),
             body,
             issued: lanes.clock.now(),
             timeout: self.timeout,

@@ -26,6 +26,7 @@ impl Node {
         let call = NewCall {
             peer: peer.1,
             method: Method(1),
+            preface: Box::default(),
             body,
             issued: Time(0),
             timeout,

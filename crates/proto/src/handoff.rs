@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use crate::bulk::Buffer;
 use crate::crypto::Secret;
+use crate::parts::Parts;
 use crate::units::{Seq, SessionId, Time};
 
 /// From the express lane to the bulk lane. Opaque to whoever carries it.
@@ -56,7 +57,7 @@ pub(crate) struct LongMessage {
 
 #[derive(Debug)]
 pub(crate) enum Order {
-    Send(Box<LongMessage>, Bytes),
+    Send(Box<LongMessage>, Parts),
     Receive {
         message: Box<LongMessage>,
         head: Bytes,

@@ -24,6 +24,7 @@ mod crypto;
 mod express;
 mod failure;
 mod handoff;
+mod parts;
 mod ranges;
 mod rtt;
 mod timers;

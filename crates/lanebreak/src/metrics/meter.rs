@@ -64,7 +64,7 @@ impl Meter {
     #[inline]
     pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
         if self.latencies.wanted.load(Relaxed) {
-            let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
+            let bytes = call.request_bytes().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
             self.calls.insert(ending.slot().key(), Begun { at: call.issued, bytes });
         }
     }

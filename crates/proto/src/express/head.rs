@@ -10,6 +10,7 @@ use super::Shared;
 use super::channel::Channel;
 use super::pool::Pool;
 use crate::handoff::{Leg, Order};
+use crate::parts::Parts;
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
@@ -30,7 +31,7 @@ pub(super) struct Outgoing {
 impl Outgoing {
     /// Keeps the head of `message`. If there is more, the bulk lane is told to send it.
     pub fn new<T>(
-        message: Bytes,
+        message: Parts,
         (seq, leg): (Seq, Leg),
         (ready_at, deadline): (Time, Time),
         channel: &Channel,
@@ -38,10 +39,10 @@ impl Outgoing {
     ) -> Self {
         let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
         if head_bytes == length {
-            return Self { data: message, length, ready_at };
+            return Self { data: message.joined(), length, ready_at };
         }
         // A copy, so that this lane never holds the last reference to something large.
-        let data = shared.pool.copy(&message[..head_bytes]);
+        let data = shared.pool.copy(&message.get(0..head_bytes));
         shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
         Self { data, length, ready_at }
     }

@@ -43,7 +43,9 @@ pub struct NewCall {
     pub peer: SocketAddr,
     /// The handler to run.
     pub method: Method,
-    /// The request.
+    /// The start of the request, if that lies apart from the rest.
+    pub preface: Box<[u8]>,
+    /// The request, or the rest of it.
     pub body: Bytes,
     /// When the application made the call.
     pub issued: Time,
@@ -55,6 +57,13 @@ pub struct NewCall {
     pub fan_out: u16,
     /// Where to put the response, instead of memory of the endpoint's own.
     pub into: Option<Box<dyn Buffer>>,
+}
+
+impl NewCall {
+    /// The length of the whole request.
+    pub fn request_bytes(&self) -> usize {
+        self.preface.len() + self.body.len()
+    }
 }
 
 /// Names a call at its server.

@@ -114,6 +114,7 @@ impl Network {
         NewCall {
             peer: address(to),
             method,
+            preface: Box::default(),
             body,
             issued: self.now,
             timeout: MAX_TIMEOUT,

@@ -43,6 +43,7 @@ impl ExpressLane {
         let call = NewCall {
             peer: address_of(context.script.workload.trace[row].dst),
             method: Method(row as u64),
+            preface: Box::default(),
             body: context.recorder.issue(issued_ns, row),
             issued: context.clock.read(issued_ns),
             timeout: if let Some(Quirk::Timeout(timeout)) = quirk { timeout } else { MAX_TIMEOUT },

@@ -9,7 +9,6 @@ mod outbound;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
@@ -21,6 +20,7 @@ use super::plan::{Claim, PLAN_EVERY, Plan, Rank, relist};
 use super::{Identity, Shared};
 use crate::MAX_BATCH_BYTES;
 use crate::handoff::{MessageId, Report};
+use crate::parts::Parts;
 use crate::units::{Rate, Tag, Time};
 use crate::wire::bulk::Packet;
 use crate::wire::{Dropped, Transmit, kind};
@@ -80,7 +80,7 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn start(&mut self, now: Time, identity: Identity, data: Bytes) {
+    pub fn start(&mut self, now: Time, identity: Identity, data: Parts) {
         let (id, tag) = (identity.id, identity.tag);
         let key = self.messages.insert(Outbound::new(identity, data));
         self.by_tag.insert(tag, key);
@@ -297,7 +297,7 @@ impl Sender {
         let Some(Outbound { identity, data, .. }) = self.messages.remove(key) else { return };
         self.by_tag.remove(&identity.tag);
         self.by_id.remove(&identity.id);
-        shared.memory.release(data);
+        shared.memory.release(data.body);
         if let Some(report) = report {
             shared.report(&identity, report);
         }

@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use crate::MAX_BATCH_BYTES;
 use crate::bulk::Identity;
 use crate::bulk::memory::fetch_ahead;
 use crate::bulk::plan::{Rank, Urgency};
 use crate::bulk_address;
 use crate::crypto::ReplayWindow;
+use crate::parts::Parts;
 use crate::units::{Chunk, GrantNumber, Time};
 use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
 use crate::wire::{Dropped, Transmit};
@@ -28,7 +27,7 @@ pub(super) struct Held {
 
 pub(super) struct Outbound {
     pub identity: Identity,
-    pub data: Bytes,
+    pub data: Parts,
     pub urgency: Urgency,
     /// Not yet begun, oldest first.
     pub grants: VecDeque<Held>,
@@ -55,7 +54,7 @@ pub(super) struct Booked {
 }
 
 impl Outbound {
-    pub fn new(identity: Identity, data: Bytes) -> Self {
+    pub fn new(identity: Identity, data: Parts) -> Self {
         Self {
             identity,
             data,
@@ -140,7 +139,7 @@ impl Outbound {
         for _ in 0..count {
             let Some(chunk) = held.grant.chunks.pop_first() else { break };
             let header = Header::data(*tag, &held.grant, chunk, now - held.since, busy);
-            let body = &self.data[layout.bytes(chunk)];
+            let body = &self.data.get(layout.bytes(chunk));
             fetch_ahead(body);
             bytes += header.seal(cipher, body, &mut buffer[bytes..]);
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));

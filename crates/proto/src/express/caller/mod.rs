@@ -97,7 +97,7 @@ impl<T> Caller<T> {
 
     pub fn call(&mut self, now: Time, call: NewCall, token: T, shared: &mut Shared<T>) -> CallHandle {
         let (peer, deadline) = (call.peer, call.issued + call.timeout.min(MAX_TIMEOUT));
-        let too_large = call.body.len() > MAX_MESSAGE_BYTES;
+        let too_large = call.request_bytes() > MAX_MESSAGE_BYTES;
         let handle =
             self.calls.insert(Call { token, peer, deadline, due: Time::NEVER, stage: Stage::Waiting(call) });
         if too_large {

@@ -14,6 +14,7 @@ use crate::express::head::{Incoming, Outgoing};
 use crate::express::{NewCall, Shared, outbox};
 use crate::failure::{Failure, Fault, Refusal, Verdict};
 use crate::handoff::{Leg, Order};
+use crate::parts::Parts;
 use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::Dropped;
 use crate::wire::frame::{Gap, Piece, Says};
@@ -77,8 +78,9 @@ impl Flight {
         shared: &mut Shared<T>,
     ) -> Self {
         let seq = session.number(handle);
+        let parts = Parts { preface: call.preface, body: call.body };
         let request =
-            Outgoing::new(call.body, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
+            Outgoing::new(parts, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
         let flight = Self {
             session: session.channel.id,
             seq,
