@@ -13,6 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanebreak_udp::Window;
 
 use super::TransferError;
 use super::error::{Objection, Setback};
@@ -29,6 +30,9 @@ const STORE_GRACE: Duration = Duration::from_millis(500);
 pub(super) const PAUSE: Duration = Duration::from_millis(50);
 /// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
 const MAX_ATTEMPTS: usize = 16;
+
+/// A call under way.
+pub(super) type Pending = Pin<Box<dyn Future<Output = Result<Bytes, CallError>>>>;
 
 /// What became of a call, if the transfer can go on.
 pub(super) enum Reply {
@@ -98,14 +102,20 @@ impl<'a> Link<'a> {
         Header { verb, ticket, range, name: self.name }.encode()
     }
 
-    pub fn call(&self, request: impl Into<Bytes>) -> Call {
-        self.endpoint.call(self.peer, METHOD, request)
+    pub fn call(&self, header: &[u8], data: Bytes) -> Pending {
+        Box::pin(self.endpoint.call_with_preface(self.peer, METHOD, header, data))
+    }
+
+    /// Its answer lies in `window`.
+    pub fn call_into<B: Send + 'static>(&self, header: Vec<u8>, window: Window<B>) -> Pending {
+        let call = self.endpoint.call_into(self.peer, METHOD, header, window);
+        Box::pin(async { call.await.map(|(window, bytes)| Bytes::from_owner(window).slice(..bytes)) })
     }
 
     /// Asks until there is an answer.
     pub fn ask(&mut self, request: &[u8]) -> Result<Bytes, Setback> {
         loop {
-            match self.finish(self.call(request.to_vec()))? {
+            match self.finish(self.call(request, Bytes::new()))? {
                 Reply::Answer(answer) => return Ok(answer),
                 Reply::Later(pause) => self.pause(pause)?,
                 Reply::Lost => {}
@@ -118,8 +128,8 @@ impl<'a> Link<'a> {
         Offer::parse(&answer).ok_or_else(|| self.garbled())
     }
 
-    pub fn finish(&mut self, mut call: Call) -> Result<Reply, Setback> {
-        let result = self.wait(None, |context| Pin::new(&mut call).poll(context))?;
+    pub fn finish(&mut self, mut call: Pending) -> Result<Reply, Setback> {
+        let result = self.wait(None, |context| call.as_mut().poll(context))?;
         self.judge(result)
     }
 

@@ -6,6 +6,7 @@
 //!
 //! All of it stands on the public calls. `docs/transfers.md` is the guide.
 
+mod destination;
 mod error;
 mod folder;
 mod handle;
@@ -53,7 +54,7 @@ impl Endpoint {
 
     /// Fetches the object `name` from `peer`, into memory.
     pub fn pull(&self, peer: impl ToPeer, name: &str) -> Transfer<Bytes> {
-        let mut memory = pull::NewMemory::default();
+        let mut memory = destination::NewMemory::default();
         Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut memory))
     }
 
@@ -62,13 +63,15 @@ impl Endpoint {
     where
         B: AsMut<[u8]> + Send + 'static,
     {
-        let mut buffer = pull::GivenMemory::new(buffer);
+        let mut buffer = destination::GivenMemory::new(buffer);
         Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut buffer))
     }
 
     /// Fetches an object into a file, which appears, or is replaced, only once it is whole and on disk.
     pub fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()> {
         let path = path.into();
-        Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut pull::File::new(&path)))
+        Transfer::start(self, peer.to_peer(), name, move |link| {
+            pull::run(link, &mut destination::File::new(&path))
+        })
     }
 }

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::error::Setback;
-use super::link::{Link, Reply};
+use super::link::{Link, Pending, Reply};
 use super::pace::Pace;
 use super::{Progress, TransferError};
-use crate::Call;
 
 /// Enough for one piece to be on the link while others are at each end's disk.
 const PIECES_AT_ONCE: usize = 4;
@@ -23,7 +22,7 @@ pub(super) trait Direction {
     /// The request for the hash of the peer's copy.
     fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8>;
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback>;
-    fn move_request(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Bytes, Setback>;
+    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback>;
     fn moved(&mut self, link: &Link<'_>, piece: &Range<u64>, answer: &[u8]) -> Result<(), Setback>;
 }
 
@@ -36,7 +35,7 @@ enum Task {
 struct Flight {
     task: Task,
     piece: Range<u64>,
-    call: Call,
+    call: Pending,
     began: Instant,
 }
 
@@ -86,8 +85,10 @@ impl<D: Direction> Pass<'_, '_, D> {
                 self.to_do.push_front((task, piece.end..range.end));
             }
             let call = match task {
-                Task::Compare => self.link.call(self.direction.hash_request(self.link, piece.clone())),
-                Task::Move => self.link.call(self.direction.move_request(self.link, piece.clone())?),
+                Task::Compare => {
+                    self.link.call(&self.direction.hash_request(self.link, piece.clone()), Bytes::new())
+                }
+                Task::Move => self.direction.start_move(self.link, piece.clone())?,
             };
             self.flights.push_back(Flight { task, piece, call, began: Instant::now() });
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::error::Setback;
-use super::link::Link;
+use super::link::{Link, Pending};
 use super::message::{Ticket, Verb, hash};
 use super::pass::{self, Direction};
 use super::{Source, TransferError};
@@ -32,8 +32,9 @@ impl Direction for Push<'_> {
         Ok(hash(&self.source.read(piece)?))
     }
 
-    fn move_request(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Bytes, Setback> {
-        Ok(self.source.append(&piece.clone(), link.header(Verb::Write, self.ticket, piece))?)
+    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback> {
+        let data = self.source.read(&piece)?;
+        Ok(link.call(&link.header(Verb::Write, self.ticket, piece), data))
     }
 
     fn moved(&mut self, _: &Link<'_>, _: &Range<u64>, _: &[u8]) -> Result<(), Setback> {

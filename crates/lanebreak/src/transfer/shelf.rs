@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use memmap2::MmapMut;
 
-use super::store::{InMemory, allocate};
+use super::store::allocate;
 use super::{Draft, Source, Store};
 
 /// Objects in memory, by name. Clones share them: serve one and keep another.
@@ -76,7 +76,12 @@ impl Store for Shelf {
     }
 
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
-        Ok(Box::new(ShelfDraft { room: self.reserve(length)?, memory: allocate(length)?, name: name.into() }))
+        Ok(Box::new(ShelfDraft {
+            room: self.reserve(length)?,
+            memory: allocate(length)?,
+            held: 0,
+            name: name.into(),
+        }))
     }
 }
 
@@ -93,25 +98,29 @@ impl Drop for Reservation {
 
 struct ShelfDraft {
     room: Reservation,
-    memory: InMemory<MmapMut>,
+    memory: MmapMut,
+    held: u64,
     name: String,
 }
 
 impl Draft for ShelfDraft {
     fn held(&self) -> u64 {
-        self.memory.held()
+        self.held
     }
 
     fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.memory.read_at(offset, into)
+        into.copy_from_slice(&self.memory[offset as usize..][..into.len()]);
+        Ok(())
     }
 
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.memory.write_at(offset, piece)
+        self.memory[offset as usize..][..piece.len()].copy_from_slice(piece);
+        self.held = self.held.max(offset + piece.len() as u64);
+        Ok(())
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        self.room.shelf.insert(&self.name, Bytes::from_owner(self.memory.buffer));
+        self.room.shelf.insert(&self.name, Bytes::from_owner(self.memory));
         Ok(())
     }
 }

@@ -58,25 +58,15 @@ impl Source {
     pub(super) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
         match &self.contents {
             Contents::Memory(bytes) => Ok(bytes.slice(piece.start as usize..piece.end as usize)),
-            Contents::File(_) => self.append(piece, Vec::new()),
-        }
-    }
-
-    /// `start`, followed by the piece.
-    pub(super) fn append(&self, piece: &Range<u64>, mut start: Vec<u8>) -> io::Result<Bytes> {
-        match &self.contents {
-            Contents::Memory(_) => start.extend_from_slice(&self.read(piece)?),
             Contents::File(file) => {
-                let at = start.len();
-                start.resize(at + length_of(piece), 0);
-                let read = file.read_exact_at(&mut start[at..], piece.start);
+                let mut bytes = vec![0; length_of(piece)];
+                let read = file.read_exact_at(&mut bytes, piece.start);
                 if version(&file.metadata()?) != self.version {
                     return Err(io::ErrorKind::StaleNetworkFileHandle.into());
                 }
-                read?;
+                read.map(|()| bytes.into())
             }
         }
-        Ok(start.into())
     }
 }
 

@@ -43,43 +43,10 @@ impl dyn Draft + '_ {
     }
 }
 
-/// A draft in a buffer. Whoever owns it takes the buffer out, so it has nothing to commit.
-pub(super) struct InMemory<B> {
-    pub buffer: B,
-    held: u64,
-}
-
-impl<B> InMemory<B> {
-    pub fn new(buffer: B) -> Self {
-        Self { buffer, held: 0 }
-    }
-}
-
-impl<B: AsMut<[u8]> + Send> Draft for InMemory<B> {
-    fn held(&self) -> u64 {
-        self.held
-    }
-
-    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        into.copy_from_slice(&self.buffer.as_mut()[offset as usize..][..into.len()]);
-        Ok(())
-    }
-
-    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.buffer.as_mut()[offset as usize..][..piece.len()].copy_from_slice(piece);
-        self.held = self.held.max(offset + piece.len() as u64);
-        Ok(())
-    }
-
-    fn commit(self: Box<Self>) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// Memory that costs nothing until it is written, and whose lack is an error.
-pub(super) fn allocate(length: u64) -> io::Result<InMemory<memmap2::MmapMut>> {
+pub(super) fn allocate(length: u64) -> io::Result<memmap2::MmapMut> {
     let map = memmap2::MmapMut::map_anon(length.try_into().map_err(|_| io::ErrorKind::OutOfMemory)?)?;
     // Without huge pages it is only slower.
     let _ = map.advise(memmap2::Advice::HugePage);
-    Ok(InMemory::new(map))
+    Ok(map)
 }

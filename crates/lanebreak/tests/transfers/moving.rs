@@ -56,6 +56,21 @@ fn a_cancelled_push_leaves_nothing_to_see_and_can_be_resumed() {
 }
 
 #[test]
+fn a_pull_into_a_buffer_resumes_over_pieces_that_were_cancelled_in_flight() {
+    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
+    shelf.insert("a", object(30 * MB, 1));
+    let server = serve(gate.before(shelf));
+    let mut pull = client.pull_into(server.address(), "a", vec![9; 30 * MB]);
+    gate.wait_until_reached();
+    pull.cancel();
+    assert!(matches!(pull.wait(), Err(TransferError::Cancelled)));
+    pull.resume();
+    gate.open();
+    assert!(pull.wait().unwrap().0 == object(30 * MB, 1));
+    assert!(pull.progress().resumed_bytes > 0);
+}
+
+#[test]
 fn an_object_replaced_during_a_pull_arrives_as_the_new_version_alone() {
     let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
     shelf.insert("a", object(30 * MB, 1));

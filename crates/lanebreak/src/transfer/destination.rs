@@ -1,0 +1,165 @@
+//! Where a pull ends up. In memory, each piece is received straight into its place.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use bytes::Bytes;
+use lanebreak_udp::{Divided, Window};
+use memmap2::MmapMut;
+
+use super::link::{Link, Pending};
+use super::message::hash;
+use super::store::allocate;
+use super::{Draft, folder};
+
+const PAGE_BYTES: usize = 4_096;
+const HAS_DRAFT: &str = "a destination is finished once, and has a draft until then";
+
+pub(super) trait Destination {
+    type Output;
+
+    fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing>;
+
+    /// Called once, after the last `draft` has been filled.
+    fn finish(&mut self, length: u64) -> io::Result<Self::Output>;
+}
+
+/// A pull's draft.
+pub(super) trait Landing {
+    /// As for [`Draft::held`].
+    fn held(&self) -> u64;
+    fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes>;
+    /// Sends `request`, whose answer is the piece.
+    fn fetch(&self, link: &Link<'_>, request: Vec<u8>, piece: &Range<u64>) -> Pending;
+    fn keep(&mut self, piece: &Range<u64>, answer: &[u8]) -> io::Result<()>;
+}
+
+struct InPlace<B> {
+    buffer: Divided<B>,
+    held: u64,
+}
+
+impl<B: AsMut<[u8]>> InPlace<B> {
+    fn new(buffer: B) -> Self {
+        Self { buffer: Divided::new(buffer), held: 0 }
+    }
+
+    /// After a call for these bytes has failed, this waits for the lanes to let go. That needs no word from the peer.
+    fn window(&self, piece: &Range<u64>) -> Window<B> {
+        self.buffer.window(piece.start as usize..piece.end as usize)
+    }
+}
+
+impl<B: AsMut<[u8]> + Send + 'static> Landing for InPlace<B> {
+    fn held(&self) -> u64 {
+        self.held
+    }
+
+    fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
+        Ok(hash(self.window(piece).as_ref()))
+    }
+
+    fn fetch(&self, link: &Link<'_>, request: Vec<u8>, piece: &Range<u64>) -> Pending {
+        let mut window = self.window(piece);
+        // Fresh pages are slow to come, and this thread can wait for them where the bulk lane cannot.
+        window.as_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+        link.call_into(request, window)
+    }
+
+    fn keep(&mut self, piece: &Range<u64>, _: &[u8]) -> io::Result<()> {
+        self.held = self.held.max(piece.end);
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct NewMemory(Option<InPlace<MmapMut>>);
+
+impl Destination for NewMemory {
+    type Output = Bytes;
+
+    fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
+        let kept = self.0.take().filter(|draft| draft.buffer.bytes() as u64 == length);
+        Ok(self.0.insert(kept.map_or_else(|| allocate(length).map(InPlace::new), Ok)?))
+    }
+
+    fn finish(&mut self, _: u64) -> io::Result<Bytes> {
+        Ok(Bytes::from_owner(self.0.take().expect(HAS_DRAFT).buffer.into_inner()))
+    }
+}
+
+pub(super) struct GivenMemory<B>(Option<InPlace<B>>);
+
+impl<B: AsMut<[u8]>> GivenMemory<B> {
+    pub fn new(buffer: B) -> Self {
+        Self(Some(InPlace::new(buffer)))
+    }
+}
+
+impl<B: AsMut<[u8]> + Send + 'static> Destination for GivenMemory<B> {
+    type Output = (B, usize);
+
+    fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
+        let draft = self.0.as_mut().expect(HAS_DRAFT);
+        let room = draft.buffer.bytes();
+        if length > room as u64 {
+            let reason =
+                format!("the object has {length} bytes and the buffer only {room}; give a larger one");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
+        }
+        Ok(draft)
+    }
+
+    fn finish(&mut self, length: u64) -> io::Result<(B, usize)> {
+        Ok((self.0.take().expect(HAS_DRAFT).buffer.into_inner(), length as usize))
+    }
+}
+
+struct OnDisk(Box<dyn Draft>);
+
+impl Landing for OnDisk {
+    fn held(&self) -> u64 {
+        self.0.held()
+    }
+
+    fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
+        self.0.hash(piece)
+    }
+
+    fn fetch(&self, link: &Link<'_>, request: Vec<u8>, _: &Range<u64>) -> Pending {
+        link.call(&request, Bytes::new())
+    }
+
+    fn keep(&mut self, piece: &Range<u64>, answer: &[u8]) -> io::Result<()> {
+        self.0.write_at(piece.start, answer)
+    }
+}
+
+pub(super) struct File<'a> {
+    path: &'a Path,
+    draft: Option<OnDisk>,
+}
+
+impl<'a> File<'a> {
+    pub fn new(path: &'a Path) -> Self {
+        Self { path, draft: None }
+    }
+}
+
+impl Destination for File<'_> {
+    type Output = ();
+
+    fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
+        // The old one holds the lock.
+        self.draft = None;
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", self.path.display()));
+        let draft = folder::draft_at(self.path, length).map_err(named)?;
+        Ok(self.draft.insert(OnDisk(draft)))
+    }
+
+    fn finish(&mut self, _: u64) -> io::Result<()> {
+        self.draft.take().expect(HAS_DRAFT).0.commit()
+    }
+}
