@@ -55,12 +55,20 @@ impl Agenda {
         self.added += 1;
     }
 
+    /// When the next event is due.
+    pub fn next_ns(&self) -> Option<u64> {
+        self.near.first_from(self.now_ns).into_iter().chain(self.far_ns()).min()
+    }
+
+    fn far_ns(&self) -> Option<u64> {
+        self.far.peek().map(|first| first.0.0)
+    }
+
     /// Moves time on to the next event, unless there is none by `limit_ns`.
     pub fn next(&mut self, limit_ns: u64) -> Option<Event> {
-        let (near_ns, far_ns) = (self.near.first_from(self.now_ns), self.far.peek().map(|first| first.0.0));
-        self.now_ns = near_ns.into_iter().chain(far_ns).min().filter(|&at_ns| at_ns <= limit_ns)?;
+        self.now_ns = self.next_ns().filter(|&at_ns| at_ns <= limit_ns)?;
         // Of two events due together, the one that was once far off was added first.
-        if far_ns == Some(self.now_ns) {
+        if self.far_ns() == Some(self.now_ns) {
             self.far.pop().map(|first| first.0.2)
         } else {
             Some(self.near.take(self.now_ns))

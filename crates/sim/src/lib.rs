@@ -12,6 +12,7 @@ mod agenda_tests;
 mod host;
 mod network;
 mod recorder;
+mod region;
 mod script;
 pub mod swarm;
 mod world;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use lanebreak_proto::{self as proto, Failure};
 use lanebreak_workload::{CallRecord, Execution, Host, Outcome, Payloads, Row, Stall};
+use rustc_hash::FxHashMap;
 
 use crate::network::host_at;
 use crate::script::{STAND_IN_BYTES, Script};
@@ -10,11 +11,11 @@ use crate::script::{STAND_IN_BYTES, Script};
 pub(crate) struct Recorder<'a> {
     /// The simulation's time at the trace's zero. Warming up comes before it.
     pub zero_ns: u64,
-    /// A row is `CallerDown` until it reaches a running host, and then `Hung` until it ends.
-    pub calls: Vec<CallRecord>,
+    /// The rows that have been issued and have not ended, each with when.
+    pub open: FxHashMap<usize, u64>,
+    pub ended: Vec<(usize, CallRecord)>,
     pub executions: Vec<Execution>,
     pub stalls: Vec<Stall>,
-    pub ended: usize,
     pub succeeded: usize,
     /// Sessions that are being opened ahead.
     pub connecting: usize,
@@ -28,13 +29,10 @@ impl<'a> Recorder<'a> {
         let trace = &script.workload.trace;
         Self {
             zero_ns: 0,
-            calls: vec![
-                CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::CallerDown };
-                trace.len()
-            ],
-            executions: Vec::with_capacity(trace.len()),
+            open: FxHashMap::default(),
+            ended: Vec::new(),
+            executions: Vec::new(),
             stalls: Vec::new(),
-            ended: 0,
             succeeded: 0,
             connecting: 0,
             trace,
@@ -45,8 +43,7 @@ impl<'a> Recorder<'a> {
 
     /// Records that a row is handed to the transport, and returns its request.
     pub fn issue(&mut self, now_ns: u64, row: usize) -> Bytes {
-        self.calls[row].issued_ns = Some(now_ns - self.zero_ns);
-        self.calls[row].outcome = Outcome::Hung;
+        self.open.insert(row, now_ns - self.zero_ns);
         self.payloads.request(row, &self.trace[row])
     }
 
@@ -60,7 +57,8 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn end(&mut self, now_ns: u64, row: usize, result: Result<Bytes, Failure>) {
-        assert_eq!(self.calls[row].outcome, Outcome::Hung, "row {row} ended twice");
+        let issued_ns = self.open.remove(&row);
+        assert!(issued_ns.is_some(), "row {row} ended twice");
         let outcome = match result.map_err(|failure| failure.outcome()) {
             Ok(response) if self.matches(&response, &self.response(row)) => Outcome::Ok,
             Ok(_) => Outcome::Corrupt,
@@ -68,9 +66,7 @@ impl<'a> Recorder<'a> {
             Err(proto::Outcome::Executed) => Outcome::Executed,
             Err(proto::Outcome::Unknown) => Outcome::Unknown,
         };
-        self.calls[row].ended_ns = Some(now_ns - self.zero_ns);
-        self.calls[row].outcome = outcome;
-        self.ended += 1;
+        self.ended.push((row, CallRecord { issued_ns, ended_ns: Some(now_ns - self.zero_ns), outcome }));
         self.succeeded += usize::from(outcome == Outcome::Ok);
     }
 

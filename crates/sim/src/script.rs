@@ -11,6 +11,9 @@ use crate::Options;
 
 /// With stand-ins, a message longer than this is compared by its length alone. No head is longer.
 pub(crate) const STAND_IN_BYTES: usize = 64 << 10;
+/// A world of more hosts than this has enough work in each cable's delay to share among cores.
+const SPLIT_ABOVE_HOSTS: u32 = 512;
+const DEFAULT_DELAY_NS: u64 = 1_000;
 /// The receive buffer of each socket.
 const SOCKET_BYTES: usize = 4 << 20;
 
@@ -87,6 +90,17 @@ impl<'a> Script<'a> {
             one_way_cuts: Vec::new(),
             replay: None,
         }
+    }
+
+    /// Of every cable.
+    pub fn delay_ns(&self) -> u64 {
+        self.workload.topology.delay_ns.unwrap_or(DEFAULT_DELAY_NS)
+    }
+
+    /// Whether each rack is a region of its own.
+    pub fn is_split(&self) -> bool {
+        let topology = &self.workload.topology;
+        topology.hosts() > SPLIT_ABOVE_HOSTS && topology.racks > 1 && self.delay_ns() > 0
     }
 
     pub fn quirk(&self, row: usize) -> Option<Quirk> {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use lanebreak_proto::{Transmit, bulk_address};
 use lanebreak_switch::model::{self, BitFlip, Ecn};
@@ -47,7 +47,7 @@ pub(crate) struct Datagram {
     pub lane: LaneKind,
     /// A receiver pays for a batch once, with its first packet.
     pub opens_batch: bool,
-    batch: Rc<[u8]>,
+    batch: Arc<[u8]>,
     range: Range<u16>,
 }
 
@@ -72,7 +72,7 @@ pub(crate) struct Batch {
     pub from: Host,
     lane: LaneKind,
     transmit: Transmit,
-    bytes: Rc<[u8]>,
+    bytes: Arc<[u8]>,
 }
 
 impl Batch {

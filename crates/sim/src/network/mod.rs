@@ -1,10 +1,12 @@
-//! The racks: every port, the cables between them, and what faults do to packets on the way.
+//! A region's racks: every port, the cables between them, and what faults do to packets on the way.
 //!
 //! A port has one event on the agenda while it holds packets, and none otherwise. That event is a packet's
 //! arrival at the far end of the cable, so a hop costs one event.
 
 mod datagram;
 mod depths;
+
+use std::ops::Range;
 
 use fastrand::Rng;
 use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Port};
@@ -16,10 +18,8 @@ use self::depths::Depths;
 use crate::agenda::{Agenda, Event};
 use crate::script::Script;
 
-const DEFAULT_DELAY_NS: u64 = 1_000;
-
 slotmap::new_key_type! {
-    /// A packet that was reordered, duplicated or saved for replay.
+    /// A packet that was reordered, duplicated or saved for replay, or that is coming from another region.
     pub(crate) struct HeldPacket;
 }
 
@@ -44,8 +44,12 @@ struct Line {
 pub(crate) struct Network<'a> {
     /// The simulation's time at the trace's zero, once that is known.
     pub zero_ns: Option<u64>,
+    /// The packets that are on their way to other regions, each with when it gets there.
+    pub outbound: Vec<(u64, Packet)>,
     script: &'a Script<'a>,
     fabric: Fabric,
+    /// By hop: the number of its first host or rack.
+    firsts: [u32; 4],
     /// By hop, then by host or rack.
     lines: [Vec<Line>; 4],
     faults: Vec<Faults>,
@@ -58,33 +62,38 @@ pub(crate) struct Network<'a> {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(script: &'a Script<'a>) -> Self {
+    pub fn new(script: &'a Script<'a>, racks: Range<u32>) -> Self {
         let fabric = fabric(script);
+        let (first_host, hosts) =
+            (racks.start * fabric.hosts_per_rack as u32, racks.len() * fabric.hosts_per_rack);
+        let seed = script.options.seed ^ u64::from(racks.start) << 32;
         let depths = Depths::new(script.workload.span_ns());
         let lines = |count, config| {
             (0..count).map(|_| Line { port: Port::new(config), depths: depths.clone() }).collect()
         };
         Self {
             zero_ns: None,
+            outbound: Vec::new(),
             script,
+            firsts: [first_host, racks.start, racks.start, first_host],
             lines: [
-                lines(fabric.hosts(), fabric.host_link()),
-                lines(fabric.racks, fabric.uplink()),
-                lines(fabric.racks, fabric.uplink()),
-                lines(fabric.hosts(), fabric.downlink()),
+                lines(hosts, fabric.host_link()),
+                lines(racks.len(), fabric.uplink()),
+                lines(racks.len(), fabric.uplink()),
+                lines(hosts, fabric.downlink()),
             ],
-            faults: vec![Faults::default(); fabric.hosts()],
+            faults: vec![Faults::default(); hosts],
             switch_is_dead: vec![false; fabric.racks],
             held: SlotMap::with_key(),
-            dice: Dice::new(script.options.seed),
-            rng: Rng::with_seed(!script.options.seed),
+            dice: Dice::new(seed),
+            rng: Rng::with_seed(!seed),
             drops: 0,
             fabric,
         }
     }
 
     pub fn set_fault(&mut self, host: Host, fault: Fault, percent: f64) {
-        self.faults[host.index()].set(fault, percent);
+        self.faults[(host.0 - self.firsts[0]) as usize].set(fault, percent);
     }
 
     /// A dead switch loses whatever reaches it, and whatever was to leave it.
@@ -109,16 +118,31 @@ impl<'a> Network<'a> {
 
     /// Moves on the packet that has come down `port`'s cable. Returns it if it has reached its host.
     pub fn handle_arrival(&mut self, port: PortId, agenda: &mut Agenda) -> Option<Packet> {
-        let (delay_ns, line) = (self.fabric.delay_ns, self.line(port));
+        let (delay_ns, line) = (self.delay_ns(port), self.line(port));
         let packet = line.port.dequeue(agenda.now_ns() - delay_ns)?.packet;
         if let Some(at_ns) = line.port.next_departure() {
             agenda.add(at_ns + delay_ns, Event::Arrival(port));
         }
         let packet = match port.0 {
             Hop::FromHost | Hop::ToHost => self.impair(port, packet, agenda)?,
+            Hop::OutOfRack if self.script.is_split() => {
+                self.outbound.push((agenda.now_ns() + self.fabric.delay_ns, packet));
+                return None;
+            }
             Hop::OutOfRack | Hop::IntoRack => packet,
         };
         self.forward(port, packet, agenda)
+    }
+
+    /// Takes a packet that another region has sent here.
+    pub fn expect(&mut self, at_ns: u64, packet: Packet, agenda: &mut Agenda) {
+        let port = PortId(Hop::OutOfRack, self.script.workload.topology.rack_of(packet.cargo.from));
+        self.hold(port, packet, at_ns - agenda.now_ns(), agenda);
+    }
+
+    /// From a packet's leaving `port` to its event. Another region must hear of it while it is still in the cable.
+    fn delay_ns(&self, port: PortId) -> u64 {
+        if port.0 == Hop::OutOfRack && self.script.is_split() { 0 } else { self.fabric.delay_ns }
     }
 
     /// Like [`Self::handle_arrival`], for a packet that was held back.
@@ -134,7 +158,8 @@ impl<'a> Network<'a> {
             let delay_ns = (replay.latest_ns as f64 * 1e-6_f64.powf(self.rng.f64())) as u64;
             self.hold(port, packet.clone(), delay_ns, agenda);
         }
-        let Fate::Passed { duplicated, delay_ns, flip } = self.faults[port.1 as usize].judge(&mut self.dice)
+        let Fate::Passed { duplicated, delay_ns, flip } =
+            self.faults[(port.1 - self.firsts[0]) as usize].judge(&mut self.dice)
         else {
             return None;
         };
@@ -180,7 +205,7 @@ impl<'a> Network<'a> {
     }
 
     fn enqueue(&mut self, port: PortId, packet: Packet, agenda: &mut Agenda) {
-        let (now_ns, zero_ns, delay_ns) = (agenda.now_ns(), self.zero_ns, self.fabric.delay_ns);
+        let (now_ns, zero_ns, delay_ns) = (agenda.now_ns(), self.zero_ns, self.delay_ns(port));
         let line = self.line(port);
         let was_idle = line.port.next_departure().is_none();
         if line.port.enqueue(now_ns, packet).is_err() {
@@ -196,23 +221,30 @@ impl<'a> Network<'a> {
     }
 
     fn line(&mut self, PortId(hop, number): PortId) -> &mut Line {
-        &mut self.lines[hop as usize][number as usize]
+        &mut self.lines[hop as usize][(number - self.firsts[hop as usize]) as usize]
     }
 
     /// Adds what the switches counted to `counters`, and gives the depths of their ports over time.
     pub fn into_samples(self, counters: &mut Counters) -> Vec<PortSamples> {
         let peak = |lines: &[Line]| lines.iter().map(|line| line.port.peak_bytes()).max().unwrap_or(0);
         let [from_host, out_of_rack, into_rack, to_host] = self.lines;
-        counters.switch_drops = self.drops;
-        counters.peak_port_buffer_bytes = peak(&to_host);
-        counters.details.insert("peak_host_queue_bytes".into(), peak(&from_host));
-        counters.details.insert("peak_uplink_buffer_bytes".into(), peak(&out_of_rack).max(peak(&into_rack)));
+        counters.switch_drops += self.drops;
+        counters.peak_port_buffer_bytes = counters.peak_port_buffer_bytes.max(peak(&to_host));
+        let uplink_bytes = peak(&out_of_rack).max(peak(&into_rack));
+        for (name, bytes) in
+            [("peak_host_queue_bytes", peak(&from_host)), ("peak_uplink_buffer_bytes", uplink_bytes)]
+        {
+            let most = counters.details.entry(name.into()).or_default();
+            *most = bytes.max(*most);
+        }
 
-        let kinds = [("to host", to_host), ("out of rack", out_of_rack), ("into rack", into_rack)];
-        let ports = kinds.into_iter().flat_map(|(kind, lines)| {
-            let named =
-                move |(number, line): (usize, Line)| line.depths.into_samples(format!("{kind} {number}"));
-            lines.into_iter().enumerate().map(named)
+        let [host, rack, ..] = self.firsts;
+        let kinds =
+            [("to host", host, to_host), ("out of rack", rack, out_of_rack), ("into rack", rack, into_rack)];
+        let ports = kinds.into_iter().flat_map(|(kind, first, lines)| {
+            (first..)
+                .zip(lines)
+                .map(move |(number, line)| line.depths.into_samples(format!("{kind} {number}")))
         });
         ports.collect()
     }
@@ -230,7 +262,7 @@ fn fabric(script: &Script) -> Fabric {
         host_queue_bytes: topology.host_queue_bytes,
         ecn_threshold_bytes: if script.options.no_ecn { u64::MAX } else { topology.ecn_threshold_bytes },
         mtu: topology.mtu as u32,
-        delay_ns: topology.delay_ns.unwrap_or(DEFAULT_DELAY_NS),
+        delay_ns: script.delay_ns(),
         priorities: !script.options.no_priorities,
     }
 }

@@ -149,3 +149,19 @@ fn a_host_in_demand_answers_between_its_own_calls() {
     let [alone, _, beside] = step_times_us([(0, 1, 0..1), (100, 0, 100..400), (200, 2, 0..1)]);
     assert!(beside <= alone + 6, "{beside} us against {alone}");
 }
+
+#[test]
+fn a_world_that_is_split_among_cores_has_the_history_of_one_that_is_not() {
+    let history = |racks| {
+        let trace =
+            vec![call(0, 5, 0, 1_000_000), call(2, 0, 9, 2_000), call(3, 4, 8, 100), call(5, 8, 1, 100)];
+        let faults = vec![
+            Fault::outage(3 * MS, Action::KillSwitch, 2, MS / 10),
+            Fault::outage(4 * MS, Action::Kill, 8, 2 * MS),
+        ];
+        let workload = Workload { trace, faults, ..Workload::new(Topology::new(racks, 4, 10.0, 100.0)) };
+        let history = run(&workload, Options { stand_ins: true, ..Options::default() });
+        (history.calls, history.executions)
+    };
+    assert_eq!(history(3), history(200));
+}

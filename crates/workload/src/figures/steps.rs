@@ -21,6 +21,10 @@ pub struct StepFigures {
     pub by_fan_out: Vec<Group>,
     /// Those issued by the receiver of a wave. Their flood is that wave.
     pub at_wave_receivers: Group,
+    /// Those again, by their number of calls.
+    pub at_wave_receivers_by_fan_out: Vec<Group>,
+    /// The steps' single calls, by the number of calls in their step.
+    pub calls_by_fan_out: Vec<Group>,
     /// Flood steps that involve no host that ever has an outage, and start while some host has one.
     pub bystanders_during_outages: Option<Latency>,
     /// The same, while no host has one.
@@ -28,6 +32,8 @@ pub struct StepFigures {
     /// The first P99 over the second.
     pub bystander_p99_rise: Option<f64>,
 }
+
+type ByFanOut = BTreeMap<usize, Tally>;
 
 struct Step {
     start_ns: u64,
@@ -41,16 +47,26 @@ struct Step {
 pub(super) fn measure(run: &Run) -> Option<StepFigures> {
     let outages: Vec<_> = run.history.events.iter().filter(|event| event.action.is_outage()).collect();
     let (mut all, mut at_wave_receivers) = (Tally::default(), Tally::default());
-    let mut by_fan_out = BTreeMap::<usize, Tally>::new();
+    let [mut by_fan_out, mut at_receivers_by_fan_out, mut calls_by_fan_out] = <[ByFanOut; 3]>::default();
     let (mut during, mut otherwise) = (Vec::new(), Vec::new());
 
-    for step in gather(run, &outages).into_values() {
+    let steps = gather(run, &outages);
+    for (row, call) in run.calls() {
+        if let Some((step, latency_ns)) = row.step.zip(latency_ns(row, call)) {
+            calls_by_fan_out
+                .entry(steps[&step].fan_out)
+                .or_default()
+                .add(run.loads.at(row.start_ns), latency_ns);
+        }
+    }
+    for step in steps.into_values() {
         let Some(latency_ns) = step.latency_ns else { continue };
         let stage = run.loads.at(step.start_ns);
         all.add(stage, latency_ns);
         by_fan_out.entry(step.fan_out).or_default().add(stage, latency_ns);
         if let Some(stage) = run.loads.at_wave_receiver(step.start_ns, &[step.src]) {
             at_wave_receivers.add(stage, latency_ns);
+            at_receivers_by_fan_out.entry(step.fan_out).or_default().add(stage, latency_ns);
         }
         if stage == Stage::Flood && !step.touches_victim && !outages.is_empty() {
             let in_outage =
@@ -61,10 +77,17 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
 
     let (during, otherwise) = (Latency::of(during), Latency::of(otherwise));
     let fan_outs = by_fan_out.len();
-    let by_fan_out = by_fan_out.into_iter().filter(|_| (2..=MAX_FAN_OUTS).contains(&fan_outs));
+    let groups = |tallies: ByFanOut, label: fn(usize) -> String| {
+        let tallies = tallies.into_iter().filter(|_| (2..=MAX_FAN_OUTS).contains(&fan_outs));
+        tallies.map(|(calls, tally)| tally.into_group(label(calls))).collect()
+    };
     (fan_outs > 0).then(|| StepFigures {
         all: all.into_group("all steps"),
-        by_fan_out: by_fan_out.map(|(calls, tally)| tally.into_group(format!("of {calls} calls"))).collect(),
+        by_fan_out: groups(by_fan_out, |calls| format!("of {calls} calls")),
+        at_wave_receivers_by_fan_out: groups(at_receivers_by_fan_out, |calls| {
+            format!("of {calls} calls, at the waves' receivers")
+        }),
+        calls_by_fan_out: groups(calls_by_fan_out, |calls| format!("in steps of {calls}")),
         at_wave_receivers: at_wave_receivers.into_group("at the waves' receivers"),
         bystander_p99_rise: during.as_ref().zip(otherwise.as_ref()).map(|(a, b)| ratio(a.p99_us, b.p99_us)),
         bystanders_during_outages: during,

@@ -74,9 +74,15 @@ fn if_distinct<'a>(at_receivers: &'a Group, all: &Group) -> Option<&'a Group> {
 
 pub(super) fn short_calls(figures: &Figures) -> String {
     let at_receivers = if_distinct(&figures.short_calls_at_wave_receivers, &figures.short_calls);
+    let by_fan_out = figures.steps.iter().flat_map(|steps| &steps.calls_by_fan_out);
     groups(
         "Short calls",
-        figures.short_calls_by_size_and_rack.iter().chain(at_receivers).chain([&figures.short_calls]),
+        figures
+            .short_calls_by_size_and_rack
+            .iter()
+            .chain(by_fan_out)
+            .chain(at_receivers)
+            .chain([&figures.short_calls]),
     )
 }
 
@@ -85,10 +91,10 @@ pub(super) fn steps(figures: &Figures) -> String {
     let bystanders =
         [("during an outage", &steps.bystanders_during_outages), ("otherwise", &steps.bystanders_otherwise)];
     let bystanders = bystanders.into_iter().filter_map(|(label, latency)| Some((label, latency.as_ref()?)));
-    groups(
-        "Steps",
-        steps.by_fan_out.iter().chain(if_distinct(&steps.at_wave_receivers, &steps.all)).chain([&steps.all]),
-    ) + &latencies("Flood steps that avoid the faulted hosts", bystanders)
+    let at_receivers = if_distinct(&steps.at_wave_receivers, &steps.all).into_iter();
+    let at_receivers = at_receivers.flat_map(|all| steps.at_wave_receivers_by_fan_out.iter().chain([all]));
+    groups("Steps", steps.by_fan_out.iter().chain(at_receivers).chain([&steps.all]))
+        + &latencies("Flood steps that avoid the faulted hosts", bystanders)
 }
 
 pub(super) fn doublings(figures: &Figures) -> String {

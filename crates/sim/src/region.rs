@@ -1,0 +1,163 @@
+//! Some racks with a clock of their own: their hosts, their ports, and the loop that takes events off their agenda.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use lanebreak_proto::MAX_BATCH_BYTES;
+use lanebreak_switch::model::Fault as PortFault;
+use lanebreak_workload::{Action, Fault, Host, Payloads, US};
+
+use crate::agenda::{Agenda, Event};
+use crate::host::{Chore, Machine, Surroundings};
+use crate::network::{Network, Packet};
+use crate::recorder::Recorder;
+use crate::script::Script;
+
+/// Each host opens its sessions this far apart while warming up, so that none is swamped.
+const CONNECT_GAP_NS: u64 = 10 * US;
+
+pub(crate) struct Region<'a> {
+    pub machines: Vec<Machine>,
+    pub surroundings: Surroundings<'a>,
+    first_host: usize,
+    /// The numbers of the rows that its hosts issue, and how many of them have started.
+    rows: Vec<usize>,
+    started: usize,
+    /// The indices of the faults in force.
+    active_faults: BTreeSet<u32>,
+    /// Where a lane writes what it sends.
+    buffer: Box<[u8; MAX_BATCH_BYTES]>,
+}
+
+impl<'a> Region<'a> {
+    pub fn new(script: &'a Script<'a>, racks: Range<u32>, rows: Vec<usize>, payloads: Payloads) -> Self {
+        let topology = &script.workload.topology;
+        let hosts = racks.start * topology.hosts_per_rack..racks.end * topology.hosts_per_rack;
+        let (network, recorder) = (Network::new(script, racks), Recorder::new(script, payloads));
+        Self {
+            first_host: hosts.start as usize,
+            machines: hosts.map(|host| Machine::new(Host(host), script)).collect(),
+            surroundings: Surroundings { script, agenda: Agenda::default(), network, recorder },
+            rows,
+            started: 0,
+            active_faults: BTreeSet::new(),
+            buffer: Box::new([0; MAX_BATCH_BYTES]),
+        }
+    }
+
+    /// Has each host open a session with all that it will call.
+    pub fn begin_warming(&mut self) {
+        let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
+        let rows = self.rows.iter().map(|&row| &script.workload.trace[row]);
+        // Each host starts with the one after it, or all would greet host 0 together.
+        let mut pairs = Vec::from_iter(rows.map(|row| (row.src, row.dst.0.wrapping_sub(row.src.0))));
+        pairs.sort_unstable();
+        pairs.dedup();
+        recorder.connecting = pairs.len();
+        for pairs in pairs.chunk_by(|a, b| a.0 == b.0) {
+            for (turn, &(src, distance)) in (0..).zip(pairs) {
+                let (peer, machine) =
+                    (Host(src.0.wrapping_add(distance)), &mut self.machines[src.index() - self.first_host]);
+                machine.assign(turn * CONNECT_GAP_NS, Chore::Connect(peer), peer, agenda);
+            }
+        }
+    }
+
+    /// Puts the trace and its faults on the agenda.
+    pub fn begin_trace(&mut self, zero_ns: u64) {
+        let Surroundings { script, agenda, network, recorder } = &mut self.surroundings;
+        (recorder.zero_ns, network.zero_ns) = (zero_ns, Some(zero_ns));
+        for (index, fault) in (0..).zip(&script.workload.faults) {
+            agenda.add(zero_ns + fault.at_ns, Event::FaultBegins(index));
+            agenda.add(zero_ns + fault.end_ns(), Event::FaultEnds(index));
+        }
+        self.expect_next_row();
+    }
+
+    /// Lets the next thing happen. Returns false if nothing does by `limit_ns`.
+    pub fn step(&mut self, limit_ns: u64) -> bool {
+        let Surroundings { agenda, network, .. } = &mut self.surroundings;
+        let Some(event) = agenda.next(limit_ns) else { return false };
+        match event {
+            Event::Arrival(port) => {
+                _ = network.handle_arrival(port, agenda).map(|packet| self.deliver(packet))
+            }
+            Event::Release(held) => {
+                _ = network.handle_release(held, agenda).map(|packet| self.deliver(packet))
+            }
+            Event::Wake(lane) => self.machines[lane.host.index() - self.first_host].wake(
+                lane,
+                &mut self.surroundings,
+                &mut self.buffer,
+            ),
+            Event::Row => self.start_rows(),
+            Event::FaultBegins(index) => {
+                self.active_faults.insert(index);
+                self.enforce(index);
+            }
+            Event::FaultEnds(index) => {
+                self.active_faults.remove(&index);
+                self.enforce(index);
+            }
+        }
+        true
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        self.machines[packet.cargo.to.index() - self.first_host]
+            .receive(packet, &mut self.surroundings.agenda);
+    }
+
+    /// Hands over every row that starts now, so that the calls of a step reach their lanes together.
+    fn start_rows(&mut self) {
+        let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
+        let (now_ns, trace, rows) = (agenda.now_ns(), &script.workload.trace, &self.rows[self.started..]);
+        let due = rows.iter().take_while(|&&row| recorder.zero_ns + trace[row].start_ns == now_ns).count();
+        let step_of = |row: usize| trace[row].step.map(|step| (step, trace[row].src));
+        for step in rows[..due].chunk_by(|&a, &b| step_of(a).is_some() && step_of(a) == step_of(b)) {
+            let fan_out = step.len().try_into().unwrap_or(u16::MAX);
+            for &row in step {
+                let machine = &mut self.machines[trace[row].src.index() - self.first_host];
+                machine.assign(now_ns, Chore::Issue { row, fan_out }, trace[row].dst, agenda);
+            }
+        }
+        self.started += due;
+        self.expect_next_row();
+    }
+
+    fn expect_next_row(&mut self) {
+        let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
+        if let Some(&row) = self.rows.get(self.started) {
+            agenda.add(recorder.zero_ns + script.workload.trace[row].start_ns, Event::Row);
+        }
+    }
+
+    /// Brings the targets of a fault that has just begun or ended into line with all the faults in force.
+    fn enforce(&mut self, index: u32) {
+        let Surroundings { script, agenda, network, .. } = &mut self.surroundings;
+        let (faults, topology) = (&script.workload.faults, &script.workload.topology);
+        let Fault { action, target, .. } = faults[index as usize];
+        let own_hosts = self.first_host..self.first_host + self.machines.len();
+        let concerns_us =
+            |&number: &u32| action == Action::KillSwitch || own_hosts.contains(&(number as usize));
+        for number in target.numbers(action, topology).filter(concerns_us) {
+            let active = self.active_faults.iter().map(|&index| &faults[index as usize]);
+            let alike = active.filter(|fault| {
+                fault.action == action && fault.target.numbers(action, topology).contains(&number)
+            });
+            let percent =
+                alike.map(|fault| if action.is_outage() { 100.0 } else { fault.percent }).fold(0.0, f64::max);
+            let (host, in_force) = (Host(number), percent > 0.0);
+            match action {
+                Action::Kill => self.machines[host.index() - self.first_host].set_dead(in_force, script),
+                Action::Pause => self.machines[host.index() - self.first_host].set_paused(in_force, agenda),
+                Action::KillSwitch => network.set_switch(number, in_force),
+                Action::Isolate => network.set_fault(host, PortFault::Isolate, percent),
+                Action::Loss => network.set_fault(host, PortFault::Loss, percent),
+                Action::Duplicate => network.set_fault(host, PortFault::Duplicate, percent),
+                Action::Reorder => network.set_fault(host, PortFault::Reorder, percent),
+                Action::Corrupt => network.set_fault(host, PortFault::Corrupt, percent),
+            }
+        }
+    }
+}
