@@ -33,8 +33,8 @@ pub(super) struct Channel {
     secret: Secret,
     least_round_trip: Duration,
     /// Each with its epoch. Made when needed: an expanded key is most of a session's memory.
-    sealer: Option<Box<(u64, Cipher)>>,
-    opener: Option<Box<(u64, Cipher)>>,
+    sealer: Option<(u64, Cipher)>,
+    opener: Option<(u64, Cipher)>,
     next_number: u64,
     seen: ReplayWindow,
 }
@@ -140,7 +140,7 @@ impl Channel {
     }
 }
 
-fn cipher(kept: &mut Option<Box<(u64, Cipher)>>, epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
+fn cipher(kept: &mut Option<(u64, Cipher)>, epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
     kept.take_if(|kept| kept.0 != epoch);
-    &kept.get_or_insert_with(|| Box::new((epoch, derive()))).1
+    &kept.get_or_insert_with(|| (epoch, derive())).1
 }

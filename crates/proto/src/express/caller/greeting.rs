@@ -133,8 +133,12 @@ impl<T> Caller<T> {
                 shared.config.terms_for(address),
                 welcome.terms,
             );
-            let session =
-                self.sessions.entry(id).or_insert(Session::new(now, channel, sent_at, shared.config.link));
+            let session = self.sessions.entry(id).or_insert(Box::new(Session::new(
+                now,
+                channel,
+                sent_at,
+                shared.config.link,
+            )));
             session.touch(now, &mut self.timers);
             peer.session = Some(id);
             shared.counters.sessions_opened += 1;

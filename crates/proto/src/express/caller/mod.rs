@@ -74,7 +74,8 @@ enum Timer {
 pub(super) struct Caller<T> {
     calls: SlotMap<CallHandle, Call<T>>,
     peers: FxHashMap<SocketAddr, Peer>,
-    sessions: FxHashMap<SessionId, Session>,
+    /// Boxed, so that the lane has little to move or fault in when the table grows.
+    sessions: FxHashMap<SessionId, Box<Session>>,
     /// Whom each open greeting is for. A welcome may come from another of the peer's addresses.
     greetings: FxHashMap<Nonce, SocketAddr>,
     last_nonce: Nonce,

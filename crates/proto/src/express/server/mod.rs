@@ -55,7 +55,8 @@ struct Common {
 pub(super) struct Server {
     incarnation: [u8; 16],
     last_id: SessionId,
-    sessions: FxHashMap<SessionId, Session>,
+    /// Boxed, so that the lane has little to move or fault in when the table grows.
+    sessions: FxHashMap<SessionId, Box<Session>>,
     /// Sessions on which no frame has arrived yet. `unconfirmed_order` may name some on which one has.
     unconfirmed: FxHashMap<HelloId, SessionId>,
     unconfirmed_order: VecDeque<HelloId>,
@@ -133,7 +134,7 @@ impl Server {
         let id = self.last_id;
         let keyed = (credential.id, credential.secret(&hello_id.0, &self.incarnation, id.0));
         let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
-        let session = self.sessions.entry(id).or_insert(Session::new(now, channel, hello_id.0));
+        let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
         self.timers.set(id, &mut session.due, now + REST_AFTER);
         self.unconfirmed.insert(hello_id, id);
         self.unconfirmed_order.push_back(hello_id);

@@ -6,7 +6,7 @@ use super::{Reply, conclude};
 use crate::express::Shared;
 use crate::express::caller::news::PROBES_PER_ANSWER;
 use crate::express::caller::patience::Patience;
-use crate::express::caller::session::Session;
+
 use crate::express::caller::{CallHandle, Caller, Stage, Timer};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{MessageId, Report};
@@ -34,7 +34,9 @@ impl<T> Caller<T> {
     /// The server is answering, so some of the calls that held their probes back may send them.
     fn release_probes(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         for _ in 0..PROBES_PER_ANSWER {
-            let Some(handle) = self.sessions.get_mut(&id).and_then(Session::release_probe) else { return };
+            let Some(handle) = self.sessions.get_mut(&id).and_then(|session| session.release_probe()) else {
+                return;
+            };
             self.probe(now, handle, shared);
         }
     }
