@@ -104,6 +104,11 @@ impl Inbox {
         self.bytes.fill(1);
     }
 
+    /// Whether the last receive brought nothing.
+    pub fn is_empty(&self) -> bool {
+        self.filled == 0
+    }
+
     /// Whether the last receive took all that the socket had.
     pub fn emptied_socket(&self) -> bool {
         self.filled < self.asked

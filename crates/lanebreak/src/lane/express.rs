@@ -55,7 +55,11 @@ pub(super) struct ExpressLane {
     wire: Wire,
     wire_bytes: u64,
     has_more_to_send: bool,
+    staleness: Staleness,
+    hellos: Hellos,
     turn_began: Time,
+    /// The time spent in turns that did something.
+    busy: Duration,
     /// Those who wait for the drain to end, and when it will if no call is left by then.
     draining: Vec<Ending>,
     drained_at: Time,
@@ -69,12 +73,15 @@ impl ExpressLane {
             dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.express[index].mailbox.clone()),
             meter: Meter::new(lanes.express[index].latencies.clone(), lanes.clock),
             wire: Wire::new(socket, settings.dscp, settings.express_polling),
+            staleness: Staleness::new(lanes.clock.now()),
             lanes,
             index,
             handles: FxHashMap::default(),
             wire_bytes: 0,
             has_more_to_send: false,
+            hellos: Hellos::default(),
             turn_began: Time(0),
+            busy: Duration::ZERO,
             draining: Vec::new(),
             drained_at: Time(0),
         }
@@ -85,70 +92,94 @@ impl ExpressLane {
         let (clock, shard) = (lanes.clock, &lanes.express[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let _warmth = warm(lanes.settings.express_polling, &mut inbox);
-        let mut staleness = Staleness::new(clock.now());
-        let (mut hellos, mut express_busy) = (Hellos::default(), Duration::ZERO);
+        let mut due = None;
         while !shard.mailbox.is_closed() {
-            self.turn_began = clock.now();
-            let mut worked = self.take_commands(shard);
-            if worked {
-                self.flush(shard);
-            }
-            // Read before the socket is, so that being descheduled just here makes nothing look overdue.
-            let now = clock.now();
-            let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
-            if batches > 0 {
-                // A route or a drain that was asked for before these packets were sent must apply to them.
-                self.take_commands(shard);
-                let arrived = clock.now();
-                let wait_of = staleness.waits(arrived);
-                for batch in inbox.iter_mut() {
-                    lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
-                    let waited = wait_of(batch.arrived);
-                    for packet in batch.bytes.chunks(batch.segment_bytes) {
-                        if !hellos.hold(batch.from, packet) {
-                            self.express.handle_stale_packet(arrived, waited, batch.from, packet);
-                        }
-                    }
-                }
-            }
-            if batches > 0 || self.has_more_to_send {
-                self.flush(shard);
-                worked = true;
-            }
-            if let Some((from, hello)) = hellos.next(inbox.emptied_socket()) {
-                self.express.handle_packet(now, from, &hello);
-                self.flush(shard);
-                worked = true;
-            }
-            if inbox.emptied_socket() {
-                staleness.emptied(now);
-            }
-            let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
-            let timed_out = self.express.poll_timeout().is_some_and(|at| now >= at + grace);
-            if timed_out {
-                self.express.handle_timeout(now);
-                self.flush(shard);
-                self.wire.changed(now);
-            }
-            if worked || timed_out {
-                express_busy += clock.now() - self.turn_began;
-            }
-            self.check_drained(now);
-            self.wire.publish(now, &shard.stats, || Stats { express_busy, ..stats(&self.express) });
-            if worked || self.has_more_to_send {
-                self.wire.worked(now);
-            } else {
-                let drained_at = (!self.draining.is_empty()).then_some(self.drained_at);
-                self.wire.rest(now, &shard.mailbox, false, || {
-                    self.express.poll_timeout().into_iter().chain(drained_at).min()
-                });
-            }
+            self.turn_began = self.listen(shard, &mut inbox, due);
+            let worked = self.turn(shard, &mut inbox);
+            due = if worked { Some(self.turn_began) } else { self.next_timer() };
         }
         self.express.close(clock.now());
         self.flush(shard);
         while self.has_more_to_send {
             self.flush(shard);
         }
+    }
+
+    /// Reads the socket until there are packets or mail, or it is time. All that a lane does while idle is here,
+    /// since a thread that shares its core pays again for each page that it touches.
+    ///
+    /// Returns the time just before the last read, so that being descheduled here makes nothing look overdue.
+    fn listen(&mut self, shard: &ExpressShard, inbox: &mut Inbox, due: Option<Time>) -> Time {
+        loop {
+            let now = self.lanes.clock.now();
+            if self.wire.socket.receive(inbox).unwrap_or(0) > 0 {
+                return now;
+            }
+            self.staleness.emptied(now);
+            if due.is_some_and(|at| now >= at) || shard.mailbox.wants_attention() {
+                return now;
+            }
+            self.wire.rest(now, &shard.mailbox, false, || due);
+        }
+    }
+
+    /// Returns whether there was anything to do but timers.
+    fn turn(&mut self, shard: &ExpressShard, inbox: &mut Inbox) -> bool {
+        let now = self.turn_began;
+        // Mail first: a route or a drain that was asked for before these packets were sent must apply to them.
+        let mut worked = self.take_commands(shard) | self.take_packets(inbox) | self.has_more_to_send;
+        if worked {
+            self.flush(shard);
+        }
+        if let Some((from, hello)) = self.hellos.next(inbox.emptied_socket()) {
+            self.express.handle_packet(now, from, &hello);
+            self.flush(shard);
+            worked = true;
+        }
+        let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
+        let timed_out = self.express.poll_timeout().is_some_and(|at| now >= at + grace);
+        if timed_out {
+            self.express.handle_timeout(now);
+            self.flush(shard);
+            self.wire.changed(now);
+        }
+        if worked || timed_out {
+            self.busy += self.lanes.clock.now() - now;
+        }
+        self.check_drained(now);
+        self.wire.publish(now, &shard.stats, || Stats { express_busy: self.busy, ..stats(&self.express) });
+        worked |= self.has_more_to_send;
+        if worked {
+            self.wire.worked(now);
+        }
+        worked
+    }
+
+    fn next_timer(&mut self) -> Option<Time> {
+        let drained_at = (!self.draining.is_empty()).then_some(self.drained_at);
+        [self.express.poll_timeout(), drained_at, self.wire.publish_at].into_iter().flatten().min()
+    }
+
+    /// Returns whether there were any.
+    fn take_packets(&mut self, inbox: &mut Inbox) -> bool {
+        if inbox.is_empty() {
+            return false;
+        }
+        let now = self.lanes.clock.now();
+        let wait_of = self.staleness.waits(now);
+        for batch in inbox.iter_mut() {
+            self.lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
+            let waited = wait_of(batch.arrived);
+            for packet in batch.bytes.chunks(batch.segment_bytes) {
+                if !self.hellos.hold(batch.from, packet) {
+                    self.express.handle_stale_packet(now, waited, batch.from, packet);
+                }
+            }
+        }
+        if inbox.emptied_socket() {
+            self.staleness.emptied(self.turn_began);
+        }
+        true
     }
 
     /// Returns whether there were any.

@@ -56,10 +56,15 @@ impl<T> Mailbox<T> {
     pub fn sleep(&self, socket: &impl AsFd, until_writable: bool, timeout: Option<Duration>) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
-        if self.ring.is_empty() && self.overflow.is_empty() && !self.is_closed() {
+        if !self.wants_attention() {
             lanebreak_udp::wait(socket, &self.doorbell, until_writable, timeout);
         }
         self.asleep.store(false, Relaxed);
+    }
+
+    /// Whether it has mail, or has closed.
+    pub fn wants_attention(&self) -> bool {
+        !self.ring.is_empty() || !self.overflow.is_empty() || self.is_closed()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -37,6 +37,9 @@ use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
 /// What the lanes' threads and the application's share.
+///
+/// Every call counts a reference to it. The alignment keeps that count off the cache lines that polling lanes read.
+#[repr(align(128))]
 pub(crate) struct Lanes {
     pub address: SocketAddr,
     pub settings: Settings,

@@ -29,7 +29,7 @@ pub(super) struct Wire {
     worked_at: Time,
     crowded_until: Time,
     /// When the published numbers should next be brought up to date, if they are stale.
-    publish_at: Option<Time>,
+    pub publish_at: Option<Time>,
     failed_sends: u64,
 }
 
