@@ -47,13 +47,13 @@ def piece(flags, length, age_us, offset, data):
 
 FRAMES = {
     "request": frame(1, pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 3, 0, b"hello")),
-    "probe": frame(2, pack(">HH", 0, 65535)),
+    "probe": frame(2, pack(">HHB", 0, 65535, 3)),
     "cancel": frame(3),
     "ack": frame(4, pack(">Q", 9)),
     "response": frame(5, pack(">I", 6) + piece(3, 9000, 4, 2, b"no")),
-    "missing": frame(6, pack(">HH", 10, 20)),
+    "missing": frame(6, pack(">HHB", 10, 20, 3)),
     "working": frame(7),
-    "answered": frame(8),
+    "answered": frame(8, b"\x03"),
     "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
 }
 
@@ -85,19 +85,19 @@ def packets(key):
         return seal(label + message, 2 << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + bytes(12)),
+        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + pack(">I", 5) + bytes(8)),
         "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
-        "grant": bulk(0x10, b"grants", flags=0x0B, chunk=40, body=pack(">QII", 1, 1, 200)),
+        "grant": bulk(0x10, b"grants", flags=0x2B, chunk=40, body=pack(">QII", 1, 1, 200)),
         "done": bulk(0x11, b"grants"),
-        "data": bulk(0x12, b"data", flags=0x1B, chunk=40, held_us=9, body=b"tail"),
+        "data": bulk(0x12, b"data", flags=0x3B, chunk=40, held_us=9, body=b"tail"),
         "busy": bulk(0x13, b"data"),
         "ready": bulk(0x14, b"data"),
     }
 
 
-HINTS = {"reject": b"\x03\x01" + NONCE, "reset": pack(">BQ", 4, SESSION)}
+HINTS = {"reject": b"\x03\x01" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(69)}
 for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
     for name, vector in vectors.items():
         print(prefix + name, vector.hex())

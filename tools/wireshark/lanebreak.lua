@@ -24,10 +24,13 @@ field("packet_bytes", 2, "uint16", "Largest packet")
 field("short_bytes", 2, "uint16", "Longest message without a grant")
 field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
 field("cutoff", 2, "uint16", "Priority cutoff")
-field("padding", 12, "bytes", "Padding")
+field("waited_us", 4, "uint32", "Greeting for (us)")
+field("padding", 8, "bytes", "Padding")
+field("filler", 69, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 0, "uint8", "Priority", base.DEC, nil, 0x07)
 field("nudge", 0, "bool", "Nudge", 8, nil, 0x08)
+field("knock", 0, "bool", "Knock", 8, nil, 0x20)
 field("busy", 1, "bool", "Sender is busy", 8, nil, 0x10)
 field("tag", 8, "uint64", "Message tag", base.HEX)
 field("grant", 4, "uint32", "Grant")
@@ -37,15 +40,15 @@ field("body", 0, "bytes", "Sealed body")
 field("trailer", TRAILER, "bytes", "Trailer")
 
 -- Each kind of packet: its name, its fields in order, the length of its sealed body if it has a trailer, and the
--- fields that go in its summary. The three flags of a bulk packet share one byte.
+-- fields that go in its summary. The flags of a bulk packet share one byte.
 local ANY = -1
 local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
-local BULK = "priority nudge busy tag grant chunk held_us"
+local BULK = "priority nudge knock busy tag grant chunk held_us"
 local kinds = {
-    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " padding", 0, "version key" },
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us padding", 0, "version key" },
     [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS, 0, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
-    [0x04] = { "Reset", "session", nil, "session" },
+    [0x04] = { "Reset", "session filler", nil, "session" },
     [0x05] = { "From caller", "session number", ANY, "session number" },
     [0x06] = { "From server", "session number", ANY, "session number" },
     [0x10] = { "Grant", BULK, 16, "tag grant chunk priority" },

@@ -72,6 +72,8 @@ counters! {
     grants_sent,
     /// Single packets granted to keep a waiting message moving or to try a silent sender.
     nudges_sent,
+    /// Those of them that asked only for a sign of life, if the packet had been sent before.
+    knocks_sent,
     /// Times that credit was taken back from a silent sender.
     credit_reclaimed,
     /// Times that a busy sender gave credit back.

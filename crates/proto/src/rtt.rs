@@ -5,6 +5,12 @@ use std::time::Duration;
 /// A longer sample tells of a pause, not of the path.
 pub(crate) const MAX_RTT: Duration = Duration::from_millis(50);
 
+/// The most by which a peer's clock is taken to overstate `time`. A round trip less a time that the peer measured is
+/// too short by that much, and a least round trip would keep the error for good.
+pub(crate) fn drift_over(time: Duration) -> Duration {
+    time / 8
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
     smoothed_ns: u32,

@@ -171,7 +171,7 @@ impl Bulk {
         let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
             kind::DATA => self.receiver.handle_data(now, &packet, (marked, waited), shared),
             kind::BUSY | kind::READY => self.receiver.handle_signal(now, &packet, shared),
-            kind::GRANT => self.sender.handle_grant(now - waited, &packet),
+            kind::GRANT => self.sender.handle_grant(now - waited, &packet, shared),
             kind::DONE => self.sender.handle_done(&packet, shared),
             _ => Err(Dropped::Malformed),
         });

@@ -16,6 +16,7 @@ use super::channel::{Channel, Side};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
+use crate::wire::handshake::HELLO_BYTES;
 use crate::wire::{self, Dropped, SessionHeader, Transmit};
 
 /// How far to look past other sessions' frames for the next of the same session.
@@ -210,7 +211,9 @@ impl Batch<'_> {
     }
 
     fn finish(self, priority: Priority) -> Transmit {
-        let bytes = self.end + TRAILER_BYTES;
+        let least_bytes = if self.channel.side == Side::Caller { HELLO_BYTES } else { 0 };
+        let bytes = (self.end + TRAILER_BYTES).max(self.start + least_bytes);
+        self.buffer[self.end..bytes - TRAILER_BYTES].fill(0);
         self.channel.seal(&mut self.buffer[self.start..bytes]);
         let segment_bytes = bytes.min(self.channel.packet_bytes());
         Transmit { to: self.channel.peer, priority, bytes, segment_bytes, ecn_capable: false }

@@ -234,3 +234,19 @@ fn however_many_send_at_once_less_than_half_a_port_is_queued() {
         assert!(Rate::from_gbps(10.0).bytes_in(network.now - began) < 500_000, "{:?}", network.now - began);
     }
 }
+
+/// Rules R2 and G7.
+#[test]
+fn what_waits_a_long_time_in_a_queue_is_not_sent_over_and_over() {
+    for (slow_sender, length) in [(0, 8_000), (1, 8_000), (0, 9_000), (1, 9_000)] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.sent.clear();
+        let is_slow = move |packet: &Packet| host_at(packet.from) == slow_sender;
+        network.script = Box::new(move |packet| vec![MS * if is_slow(packet) { 200 } else { 0 }]);
+        network.echo(0, 1, length);
+        let full = network.sent.iter().filter(|packet| is_slow(packet) && packet.bytes.len() > 200);
+        let bytes: usize = full.map(|packet| packet.bytes.len()).sum();
+        assert!(bytes < 5 * length / 2, "{bytes} bytes from host {slow_sender} for {length}");
+    }
+}

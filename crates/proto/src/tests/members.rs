@@ -22,7 +22,15 @@ fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
 /// Asks for the first chunk.
 fn nudge(number: u32, patience: Duration) -> Grant {
     let (number, chunks) = (GrantNumber(number), Chunks::run(Chunk(0), 1));
-    Grant { number, chunks, priority: Priority::TOP, nudge: true, void_below: GrantNumber(0), patience }
+    Grant {
+        number,
+        chunks,
+        priority: Priority::TOP,
+        nudge: true,
+        knock: false,
+        void_below: GrantNumber(0),
+        patience,
+    }
 }
 
 /// Rule M1.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::network::*;
+use crate::wire::handshake::HELLO_BYTES;
 use crate::wire::kind;
 use crate::*;
 
@@ -63,13 +64,48 @@ fn a_forged_reset_ends_no_call() {
     let call = network.call(0, 1, HOLD, payload(10));
     network.run(MS);
     let mut forged = network.sent.iter().find(|packet| packet.bytes[0] == kind::FROM_SERVER).unwrap().clone();
-    forged.bytes.truncate(9);
     forged.bytes[0] = kind::RESET;
-    network.inject(forged, network.now);
-    network.run(MS);
-    assert_eq!(network.hosts[0].express.counters().sessions_confirmed, 1);
+    // Only one as long as the hello that it prompts is heeded (rule K7).
+    for (length, hellos) in [(9, 0), (HELLO_BYTES - 1, 0), (HELLO_BYTES, 1)] {
+        forged.bytes.resize(length, 0);
+        network.inject(forged.clone(), network.now);
+        network.run(MS);
+        assert_eq!(network.hosts[0].express.counters().sessions_confirmed, hellos);
+    }
     network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
     assert_eq!(network.finish(call), Ok(payload(3)));
+}
+
+/// Rule S4.
+#[test]
+fn a_stranger_that_outruns_a_hello_and_its_welcome_ends_no_call() {
+    let mut network = Network::new(2);
+    let held = network.call(0, 1, HOLD, payload(10));
+    network.run(1_000 * MS);
+    network.script =
+        Box::new(|packet| vec![if packet.bytes[0] == kind::HELLO { 20 * MS } else { Duration::ZERO }]);
+    let next = network.call(0, 1, ECHO, payload(10));
+    network.run(US);
+    let hello = network.sent.iter().rfind(|packet| packet.bytes[0] == kind::HELLO).unwrap().clone();
+    network.inject(Packet { from: address(2), ..hello }, network.now);
+    network.run(US);
+    for answer in network.sent.clone().into_iter().filter(|packet| packet.to == address(2)) {
+        network.inject(Packet { to: address(0), ..answer }, network.now);
+    }
+    assert_eq!(network.finish(next), Ok(payload(10)));
+    network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    assert_eq!(network.finish(held), Ok(payload(3)));
+}
+
+/// Rule S4.
+#[test]
+fn a_caller_whose_address_has_changed_gets_a_new_session() {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.run(1_000 * MS);
+    network.hosts.swap(0, 2);
+    network.echo(2, 1, 10);
+    network.assert_nothing_is_left();
 }
 
 /// Rule K7.

@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 use super::network::{MS, US, address};
 use crate::crypto::{Purpose, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
-use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
+use crate::units::{Chunk, Chunks, GrantNumber, Round, Seq, SessionId};
 use crate::wire::bulk::{Grant, Header};
 use crate::wire::frame::{Frame, Gap, MAX_FRAME_BYTES, Piece, Says};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
@@ -70,7 +70,8 @@ fn handshakes_match_the_vectors() {
             sent_at,
             previous: 9.into(),
             terms,
-            padding: [0; 12],
+            waited_us: 5.into(),
+            padding: [0; 8],
         };
         let welcome =
             Welcome { preamble: preamble(kind::WELCOME), sent_at, session, incarnation: INCARNATION, terms };
@@ -78,7 +79,7 @@ fn handshakes_match_the_vectors() {
             assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
         }
         assert_vector("reject", Reject::as_bytes(&preamble(kind::REJECT)));
-        assert_vector("reset", Reset { kind: kind::RESET, session }.as_bytes());
+        assert_vector("reset", Reset::new(session).as_bytes());
     });
 }
 
@@ -90,12 +91,12 @@ fn frames_match_the_vectors() {
     let response = Says::Response { held: 6 * US, failed: true, piece };
     assert_vector("frame.response", &written(Frame { seq: Seq(7), says: response }, b"no"));
     for (name, says) in [
-        ("probe", Says::Probe(Gap::ALL)),
+        ("probe", Says::Probe(Gap::ALL, Round(3))),
         ("cancel", Says::Cancel),
         ("ack", Says::Ack { end: Seq(9) }),
-        ("missing", Says::Missing(Gap::new(10..20))),
+        ("missing", Says::Missing(Gap::new(10..20), Round(3))),
         ("working", Says::Working),
-        ("answered", Says::Answered),
+        ("answered", Says::Answered(Round(3))),
     ] {
         assert_vector(&format!("frame.{name}"), &written(Frame { seq: Seq(7), says }, &[]));
     }
@@ -129,8 +130,15 @@ fn bulk_packets_match_the_vectors() {
         let (tag, number, mut out) = (secret.tag(message), GrantNumber(2), [0; 64]);
         let [data, grants] = [Purpose::Data, Purpose::Grants].map(|purpose| secret.cipher(purpose(message)));
         let (chunks, priority) = (Chunks::run(Chunk(40), 1), Priority::TOP_SCHEDULED);
-        let grant =
-            Grant { number, chunks, priority, nudge: true, void_below: GrantNumber(1), patience: 200 * US };
+        let grant = Grant {
+            number,
+            chunks,
+            priority,
+            nudge: true,
+            knock: true,
+            void_below: GrantNumber(1),
+            patience: 200 * US,
+        };
         let length = grant.seal(tag, &grants, &mut out);
         assert_vector(&format!("{mode}.grant"), &out[..length]);
         for (name, header, cipher, body) in [
@@ -183,12 +191,12 @@ prop_compose! {
         let says = [
             Says::Request { floor, method: Method(method), time_left: span, one_way: flags[1], piece },
             Says::Response { held: span, failed: flags[1], piece },
-            Says::Probe(gap),
+            Says::Probe(gap, Round(behind as u8)),
             Says::Cancel,
             Says::Ack { end: Seq(seq + u64::from(behind)) },
-            Says::Missing(gap),
+            Says::Missing(gap, Round(behind as u8)),
             Says::Working,
-            Says::Answered,
+            Says::Answered(Round(behind as u8)),
             Says::Verdict(verdicts()[offset % 11]),
         ][kind];
         (Frame { seq: Seq(seq), says }, if kind < 2 { data } else { Vec::new() })

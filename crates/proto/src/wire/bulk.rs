@@ -15,6 +15,8 @@ use crate::units::{Chunk, Chunks, GrantNumber, Priority, Tag};
 const NUDGE: u8 = 0x08;
 /// On data that answers a nudge: the sender has better things to send.
 const BUSY: u8 = 0x10;
+/// The nudge is a knock.
+const KNOCK: u8 = 0x20;
 
 /// The length of a packet with no body.
 pub(crate) const BARE_BYTES: usize = size_of::<Header>() + TRAILER_BYTES;
@@ -56,7 +58,7 @@ impl Layout {
 #[repr(C)]
 pub(crate) struct Header {
     pub kind: u8,
-    /// A priority in the low three bits, then [`NUDGE`] and [`BUSY`].
+    /// A priority in the low three bits, then [`NUDGE`], [`BUSY`] and [`KNOCK`].
     flags: u8,
     tag: U64,
     grant: U32,
@@ -148,6 +150,8 @@ pub(crate) struct Grant {
     pub priority: Priority,
     /// A single chunk that shows the message is alive. It does not wait its turn at the sender.
     pub nudge: bool,
+    /// A nudge whose chunk may be on its way. A sender that has sent it before only says `READY`.
+    pub knock: bool,
     /// Earlier grants that have not been served yet should not be.
     pub void_below: GrantNumber,
     /// A sender that will not start on it within this time should give it back.
@@ -190,12 +194,13 @@ impl Grant {
             chunks,
             priority: packet.header.priority(),
             nudge,
+            knock: packet.header.flags & KNOCK != 0,
             void_below: GrantNumber(raw.void_below.get()),
             patience: from_micros(raw.patience_us),
         })
     }
 
     fn flags(&self) -> u8 {
-        self.priority.level() as u8 | if self.nudge { NUDGE } else { 0 }
+        self.priority.level() as u8 | if self.nudge { NUDGE } else { 0 } | if self.knock { KNOCK } else { 0 }
     }
 }

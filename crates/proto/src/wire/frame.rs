@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{Dropped, SessionHeader, from_micros, put, to_micros};
 use crate::crypto::TRAILER_BYTES;
 use crate::failure::Verdict;
-use crate::units::{Method, Seq};
+use crate::units::{Method, Round, Seq};
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 
 const PADDING: u8 = 0;
@@ -51,19 +51,19 @@ pub(crate) enum Says {
     /// Caller: here is some of the request. Every call below `floor` has ended.
     Request { floor: Seq, method: Method, time_left: Duration, one_way: bool, piece: Piece },
     /// Caller: what became of it? I lack this of the response's head.
-    Probe(Gap),
+    Probe(Gap, Round),
     /// Caller: stop it if you can, and tell me what happened.
     Cancel,
     /// Caller: the calls from this one up to `end` have ended.
     Ack { end: Seq },
     /// Server: here is some of the response, or of the handler's error. The request was here for `held`.
     Response { held: Duration, failed: bool, piece: Piece },
-    /// Server: I lack this of the request's head.
-    Missing(Gap),
+    /// Server: I lacked this of the request's head after your probe of this round came.
+    Missing(Gap, Round),
     /// Server: I have the head, and the answer will take a while.
     Working,
-    /// Server: I have sent the answer that took a while.
-    Answered,
+    /// Server: I have sent the answer, either after a while or before your probe of this round came.
+    Answered(Round),
     /// Server: there will be no response.
     Verdict(Verdict),
 }
@@ -128,6 +128,13 @@ struct RawPiece {
     data_bytes: U16,
 }
 
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct RawAsking {
+    gap: Gap,
+    round: u8,
+}
+
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 struct RawVerdict {
@@ -167,12 +174,12 @@ impl Frame {
             Says::Response { held, failed, piece } => {
                 (RESPONSE, put(fields, &to_micros(held)), Some((piece, if failed { FAILED } else { 0 })))
             }
-            Says::Probe(gap) => (PROBE, put(fields, &gap), None),
+            Says::Probe(gap, Round(round)) => (PROBE, put(fields, &RawAsking { gap, round }), None),
             Says::Cancel => (CANCEL, 0, None),
             Says::Ack { end } => (ACK, put(fields, &U64::new(end.0)), None),
-            Says::Missing(gap) => (MISSING, put(fields, &gap), None),
+            Says::Missing(gap, Round(round)) => (MISSING, put(fields, &RawAsking { gap, round }), None),
             Says::Working => (WORKING, 0, None),
-            Says::Answered => (ANSWERED, 0, None),
+            Says::Answered(Round(round)) => (ANSWERED, put(fields, &round), None),
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
         };
         let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
@@ -222,12 +229,12 @@ impl Frame {
                 let (piece, flags) = read_piece(body, &mut data)?;
                 Says::Response { held, failed: flags & FAILED != 0, piece }
             }
-            PROBE => Says::Probe(take(body)?),
+            PROBE => Says::Probe(take(body)?, Round(take(body)?)),
             CANCEL => Says::Cancel,
             ACK => Says::Ack { end: checked_seq(take(body)?)?.max(seq) },
-            MISSING => Says::Missing(take(body)?),
+            MISSING => Says::Missing(take(body)?, Round(take(body)?)),
             WORKING => Says::Working,
-            ANSWERED => Says::Answered,
+            ANSWERED => Says::Answered(Round(take(body)?)),
             VERDICT => {
                 let raw: RawVerdict = take(body)?;
                 let known = verdicts(from_micros(raw.retry_after_us));

@@ -5,9 +5,11 @@
 use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::kind;
-use super::{SessionHeader, Terms};
+use super::{Terms, kind};
 use crate::crypto::TRAILER_BYTES;
+
+/// Also the least length of a caller's other packets, since they may be answered by a reset.
+pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
 
 /// How a hello starts in every wire version, so that any two versions can tell that they differ.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -30,7 +32,9 @@ pub(crate) struct Hello {
     /// Zero for none.
     pub previous: U64,
     pub terms: Terms,
-    pub padding: [u8; 12],
+    /// How long the caller has been greeting.
+    pub waited_us: U32,
+    pub padding: [u8; 8],
 }
 
 /// Names the session to use: the previous one if it is live, else a new one. Signed.
@@ -44,22 +48,29 @@ pub(crate) struct Welcome {
     pub terms: Terms,
 }
 
-/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello.
+/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as one.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Reset {
     pub kind: u8,
     pub session: U64,
+    padding: [u8; HELLO_BYTES - 9],
+}
+
+impl Reset {
+    pub fn new(session: U64) -> Self {
+        Self { kind: kind::RESET, session, padding: [0; _] }
+    }
 }
 
 /// Hints that a hello had the wrong key or version. It only words the error that a deadline gives.
 pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
-const _: () = assert!(size_of::<Reset>() <= size_of::<SessionHeader>() + TRAILER_BYTES);
+const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);
 
 /// A hello of this version, as it is on the wire.
-pub type HelloPacket = [u8; size_of::<Hello>() + TRAILER_BYTES];
+pub type HelloPacket = [u8; HELLO_BYTES];
 
 /// The packet, if it looks like a hello: for a driver that puts those off in favour of open sessions.
 pub fn as_hello(packet: &[u8]) -> Option<&HelloPacket> {

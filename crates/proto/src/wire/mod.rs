@@ -159,10 +159,10 @@ pub(crate) fn put(buffer: &mut [u8], value: &(impl IntoBytes + Immutable + ?Size
     bytes.len()
 }
 
-fn to_micros(span: Duration) -> U32 {
+pub(crate) fn to_micros(span: Duration) -> U32 {
     u32::try_from(span.as_micros()).unwrap_or(u32::MAX).into()
 }
 
-fn from_micros(micros: U32) -> Duration {
+pub(crate) fn from_micros(micros: U32) -> Duration {
     Duration::from_micros(micros.get().into())
 }

@@ -20,6 +20,8 @@ const OVERLOADED_FOR: Duration = Duration::from_millis(100);
 /// Or for this many round trips if that is longer, since until then it may be the budget that is slow. Up to a limit.
 const OVERLOADED_ROUNDS: u32 = 250;
 const MAX_OVERLOADED_FOR: Duration = Duration::from_millis(500);
+/// And for this many of the round trips that grants really take, which a queue of our own sending may lengthen.
+const OVERLOADED_ANSWERS: u32 = 64;
 /// An overload that comes back within this time of a refusal has never ended, and needs no new proof.
 const OVERLOAD_LINGERS: Duration = Duration::from_millis(100);
 
@@ -55,7 +57,7 @@ impl Admission {
     }
 
     /// Takes what a plan has found, after a full sample of the link or not. Returns whether to refuse what does not fit.
-    fn judge(&mut self, now: Time, overloaded: bool, sampled: bool, base_rtt: Duration) -> bool {
+    fn judge(&mut self, now: Time, overloaded: bool, sampled: bool, learning: Duration) -> bool {
         let since_last = now - std::mem::replace(&mut self.planned_at, now);
         self.overloaded_for = match (overloaded, sampled) {
             (false, _) => Duration::ZERO,
@@ -63,7 +65,7 @@ impl Admission {
             // A plan that came late saw a pause, not a link.
             (true, true) => self.overloaded_for + since_last.min(OVERLOADED_FOR / 4),
         };
-        let proof = (base_rtt * OVERLOADED_ROUNDS).clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR);
+        let proof = learning.clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR);
         let refuse = overloaded && (self.overloaded_for >= proof || now < self.refusing_until);
         if refuse {
             (self.overloaded_for, self.refusing_until) = (Duration::ZERO, now + OVERLOAD_LINGERS);
@@ -101,8 +103,9 @@ impl Receiver {
         let best = admission.capacity.best(stated).map(|rate| rate.times(share));
 
         let misfits = best.map(|rate| plan.misfits(rate)).unwrap_or_default();
-        let refuse =
-            admission.judge(now, !misfits.is_empty(), sampled, self.budget.base_rtt().unwrap_or_default());
+        let base_rtt = self.budget.base_rtt().unwrap_or_default();
+        let learning = (base_rtt * OVERLOADED_ROUNDS).max(self.delays.queueing() * OVERLOADED_ANSWERS);
+        let refuse = admission.judge(now, !misfits.is_empty(), sampled, learning);
         if let Some(rate) = best.filter(|_| refuse) {
             let retry_after = plan.retry_after(rate);
             for message in

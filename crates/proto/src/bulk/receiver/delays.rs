@@ -69,6 +69,11 @@ impl Delays {
         self.reorder = (self.reorder + self.reorder / 4).min(MAX_SILENCE / 4);
     }
 
+    /// What queues usually add to a round trip.
+    pub fn queueing(&self) -> Duration {
+        self.queueing.smoothed()
+    }
+
     /// How long to wait for a chunk that a later one has overtaken.
     pub fn reorder(&self) -> Duration {
         self.fixed.unwrap_or(self.reorder)

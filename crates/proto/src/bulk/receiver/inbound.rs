@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::knocks::Knocks;
 use super::ledger::Ledger;
 use super::storage::Storage;
 use crate::bulk::plan::{Rank, Urgency};
@@ -25,6 +26,7 @@ pub(super) struct Inbound {
     pub let_past: bool,
     /// Waits that have passed with no answer at a scheduled level. While there are any, it gets only nudges.
     pub strikes: u32,
+    pub knocks: Knocks,
     /// Its sender has better things to send, and will say when that changes. Meanwhile it gets only nudges.
     pub parked: bool,
     /// The sender has said so for every grant below this, so news that it was busy then is stale.
@@ -58,6 +60,7 @@ impl Inbound {
             urgency: Urgency::default(),
             let_past: false,
             strikes: 0,
+            knocks: Knocks::default(),
             parked: false,
             ready_below: GrantNumber(0),
             short_of_memory: false,
@@ -108,7 +111,10 @@ impl Inbound {
         let open = self.ledger.grant(now, count, priority, nudge);
         self.storage.extend_to(self.identity.layout.offset(open.chunks.end()));
         let void_below = self.ledger.oldest().map_or(open.number, |oldest| oldest.number);
-        let grant = Grant { number: open.number, chunks: open.chunks, priority, nudge, void_below, patience };
+        let knock = nudge && self.knocks.on_nudge(open.number);
+        shared.counters.knocks_sent += u64::from(knock);
+        let grant =
+            Grant { number: open.number, chunks: open.chunks, priority, nudge, knock, void_below, patience };
         shared.send_grant(&self.identity, &grant);
         open.chunks.len() * self.identity.layout.chunk_bytes
     }

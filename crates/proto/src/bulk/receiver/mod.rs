@@ -8,6 +8,7 @@ mod budget;
 mod delays;
 mod grants;
 mod inbound;
+mod knocks;
 mod ledger;
 mod leeway;
 mod path;
@@ -38,7 +39,7 @@ use crate::config::Config;
 use crate::handoff::{MessageId, Report};
 use crate::rtt::MAX_RTT;
 use crate::timers::Timers;
-use crate::units::{Priority, Tag, Time};
+use crate::units::{GrantNumber, Priority, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
 use crate::wire::{Dropped, kind};
 
@@ -195,6 +196,7 @@ impl Receiver {
         let message = &mut self.messages[key];
         let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
         path.on_data(marked);
+        message.knocks.on_data();
         self.delays.on_data(now, header.priority());
         if arrival == Arrival::Late(None) && message.strikes == 0 && !message.parked {
             self.delays.on_reordering();
@@ -247,8 +249,12 @@ impl Receiver {
         let number = packet.header.grant();
         if packet.header.kind == kind::READY {
             message.unpark(number);
-            if let Some(path) = self.paths.get_mut(&message.identity.peer) {
-                path.heard_at = now;
+            let Some(path) = self.paths.get_mut(&message.identity.peer) else { return Ok(()) };
+            path.heard_at = now;
+            if message.knocks.on_ready(number) {
+                path.on_nudge_answered();
+                message.ledger.void_from(GrantNumber(0));
+                message.nudge_at = message.nudge_at.min(now);
             }
         } else if number >= message.ready_below && message.ledger.void_from(number) > 0 {
             message.park(number);

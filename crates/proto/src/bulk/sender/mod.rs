@@ -95,12 +95,20 @@ impl Sender {
         }
     }
 
-    pub fn handle_grant(&mut self, now: Time, packet: &Packet<'_>) -> Result<(), Dropped> {
+    pub fn handle_grant(
+        &mut self,
+        now: Time,
+        packet: &Packet<'_>,
+        shared: &mut Shared,
+    ) -> Result<(), Dropped> {
         let key = *self.by_tag.get(&packet.header.tag()).ok_or(Dropped::Stray)?;
         let message = &mut self.messages[key];
         let held = message.accept(now, packet)?;
         self.ready_gap = (held.grant.patience / 2).min(MAX_READY_GAP);
-        if held.grant.nudge {
+        if message.has_answered(&held.grant) {
+            message.parked = false;
+            shared.send_bare(&message.identity, kind::READY, message.latest_grant());
+        } else if held.grant.nudge {
             self.nudges.push_back((key, held));
         } else if !message.parked {
             message.grants.push_back(held);

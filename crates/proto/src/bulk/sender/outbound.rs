@@ -107,6 +107,11 @@ impl Outbound {
         number < self.void_below
     }
 
+    /// Whether a nudge is a knock that needs no data (rule G5).
+    pub fn has_answered(&self, nudge: &Grant) -> bool {
+        nudge.knock && nudge.chunks.end() <= self.sent_to
+    }
+
     /// The highest grant seen.
     pub fn latest_grant(&self) -> GrantNumber {
         GrantNumber(self.seen.end().saturating_sub(1) as u32)

@@ -16,7 +16,7 @@ use crate::express::channel::{Channel, Side};
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
-use crate::wire::{Dropped, Sealed, VERSION, kind};
+use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 
 /// The wait for a welcome when the round trip is not known.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
@@ -33,6 +33,7 @@ pub(super) struct Greeting {
     nonce: Nonce,
     key: KeyId,
     previous: Option<SessionId>,
+    began: Time,
     first_wait: Duration,
     tries: u32,
 }
@@ -52,6 +53,7 @@ impl<T> Caller<T> {
             key,
             previous: session.filter(|session| session.channel.key == key).map(|session| session.channel.id),
             first_wait: session.map_or(FIRST_WAIT, |session| self.patience.before_probe(session.rtt, 0)),
+            began: now,
             tries: 0,
         }));
         self.greetings.insert(nonce, address);
@@ -82,7 +84,8 @@ impl<T> Caller<T> {
             sent_at: now.0.into(),
             previous: greeting.previous.map_or(0, |id| id.0).into(),
             terms: shared.config.terms_for(address),
-            padding: [0; 12],
+            waited_us: to_micros(now - greeting.began),
+            padding: [0; 8],
         };
         let trailer = shared.keys.first().sign(hello.as_bytes());
         // A full queue loses the hello as the network might.

@@ -7,6 +7,7 @@
 
 mod flight;
 mod greeting;
+mod inquiry;
 mod news;
 #[cfg(test)]
 mod news_tests;

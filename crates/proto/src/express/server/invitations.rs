@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::express::RequestId;
-use crate::units::Time;
+use crate::units::{Round, Time};
 
 /// Short calls of 2 KB then take a quarter of a 1 MB port.
 const MAX_OPEN: usize = 96;
@@ -19,16 +19,16 @@ const MAX_WAITING: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Invitations {
-    waiting: VecDeque<RequestId>,
+    waiting: VecDeque<(RequestId, Round)>,
     open: usize,
     /// When one was last sent or answered.
     active_at: Time,
 }
 
 impl Invitations {
-    pub fn wait(&mut self, id: RequestId) {
+    pub fn wait(&mut self, id: RequestId, round: Round) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push_back(id);
+            self.waiting.push_back((id, round));
         }
     }
 
@@ -38,11 +38,11 @@ impl Invitations {
     }
 
     /// The next call to invite, if there is room.
-    pub fn open_one(&mut self, now: Time) -> Option<RequestId> {
-        let id = (now >= self.due()).then(|| self.waiting.pop_front())??;
+    pub fn open_one(&mut self, now: Time) -> Option<(RequestId, Round)> {
+        let next = (now >= self.due()).then(|| self.waiting.pop_front())??;
         let still_open = if now < self.active_at + LOST_AFTER { self.open } else { 0 };
         (self.open, self.active_at) = (still_open + 1, now);
-        Some(id)
+        Some(next)
     }
 
     /// When there will be one to send, unless an answer makes room sooner.

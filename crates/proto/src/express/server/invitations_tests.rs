@@ -5,7 +5,9 @@ const NOW: Time = Time(1_000_000_000);
 
 fn crowd() -> Invitations {
     let mut invitations = Invitations::default();
-    (0..1_000).for_each(|session| invitations.wait(RequestId { session: SessionId(session), seq: Seq(0) }));
+    (0..1_000).for_each(|session| {
+        invitations.wait(RequestId { session: SessionId(session), seq: Seq(0) }, Round(0))
+    });
     invitations
 }
 

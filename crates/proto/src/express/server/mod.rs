@@ -24,7 +24,7 @@ use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
-use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, kind};
+use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, from_micros, kind};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
@@ -35,6 +35,9 @@ const REST_AFTER: Duration = Duration::from_secs(2);
 /// It is no longer vouched for after this long, so that no call is sent to it just as it is forgotten.
 const VOUCH_FOR: Duration = Duration::from_secs(50);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// A hello that names a live session from another address may be a copy, whose welcome would end that session's
+/// calls. The real one is answered in less time than this, so only a caller that has moved waits so long (rule S4).
+const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// Sessions whose hello may have been a replay. The oldest makes way for a new one (rule S4).
 const MAX_UNCONFIRMED: usize = 16_384;
 const MAX_SESSIONS: usize = 1 << 18;
@@ -87,6 +90,12 @@ impl Server {
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
         let hello = authentic_hello(from, packet, shared)?;
+        let named = self.sessions.get(&SessionId(hello.previous.get()));
+        if named.is_some_and(|session| session.channel.peer != from)
+            && from_micros(hello.waited_us) < MOVED_AFTER
+        {
+            return Err(Dropped::Replayed);
+        }
         let vouched = |id: &SessionId| {
             self.sessions.get(id).is_some_and(|session| {
                 let channel = &session.channel;
@@ -150,13 +159,15 @@ impl Server {
         scratch: &mut [u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
+        let may_reset = packet.len() >= size_of::<Reset>();
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
         let session =
             self.sessions.get_mut(&id).filter(|session| shared.keys.find(session.channel.key).is_some());
         let Some(session) = session else {
-            let reset = Reset { kind: kind::RESET, session: packet.header.session };
-            shared.outbox.push_handshake(from, &[reset.as_bytes()])?;
+            if may_reset {
+                shared.outbox.push_handshake(from, &[Reset::new(packet.header.session).as_bytes()])?;
+            }
             return Err(Dropped::Stray);
         };
         let mut body = session.channel.open(&packet, scratch)?;
@@ -184,10 +195,10 @@ impl Server {
     /// Tells as many callers as there is room for that their requests are missing.
     fn invite<T>(&mut self, now: Time, shared: &mut Shared<T>) {
         for _ in 0..TIMERS_PER_TURN {
-            let Some(id) = self.common.invitations.open_one(now) else { return };
+            let Some((id, round)) = self.common.invitations.open_one(now) else { return };
             let session = self.sessions.get(&id.session);
             match session.and_then(|session| Some((&session.channel, session.lacks(id.seq)?))) {
-                Some((channel, gap)) => shared.outbox.say(channel, id.seq, Says::Missing(gap)),
+                Some((channel, gap)) => shared.outbox.say(channel, id.seq, Says::Missing(gap, round)),
                 None => self.common.invitations.close_one(now),
             }
         }

@@ -18,7 +18,7 @@ use crate::express::outbox::Outbox;
 use crate::express::{Answer, Event, Request, RequestId, Shared};
 use crate::failure::{MAX_ERROR_BYTES, Verdict};
 use crate::handoff::{Leg, Order, Report};
-use crate::units::{Seq, Time};
+use crate::units::{Round, Seq, Time};
 use crate::wire::Dropped;
 use crate::wire::frame::{Frame, Gap, Piece, Says};
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
@@ -88,7 +88,7 @@ impl Session {
                 }
                 self.add_request(seq, piece, data, turn)?;
             }
-            Says::Probe(gap) => self.tell(seq, gap, turn),
+            Says::Probe(gap, round) => self.answer_probe(seq, gap, round, turn),
             Says::Cancel => self.cancel(seq, turn)?,
             Says::Ack { end } => {
                 self.marks.mark(seq..end)?;
@@ -247,20 +247,30 @@ impl Session {
         Ok(())
     }
 
-    /// Tells the caller how a call stands. It lacks `gap` of the response's head.
+    /// The two answers that can lead to a copy of a head repeat the probe's round (rule R3).
+    fn answer_probe<T>(&mut self, seq: Seq, gap: Gap, round: Round, turn: &mut Turn<'_, T>) {
+        let has_responded = |at: usize| matches!(self.calls[at].stage, Stage::Responded { .. });
+        if self.lacks(seq).is_some() {
+            turn.common.invitations.wait(self.request_id(seq), round);
+        } else if gap == Gap::NONE && self.position(seq).is_some_and(has_responded) {
+            turn.shared.outbox.say(&self.channel, seq, Says::Answered(round));
+        } else {
+            self.tell(seq, gap, turn);
+        }
+    }
+
+    /// Tells the caller how a marked call stands. It lacks `gap` of the response's head.
     fn tell<T>(&mut self, seq: Seq, gap: Gap, turn: &mut Turn<'_, T>) {
         let says = match self.position(seq).map(|at| (at, &self.calls[at].stage)) {
-            None if self.marks.is_marked(seq) => Says::Verdict(Verdict::Forgotten),
-            None | Some((_, Stage::Arriving(..))) => {
-                return turn.common.invitations.wait(self.request_id(seq));
-            }
+            None => Says::Verdict(Verdict::Forgotten),
+            Some((_, Stage::Arriving(..))) => return,
             Some((at, Stage::InBulk(_) | Stage::Running { .. })) => {
                 self.calls[at].told_working = true;
                 Says::Working
             }
             Some((at, Stage::Responded { response, sent_at, .. })) => {
                 let pause = RESEND_GAP.max((*sent_at - response.ready_at()) / RESEND_SLOWING);
-                if gap != Gap::NONE && turn.now >= *sent_at + pause {
+                if turn.now >= *sent_at + pause {
                     self.send_response(at, Some(gap), turn);
                 }
                 return;
@@ -306,7 +316,7 @@ impl Session {
 
     pub fn give_notice(&self, seq: Seq, outbox: &mut Outbox) {
         if self.position(seq).is_some() {
-            outbox.say(&self.channel, seq, Says::Answered);
+            outbox.say(&self.channel, seq, Says::Answered(Round::default()));
         }
     }
 

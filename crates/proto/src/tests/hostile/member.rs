@@ -41,7 +41,8 @@ impl Member {
             sent_at: 0.into(),
             previous: 0.into(),
             terms,
-            padding: [0; 12],
+            waited_us: 0.into(),
+            padding: [0; 8],
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use zerocopy::FromBytes;
+
 use super::input::Input;
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::bulk_address;
 use crate::tests::network::{MS, Network, Packet, address, host_at};
 use crate::units::Priority;
+use crate::wire::handshake::Hello;
 use crate::wire::kind;
 
 /// Hosts from this one on do not exist, so what is sent to them goes to the stranger.
@@ -23,8 +26,10 @@ pub fn attack_without_key(bytes: &[u8]) {
             1 => wait(&mut network, input),
             _ => {
                 let packet = forge(&network, input);
-                // To outrun a hello is as good as to drop it, which nothing can defend against.
-                let delay = if packet.bytes.first() == Some(&kind::HELLO) { MS } else { Duration::ZERO };
+                // Whoever outruns the first hello to a server cannot be told from a router that rewrites addresses.
+                let is_first_hello = Hello::ref_from_prefix(&packet.bytes)
+                    .is_ok_and(|(hello, _)| hello.preamble.kind == kind::HELLO && hello.previous == 0);
+                let delay = if is_first_hello { MS } else { Duration::ZERO };
                 sent_bytes += if host_at(packet.from) >= STRANGER { packet.bytes.len() } else { 0 };
                 network.inject(packet, network.now + delay);
             }

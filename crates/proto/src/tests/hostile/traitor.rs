@@ -11,9 +11,10 @@ use super::member::{self, MEMBER, Member, usual_terms};
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::handoff::MessageId;
 use crate::tests::network::{ECHO, HOLD, MS, Network};
-use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId};
+use crate::units::{Chunk, Chunks, GrantNumber, Priority, Round, Seq, SessionId};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::wire::handshake::Reset;
 use crate::wire::{Terms, kind};
 use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
 
@@ -143,7 +144,7 @@ impl Attack<'_> {
         let (session, input) = (&mut self.sessions[at], &mut self.input);
         match input.below(4) {
             0 => session.next_number = input.number(64),
-            1 => member::send(&mut self.network, [&[kind::RESET][..], &session.id.0.to_be_bytes()].concat()),
+            1 => member::send(&mut self.network, Reset::new(session.id.0.into()).as_bytes().to_vec()),
             _ => session.say_raw(&mut self.network, input.bytes()),
         }
     }
@@ -201,25 +202,28 @@ fn remark(input: &mut Input<'_>) -> Says {
     let gap =
         if input.flag() { Gap::new(input.number(16) as usize..input.number(16) as usize) } else { Gap::ALL };
     let verdict = Says::Verdict(input.pick(&[Verdict::Cancelled, Verdict::Forgotten, Verdict::Panicked]));
-    let ack = Says::Ack { end: Seq(input.number(63)) };
+    let end = input.number(63);
+    let (ack, round) = (Says::Ack { end: Seq(end) }, Round(end as u8));
     input.pick(&[
-        Says::Probe(gap),
+        Says::Probe(gap, round),
         Says::Cancel,
         ack,
-        Says::Missing(gap),
+        Says::Missing(gap, round),
         Says::Working,
-        Says::Answered,
+        Says::Answered(round),
         verdict,
     ])
 }
 
 fn grant(input: &mut Input<'_>) -> Grant {
-    Grant {
+    let grant = Grant {
         number: GrantNumber(input.number(32) as u32),
         chunks: Chunks { first: Chunk(input.number(32) as u32), bits: input.number(64) },
         priority: Priority::from_low_bits(input.byte()),
         nudge: input.flag(),
+        knock: false,
         void_below: GrantNumber(input.number(32) as u32),
         patience: input.micros(),
-    }
+    };
+    Grant { knock: grant.number.0 % 2 == 1, ..grant }
 }

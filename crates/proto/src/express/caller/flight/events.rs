@@ -54,7 +54,7 @@ impl<T> Caller<T> {
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
         session.prove(flight.sent_at);
-        if matches!(says, Says::Missing(_) | Says::Response { piece: Piece { again: true, .. }, .. }) {
+        if matches!(says, Says::Missing(..) | Says::Response { piece: Piece { again: true, .. }, .. }) {
             flight.was_lost = true;
             session.on_loss(seq);
         }
@@ -67,7 +67,6 @@ impl<T> Caller<T> {
             session.response_bytes = piece.length;
             flight.add_response(now, (piece, data, failed), session, shared)?
         } else {
-            flight.asked &= says != Says::Working;
             flight.hear(now, says, session, shared)
         };
         match ending {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::CallHandle;
+use super::inquiry::Inquiry;
 use super::patience::Lesson;
 use super::session::Session;
 use crate::bulk::Buffer;
@@ -15,6 +16,7 @@ use crate::express::{NewCall, Shared, outbox};
 use crate::failure::{Failure, Fault, Refusal, Verdict};
 use crate::handoff::{Leg, Order};
 use crate::parts::Parts;
+use crate::rtt::drift_over;
 use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::Dropped;
 use crate::wire::frame::{Gap, Piece, Says};
@@ -46,8 +48,9 @@ pub(super) struct Flight {
     into_withdrawn: bool,
     /// Since the server last showed progress.
     probes: u32,
-    /// A probe is out, so one `Missing` may be answered.
+    /// A probe is out, and the server has not said since that it is working.
     asked: bool,
+    inquiry: Inquiry,
     /// Some of the request or of the response has had to be sent again.
     was_lost: bool,
     /// Set once we want the call stopped: what to report if it did not run.
@@ -97,6 +100,7 @@ impl Flight {
             into_withdrawn: false,
             probes: 0,
             asked: false,
+            inquiry: Inquiry::default(),
             was_lost: false,
             cancelled: None,
         };
@@ -143,14 +147,16 @@ impl Flight {
         self.probes += 1;
         self.asked = true;
         shared.counters.probes_sent += 1;
+        let (round, may_copy) = self.inquiry.ask();
         let says = match &self.reply {
             _ if self.cancelled.is_some() => Says::Cancel,
+            _ if !may_copy => Says::Probe(Gap::NONE, round),
             Reply::Silence if self.request.bytes() <= RESEND_UNASKED_BYTES => {
                 return self.send_request(now, Some(Gap::ALL), session, shared);
             }
-            Reply::Silence | Reply::Working | Reply::Overdue => Says::Probe(Gap::ALL),
-            Reply::Arriving(head) => Says::Probe(head.gap()),
-            Reply::InBulk { .. } => Says::Probe(Gap::NONE),
+            Reply::Silence | Reply::Working | Reply::Overdue => Says::Probe(Gap::ALL, round),
+            Reply::Arriving(head) => Says::Probe(head.gap(), round),
+            Reply::InBulk { .. } => Says::Probe(Gap::NONE, round),
         };
         shared.outbox.say(&session.channel, self.seq, says);
     }
@@ -171,14 +177,27 @@ impl Flight {
         shared: &mut Shared<T>,
     ) -> Option<Ending> {
         match (says, &self.reply) {
-            (Says::Missing(gap), Reply::Silence) if self.asked && self.cancelled.is_none() => {
-                self.asked = false;
+            (Says::Missing(gap, round), Reply::Silence)
+                if self.cancelled.is_none() && self.inquiry.heed(round) =>
+            {
                 self.send_request(now, Some(gap), session, shared);
             }
-            (Says::Working, Reply::Silence | Reply::Overdue) => self.advance(Reply::Working, session),
-            (Says::Answered, Reply::Silence | Reply::Working | Reply::Overdue) => {
-                self.advance(Reply::Overdue, session);
-                self.probes = 0;
+            (Says::Working, Reply::Silence | Reply::Working | Reply::Overdue) => {
+                self.asked = false;
+                self.inquiry.on_working();
+                self.advance(Reply::Working, session);
+            }
+            (Says::Answered(_), Reply::Working) => {
+                self.inquiry.on_working();
+                (self.reply, self.probes) = (Reply::Overdue, 0);
+                self.probe(now, session, shared);
+            }
+            (Says::Answered(round), Reply::Silence | Reply::Overdue | Reply::Arriving(_))
+                if self.inquiry.heed(round) =>
+            {
+                if let Reply::Silence = self.reply {
+                    self.advance(Reply::Overdue, session);
+                }
                 self.probe(now, session, shared);
             }
             (Says::Verdict(Verdict::Cancelled), _) => {
@@ -206,7 +225,7 @@ impl Flight {
         }
         let round_trip = (now - self.sent_at).saturating_sub(held);
         session.rtt.sample(round_trip);
-        session.channel.on_round_trip(round_trip);
+        session.channel.on_round_trip(round_trip + drift_over(held));
         match self.probes {
             0 => Some(Lesson::NoProbe),
             // Waiting longer would not have spared a slow handler its probe.
