@@ -19,5 +19,10 @@ two express lanes and the handler. The lanes may not run Python, so they cannot 
 ## What it gives
 
 [docs/python.md](../docs/python.md#speed) has the figures. Polling is most of the lead: a call that takes 16 us back
-to back takes over 200 us after a millisecond of idleness. An event loop always sleeps in `epoll`. Polling before that
-was not tried, since it would take time from the loop's other tasks.
+to back takes over 200 us after a millisecond of idleness.
+
+An event loop at first always slept in `epoll`. It now keeps a callback ready for 0.4 ms after each call, so that it polls
+while its other tasks still run. Back to back, the median fell from 105 and 106 us to 45. A millisecond apart nothing
+shows through the noise: 227, 234, 257 and 230 us without it at the client, and 198, 196, 326 and 268 with it, run in
+turn. There the time goes on waking two lanes and the server's loop. Having a blocked thread poll for 0.4 ms showed no
+gain either, and was taken back.
