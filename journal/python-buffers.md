@@ -30,5 +30,20 @@ The janitor was first started from Rust, on the first loan, by calling `threadin
 the interpreter with calls under way failed once, on two cores, and then not in 200 runs; its exit code was not kept.
 The suspect: an exiting interpreter kills a daemon thread when it next wants the GIL, and that one could be inside
 `start`, above Rust frames. A program that holds it there crashed each time it was run. Python now starts the
-janitor and drops the buffers' owners, and that program is a test. Native code still calls Python to adapt a tensor,
-so a daemon thread that is sending tensors while the interpreter exits is exposed to the same crash.
+janitor, and that program is a test.
+
+That mended one case of many. Native code also calls Python to adapt a tensor, to read a `Path`, and whenever ending an
+export runs its owner's `__del__`. Four programs that exit with a daemon thread in one of those places all crashed.
+Moving each call up into Python would have left the last, so the exit now waits instead (`src/exit.rs`): for threads
+that are in such a place, and for two seconds at most. Those that come later sleep for ever, as Python 3.14 has them do.
+An ordinary `atexit` handler would be too early, since handlers that run after it may still need the daemon threads. So
+it is done when `atexit` drops its handlers. Still unshielded, by reasoning: on 3.11, the garbage collector can start
+while PyO3 builds a tuple or an exception for us, and run somebody's `__del__` there.
+
+## Transfers
+
+A transfer's pieces were each copied once: behind a header to push, and out of a message to pull. Both were gaps in the
+Rust API. A request can now begin with a preface, which costs a copy of only the packets that it reaches into. The cache's
+way, a ticket as the method, needs the endpoint's one handler for other methods. To pull, four calls at once fill windows
+of one buffer. Safe Rust cannot lend parts of a buffer that it knows only as `AsMut` to other threads, so that is
+`udp/src/divided`. The safe choices were one piece at a time, or a lock for every packet; neither was built.

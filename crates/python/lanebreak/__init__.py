@@ -4,7 +4,7 @@ An `Endpoint`, or for asyncio an `AsyncEndpoint`, both calls and serves. Every c
 most once, and delivers its messages whole or not at all. `lanebreak.errors` has an exception for each way to fail.
 """
 
-from . import errors
+from . import _exit, errors  # noqa: F401
 from ._asyncio import AsyncEndpoint, AsyncHandler
 from ._blocking import Endpoint, Handler
 from ._buffers import Buffer

@@ -18,4 +18,4 @@ def _start_once_in(_process: int) -> None:
 
 def _work() -> None:
     while True:
-        _native.take_returned_buffer()
+        _native.release_returned_buffer()

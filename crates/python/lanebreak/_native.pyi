@@ -20,7 +20,8 @@ __all__ = [
     "Shelf",
     "Transfers",
     "generate_key",
-    "take_returned_buffer",
+    "prepare_for_exit",
+    "release_returned_buffer",
 ]
 
 _T = TypeVar("_T")
@@ -33,7 +34,8 @@ _Batch: TypeAlias = Operation[tuple[list[bool], str | None]]
 def generate_key() -> str:
     """A new cluster key, as text."""
 
-def take_returned_buffer() -> object: ...
+def prepare_for_exit() -> None: ...
+def release_returned_buffer() -> None: ...
 
 @final
 class Request:

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyString;
 
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::inbox::{Inbox, Queue};
 use crate::loan::{Loans, Room};
@@ -213,7 +214,7 @@ impl FromPyObject<'_, '_> for Peer {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
-        let mistake = |_| PyTypeError::new_err(format!("a peer is a str, 'HOST:PORT', not {:?}", *object));
+        let mistake = |_| wrong_type("a peer is a str, 'HOST:PORT'", &object);
         object.extract().map(Self).map_err(mistake)
     }
 }
@@ -228,8 +229,11 @@ impl FromPyObject<'_, '_> for Method {
         if let Ok(name) = object.cast::<PyString>() {
             return Ok(Self(name.to_str()?.into()));
         }
-        let mistake =
-            |_| PyTypeError::new_err(format!("a method is a str or a 64-bit int, not {:?}", *object));
+        let mistake = |_| wrong_type("a method is a str or a 64-bit int", &object);
         Ok(Self(lanebreak::Method(object.extract().map_err(mistake)?)))
     }
+}
+
+fn wrong_type(wanted: &str, given: &Object) -> PyErr {
+    shielded(given.py(), || PyTypeError::new_err(format!("{wanted}, not {given:?}")))
 }

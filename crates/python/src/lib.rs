@@ -9,6 +9,7 @@ mod bell;
 mod cache;
 mod endpoint;
 mod error;
+mod exit;
 mod fork;
 mod inbox;
 mod loan;
@@ -27,8 +28,9 @@ mod native {
         bell::Bell,
         cache::CacheClient,
         endpoint::Endpoint,
+        exit::prepare_for_exit,
         inbox::Inbox,
-        loan::take_returned_buffer,
+        loan::release_returned_buffer,
         operation::Operation,
         request::{Request, Responder},
         settings::{Settings, generate_key},

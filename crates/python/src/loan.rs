@@ -17,6 +17,7 @@ use lanebreak::Bytes;
 use pyo3::prelude::*;
 use pyo3::{ffi, intern};
 
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::lock;
 
@@ -32,10 +33,11 @@ unsafe impl Send for Export {}
 impl Export {
     fn begin(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
         let py = object.py();
-        Self::of(object, writable).or_else(|error| {
+        let adapted = |error: PyErr| {
             let adapt = py.import("lanebreak._buffers")?.getattr(intern!(py, "adapt"))?;
             Self::of(&adapt.call1((object, writable, error.into_value(py)))?, writable)
-        })
+        };
+        shielded(py, || Self::of(object, writable).or_else(adapted))
     }
 
     fn of(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
@@ -54,9 +56,9 @@ impl Export {
         std::ptr::slice_from_raw_parts_mut(start, self.0.len as usize)
     }
 
-    fn end(mut self, _: Python<'_>) {
+    fn end(mut self, py: Python<'_>) {
         // SAFETY: we hold the GIL, and this consumes the view that `of` filled.
-        unsafe { ffi::PyBuffer_Release(&mut *self.0) }
+        shielded(py, || unsafe { ffi::PyBuffer_Release(&mut *self.0) })
     }
 }
 
@@ -177,14 +179,9 @@ fn returns() -> Returns {
     ours
 }
 
-/// For the janitor: waits for a buffer that nobody else waits for, and ends its export. Its owner is left for
-/// Python to drop, since that may run any code, and the interpreter's exit may end this thread in the middle of it.
+/// For the janitor: waits for a buffer that nobody else waits for, and ends its export.
 #[pyfunction]
-pub fn take_returned_buffer(py: Python<'_>) -> Option<Py<PyAny>> {
+pub fn release_returned_buffer(py: Python<'_>) {
     let (_, returned) = returns();
-    let export = py.detach(|| returned.recv()).ok()?;
-    // SAFETY: we hold the GIL, and the view holds a reference to its owner, if it has one.
-    let owner = unsafe { Bound::from_borrowed_ptr_or_opt(py, export.0.obj) };
-    export.end(py);
-    owner.map(Bound::unbind)
+    py.detach(|| returned.recv()).into_iter().for_each(|export| export.end(py));
 }

@@ -9,6 +9,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
 
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::COPY_BYTES;
 
@@ -17,7 +18,8 @@ pub fn view(py: Python<'_>, message: Bytes) -> PyResult<Py<PyAny>> {
         ..=COPY_BYTES => PyBytes::new(py, &message).into_any(),
         _ => Bound::new(py, Message(ThisProcess::new(message)))?.into_any(),
     };
-    Ok(PyMemoryView::from(&exporter)?.into_any().unbind())
+    // Making a view may set off the garbage collector.
+    Ok(shielded(py, || PyMemoryView::from(&exporter))?.into_any().unbind())
 }
 
 #[pyclass(frozen, module = "lanebreak._native")]

@@ -15,6 +15,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::lock;
@@ -101,7 +102,9 @@ impl Operation {
         self.wait(py, f64::INFINITY)?;
         let State { outcome, loans, .. } = std::mem::take(&mut *lock(self.0.get()?));
         loans.settle(py);
-        outcome.ok_or_else(|| PyRuntimeError::new_err("this operation has no result any more"))?(py)
+        let outcome =
+            outcome.ok_or_else(|| PyRuntimeError::new_err("this operation has no result any more"))?;
+        shielded(py, || outcome(py))
     }
 
     /// Cancels it, and waits for the lanes to let go of its buffers. That needs no word from the peer.

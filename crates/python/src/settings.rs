@@ -1,11 +1,10 @@
 //! An endpoint's settings, from keyword arguments. `lanebreak.Settings` documents them.
 
-use std::path::PathBuf;
-
 use lanebreak::{Builder, Key, Keys, Lane, Polling};
 use pyo3::prelude::*;
 
 use crate::error;
+use crate::transfer::Path;
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Settings {
@@ -30,7 +29,7 @@ impl Settings {
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
         key: Option<&str>,
-        key_file: Option<PathBuf>,
+        key_file: Option<Path>,
         without_keys: bool,
         polling: &str,
         mtu: Option<usize>,
@@ -43,7 +42,7 @@ impl Settings {
         let keys = match (key, key_file, without_keys) {
             (None, None, false) => None,
             (Some(text), None, false) => Some(parse_keys(text)?),
-            (None, Some(path), false) => Some(lanebreak::read_keys(path).map_err(error::setup)?),
+            (None, Some(path), false) => Some(lanebreak::read_keys(path.0).map_err(error::setup)?),
             (None, None, true) => Some(Keys::none()),
             _ => return Err(error::setup("give only one of key, key_file and without_keys")),
         };

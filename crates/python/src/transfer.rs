@@ -11,6 +11,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::endpoint::{Convert, Peer, filled_bytes, nothing};
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
@@ -29,9 +30,9 @@ impl Transfers {
         Ok(())
     }
 
-    fn serve_folder(&self, path: PathBuf, read_only: bool) -> PyResult<()> {
+    fn serve_folder(&self, path: Path, read_only: bool) -> PyResult<()> {
         let folder =
-            Folder::open(&path).map_err(|why| error::setup(format!("cannot serve {path:?}: {why}")))?;
+            Folder::open(&path.0).map_err(|why| error::setup(format!("cannot serve {:?}: {why}", path.0)))?;
         self.0.get()?.serve(if read_only { folder.read_only() } else { folder });
         Ok(())
     }
@@ -42,15 +43,8 @@ impl Transfers {
         Ok(follow(loans, transfer, resume_for, |()| (), nothing))
     }
 
-    fn push_file(
-        &self,
-        py: Python<'_>,
-        peer: Peer,
-        name: &str,
-        path: PathBuf,
-        resume_for: Seconds,
-    ) -> Started {
-        let source = py.detach(|| Source::file(&path)).map_err(|why| error::file(why, &path))?;
+    fn push_file(&self, py: Python<'_>, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
+        let source = py.detach(|| Source::file(&path.0)).map_err(|why| error::file(why, &path.0))?;
         Ok(follow(Loans::default(), self.0.get()?.push(&*peer.0, name, source), resume_for, |()| (), nothing))
     }
 
@@ -65,8 +59,8 @@ impl Transfers {
         Ok(follow(loans, transfer, resume_for, filled_bytes, |py, bytes| bytes.into_py_any(py)))
     }
 
-    fn pull_file(&self, peer: Peer, name: &str, path: PathBuf, resume_for: Seconds) -> Started {
-        let transfer = self.0.get()?.pull_to_file(&*peer.0, name, path);
+    fn pull_file(&self, peer: Peer, name: &str, path: Path, resume_for: Seconds) -> Started {
+        let transfer = self.0.get()?.pull_to_file(&*peer.0, name, path.0);
         Ok(follow(Loans::default(), transfer, resume_for, |()| (), nothing))
     }
 }
@@ -121,6 +115,17 @@ async fn outlast_silence<T: Send + 'static>(
             return result;
         }
         lock(transfer).resume();
+    }
+}
+
+/// A `str` or an `os.PathLike`.
+pub struct Path(pub PathBuf);
+
+impl FromPyObject<'_, '_> for Path {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        shielded(object.py(), || object.extract().map(Self))
     }
 }
 

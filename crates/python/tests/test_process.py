@@ -110,6 +110,72 @@ def test_the_interpreter_exits_cleanly_during_a_daemon_threads_first_long_call()
     run_python(program)
 
 
+@pytest.mark.parametrize(
+    "work",
+    [
+        "endpoint.send(peer, 'sink', Tensor(slow=True))",
+        "endpoint.send(peer, 'sink', Tensor(size=10))",
+        "endpoint.send(peer, 'sink', Tensor())",
+        "endpoint.call(peer, 'tensor')",
+        "endpoint.pull_file(peer, 'object', SlowPath())",
+    ],
+    ids=["adapting", "releasing a copy", "releasing a loan", "releasing a response", "reading a path"],
+)
+def test_the_interpreter_exits_cleanly_while_native_code_has_called_python_in_a_daemon_thread(work):
+    program = f"""
+        import sys, threading, time, types, lanebreak
+        inside = threading.Event()
+
+        def dawdle():
+            inside.set()
+            for _ in range(100):
+                time.sleep(0.001)
+
+        class Array(bytearray):
+            __del__ = lambda _: dawdle()
+
+        class SlowPath:
+            __fspath__ = lambda _: dawdle() or "unused"
+
+        class Tensor:
+            is_cpu = is_contiguous = detach = view = lambda self, *_: self
+
+            def __init__(self, size=100_000, slow=False):
+                self.numpy = lambda: dawdle() or bytes(size) if slow else Array(size)
+
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.05)  # Daemon threads are being killed by now.
+
+        sys.modules["torch"] = types.SimpleNamespace(Tensor=Tensor, uint8=None)
+        sys.modules["slow exit"] = SlowExit()
+        endpoint = lanebreak.Endpoint("127.0.0.1:0", dict(sink=lambda _: None, tensor=lambda _: Tensor()))
+        endpoint.serve_shelf(lanebreak.Shelf(0))
+        peer = endpoint.address
+
+        def work():
+            while True:
+                try:
+                    {work}
+                except lanebreak.TransferError:
+                    pass
+
+        threading.Thread(target=work, daemon=True).start()
+        inside.wait()
+    """
+    run_python(program)
+
+
+def test_an_exit_handler_can_still_be_served_by_daemon_threads():
+    program = """
+        import atexit
+        atexit.register(lambda: print(bytes(endpoint.call(endpoint.address, "echo", b"last"))))
+        import lanebreak
+        endpoint = lanebreak.Endpoint("127.0.0.1:0", {"echo": lambda request: request.body})
+    """
+    assert run_python(program) == "b'last'\n"
+
+
 def test_an_endpoint_that_is_forgotten_frees_its_ports_and_threads():
     program = """
         import threading, lanebreak
