@@ -2,6 +2,7 @@
 //!
 //! The pool keeps an empty handle to each buffer that it lends. When that is the only handle left, the buffer is
 //! free. So a message that the application keeps pins nothing but itself, and steady traffic allocates nothing.
+//! What a burst has added goes again, a buffer at a time.
 
 use std::collections::VecDeque;
 
@@ -14,16 +15,24 @@ const CLASSES: usize = 9;
 const CLASS_BYTES: usize = 4 << 20;
 /// How many of the oldest loans to try before allocating.
 const TRIES: usize = 8;
+/// A size that has more than this, and half of it free, gives up a buffer once in so many loans.
+const KEPT_BYTES: usize = 256 << 10;
+const SHRINK_EVERY: u8 = 251;
 
 #[derive(Default)]
 pub(super) struct Pool {
     /// For each size, oldest first.
     lent: [VecDeque<BytesMut>; CLASSES],
+    loans_since_shrinking: u8,
 }
 
 impl Pool {
     /// An empty buffer with room for `bytes`, which is not zero. Fill it, and freeze it.
     pub fn take(&mut self, bytes: usize) -> BytesMut {
+        self.loans_since_shrinking = (self.loans_since_shrinking + 1) % SHRINK_EVERY;
+        if self.loans_since_shrinking == 0 {
+            self.shrink(bytes);
+        }
         let mut handle = self.reclaim(bytes);
         // Split before it is filled: counting the reference would otherwise wait for every byte to be stored.
         let buffer = handle.split_off(0);
@@ -48,6 +57,16 @@ impl Pool {
         BytesMut::with_capacity(capacity)
     }
 
+    /// Loans come back roughly in order, so the middle one tells of the older half.
+    #[cold]
+    fn shrink(&mut self, bytes: usize) {
+        let (lent, capacity) = self.class(bytes);
+        let middle = lent.len() / 2;
+        if lent.len() * capacity > KEPT_BYTES && lent[middle].try_reclaim(capacity) {
+            lent.remove(middle);
+        }
+    }
+
     pub fn copy(&mut self, data: &[u8]) -> Bytes {
         if data.is_empty() {
             return Bytes::new();
@@ -62,3 +81,7 @@ impl Pool {
         (&mut self.lent[(capacity / SMALLEST_BYTES).ilog2() as usize], capacity)
     }
 }
+
+#[cfg(test)]
+#[path = "pool_tests.rs"]
+mod tests;
