@@ -1,8 +1,10 @@
 //! Policy: what a link can carry, judged from what it has carried while there was more to do.
 //!
 //! Reordering messages is harmless, so it may go by the recent rate. Refusing one is not, so it goes by the best
-//! rate seen, and only after the overload has lasted long enough for a better one to show.
+//! rate seen, and only after the overload has lasted long enough for a better one to show. An unsteady link does not
+//! keep its best rate up, so what was let through is looked at once more, by a rate that can be depended on.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use crate::units::{Rate, Time};
@@ -10,6 +12,7 @@ use crate::units::{Rate, Time};
 /// About a second of them.
 const SAMPLES: usize = 100;
 const RECENT_SAMPLES: usize = 10;
+const DEPENDABLE_SAMPLES: usize = 60;
 /// Until that many samples say otherwise, the link is believed to give this much of its stated rate.
 const STATED_PART: f64 = 0.9;
 
@@ -43,6 +46,14 @@ impl Capacity {
     pub fn recent(&self) -> Option<Rate> {
         let recent = self.samples.iter().rev().take(RECENT_SAMPLES).copied();
         recent.reduce(|sum, next| (sum.0 + next.0, sum.1 + next.1)).map(|(bytes, span)| Rate::of(bytes, span))
+    }
+
+    /// A rate that the link has beaten three times in four of late. On a steady link that is its rate.
+    pub fn dependable(&self) -> Option<Rate> {
+        let latest = self.samples.iter().rev().take(DEPENDABLE_SAMPLES);
+        let mut rates: Vec<_> = latest.map(|&(bytes, span)| Rate::of(bytes, span)).collect();
+        rates.sort_unstable_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
+        rates.get(rates.len() / 4).copied()
     }
 
     pub fn best(&self, stated: Option<Rate>) -> Option<Rate> {

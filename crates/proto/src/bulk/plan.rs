@@ -6,6 +6,7 @@
 //! Receivers and senders plan alike.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::units::{Rate, Time};
@@ -23,6 +24,8 @@ const BENEFIT_OF_DOUBT: f64 = 1.05;
 
 /// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
 const CAUTION: f64 = 0.92;
+/// In this part of its allowed time a message that has met an overload is looked at for the last time.
+const LAST_LOOK: Range<f64> = 0.375..0.45;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
@@ -119,16 +122,25 @@ impl<K: Copy + Ord> Plan<K> {
 
     /// The messages to refuse if the link can give no more than `rate`. None, if all of them fit.
     pub fn misfits(&self, rate: Rate) -> Vec<K> {
-        if self.spare_times(rate, 1.0).all(|spare| spare.is_some()) {
-            return Vec::new();
-        }
-        let spare = self.spare_times(rate, CAUTION);
-        self.claims
-            .iter()
-            .zip(spare)
-            .filter(|(_, spare)| spare.is_none())
-            .map(|(claim, _)| claim.key)
-            .collect()
+        self.misfits_among(rate, |_| true)
+    }
+
+    /// The same, of those that began before `overloaded_at`, and that could not be refused early for much longer.
+    pub fn last_misfits(&self, overloaded_at: Time, rate: impl FnOnce() -> Option<Rate>) -> Vec<K> {
+        let is_due = |claim: &Claim<K>| {
+            claim.began < overloaded_at
+                && LAST_LOOK.contains(&(self.now - claim.began).div_duration_f64(claim.allowed()))
+        };
+        let rate = self.claims.iter().any(is_due).then(rate).flatten();
+        rate.map(|rate| self.misfits_among(rate, is_due)).unwrap_or_default()
+    }
+
+    fn misfits_among(&self, rate: Rate, is_eligible: impl Fn(&Claim<K>) -> bool) -> Vec<K> {
+        let at = |caution| {
+            let spare = self.claims.iter().zip(self.spare_times(rate, caution));
+            spare.filter(|(claim, spare)| spare.is_none() && is_eligible(claim)).map(|(claim, _)| claim.key)
+        };
+        if at(1.0).next().is_none() { Vec::new() } else { at(CAUTION).collect() }
     }
 
     /// The bytes that are due by some deadline, times the square of how near it is, at the deadline where that

@@ -53,6 +53,16 @@ fn a_message_that_cannot_fit_goes_last_and_presses_nobody() {
     assert!(Urgency::Relaxed.rank(256_000_000, Time(9)) < Urgency::Deferred.rank(1, Time(1)));
 }
 
+/// Rule A3.
+#[test]
+fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_gone() {
+    let refused = |now_ms, overloaded_at| {
+        plan(now_ms, &[(700, 2_000), (700, 2_000)]).last_misfits(overloaded_at, || Some(rate()))
+    };
+    assert_eq!(refused(800, Time(1)), [1]);
+    assert!([refused(700, Time(1)), refused(950, Time(1)), refused(800, Time(0))].iter().all(Vec::is_empty));
+}
+
 proptest! {
     /// Rule A3.
     #[test]

@@ -106,7 +106,13 @@ impl Receiver {
         let base_rtt = self.budget.base_rtt().unwrap_or_default();
         let learning = (base_rtt * OVERLOADED_ROUNDS).max(self.delays.queueing() * OVERLOADED_ANSWERS);
         let refuse = admission.judge(now, !misfits.is_empty(), sampled, learning);
-        if let Some(rate) = best.filter(|_| refuse) {
+        let dependable = || Some(admission.capacity.dependable()?.times(share));
+        let misfits = if refuse {
+            misfits
+        } else {
+            plan.last_misfits(admission.refusing_until - OVERLOAD_LINGERS, dependable)
+        };
+        if let Some(rate) = best.filter(|_| !misfits.is_empty()) {
             let retry_after = plan.retry_after(rate);
             for message in
                 misfits.into_iter().filter_map(|key| self.remove(now, key, shared)).collect::<Vec<_>>()
