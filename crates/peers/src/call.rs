@@ -1,6 +1,7 @@
 //! A peer's call, as the issuer holds it. None of the peers can tell whether a failed call ran, so every error
 //! is "outcome unknown".
 
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -33,14 +34,14 @@ impl Call {
         (respond, Self { response, deadline: Instant::now() + TIMEOUT, timer: None, timer_runtime })
     }
 
-    /// A call that a task on `lane` makes. The task is cancelled if the call runs out of time.
+    /// A call that a task makes, on the runtime for `peer`. The task is cancelled if the call runs out of time.
     pub fn spawn(
         lanes: &Lanes,
-        lane: Lane,
+        (peer, lane): (SocketAddr, Lane),
         work: impl Future<Output = anyhow::Result<Bytes>> + Send + 'static,
     ) -> Self {
         let (mut respond, call) = Self::new(lanes);
-        lanes[lane].spawn(async move {
+        lanes.toward(peer, lane).spawn(async move {
             tokio::select! {
                 biased;
                 result = work => drop(result.map(|response| respond.send(response))),

@@ -1,4 +1,4 @@
-//! The threads that a peer runs on: one Tokio runtime for short calls, and one for bulk.
+//! The threads that a peer runs on: Tokio runtimes for short calls, and one for bulk.
 
 use std::net::SocketAddr;
 use std::ops::Index;
@@ -31,30 +31,46 @@ impl Lane {
     }
 }
 
-/// A runtime for each lane. They run until the process ends.
-pub struct Lanes([Handle; 2]);
+/// The runtimes of each lane. They run until the process ends.
+#[derive(Clone)]
+pub struct Lanes([Vec<Handle>; 2]);
 
 impl Lanes {
-    /// With one thread for short calls, as Lanebreak has.
+    /// With as many threads for short calls as Lanebreak has.
     pub fn start(plan: &HostPlan) -> io::Result<Self> {
-        Ok(Self([single_runtime(plan.express[0].clone())?, bulk_runtime(plan)?]))
+        let express = plan.express.iter().cloned().map(single_runtime).collect::<io::Result<_>>()?;
+        Ok(Self([express, vec![bulk_runtime(plan)?]]))
     }
 
-    /// For a transport whose calls cost so much that one thread cannot make a busy caller's. Such a host
+    /// For a transport whose calls cost so much that polling cannot help a busy caller. Such a host
     /// gets an ordinary Tokio runtime.
     pub fn start_wide(plan: &HostPlan) -> io::Result<Self> {
         if !plan.busy_caller {
             return Self::start(plan);
         }
-        Ok(Self([wide_runtime(&plan.express[0], &plan.pool, BUSY_THREADS)?, bulk_runtime(plan)?]))
+        Ok(Self([vec![wide_runtime(&plan.express, &plan.pool, BUSY_THREADS)?], vec![bulk_runtime(plan)?]]))
+    }
+
+    /// Every runtime, with its lane.
+    pub fn all(&self) -> impl Iterator<Item = (Lane, &Handle)> {
+        Lane::ALL
+            .into_iter()
+            .flat_map(|lane| self.0[lane as usize].iter().map(move |runtime| (lane, runtime)))
+    }
+
+    /// The runtime for the traffic with `peer` in this lane.
+    pub fn toward(&self, peer: SocketAddr, lane: Lane) -> &Handle {
+        let runtimes = &self.0[lane as usize];
+        &runtimes[lanebreak_udp::shard_of(peer, runtimes.len())]
     }
 }
 
+/// A lane's first runtime, for what belongs to no one peer.
 impl Index<Lane> for Lanes {
     type Output = Handle;
 
     fn index(&self, lane: Lane) -> &Handle {
-        &self.0[lane as usize]
+        &self.0[lane as usize][0]
     }
 }
 
@@ -81,12 +97,15 @@ async fn idle(waiting: Waiting) {
 }
 
 fn bulk_runtime(plan: &HostPlan) -> io::Result<Handle> {
-    wide_runtime(&plan.bulk[0], &plan.pool, if plan.bulk[0] == plan.pool { 1 } else { BUSY_THREADS })
+    wide_runtime(&plan.bulk, &plan.pool, if plan.bulk[0] == plan.pool { 1 } else { BUSY_THREADS })
 }
 
-/// Its threads may use the pool as well as the lane's own core, which is more than Lanebreak may.
-fn wide_runtime(own: &Seat, pool: &Seat, threads: usize) -> io::Result<Handle> {
-    let seat = Seat { cores: [&own.cores[..], &pool.cores].concat(), waiting: Waiting::Sleeps };
+/// Its threads may use the pool as well as the lane's own cores, which is more than Lanebreak may.
+fn wide_runtime(own: &[Seat], pool: &Seat, threads: usize) -> io::Result<Handle> {
+    let seat = Seat {
+        cores: own.iter().chain([pool]).flat_map(|seat| seat.cores.clone()).collect(),
+        waiting: Waiting::Sleeps,
+    };
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).on_thread_start(move || seat.take());
     Ok(Box::leak(Box::new(builder.enable_all().build()?)).handle().clone())

@@ -71,7 +71,7 @@ impl Transport for Quic {
         let endpoints = Lane::ALL.into_iter().map(|lane| {
             let _in_runtime = lanes[lane].enter();
             let endpoint = bind(plan, lane)?;
-            tokio::spawn(serve(endpoint.clone(), server));
+            tokio::spawn(serve(endpoint.clone(), lanes.clone(), lane, server));
             Ok(endpoint)
         });
         Ok(Self { endpoints: endpoints.collect::<anyhow::Result<_>>()?, lanes, slots: Mutex::default() })
@@ -79,13 +79,15 @@ impl Transport for Quic {
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
         let mut all = peers.iter().flat_map(|&peer| Lane::ALL.map(|lane| (peer, lane)));
-        all.try_for_each(|(peer, lane)| self.lanes[lane].block_on(self.connection(peer, lane)).map(drop))
+        all.try_for_each(|(peer, lane)| {
+            self.lanes.toward(peer, lane).block_on(self.connection(peer, lane)).map(drop)
+        })
     }
 
     fn call(&self, request: Request) -> Call {
         let lane = Lane::of(&request);
         let connection = self.connection(request.address, lane);
-        Call::spawn(&self.lanes, lane, async move {
+        Call::spawn(&self.lanes, (request.address, lane), async move {
             let (sending, receiving) = connection.await?.open_bi().await?;
             send(sending, request.row, request.body).await?;
             Ok(receive(receiving).await?.1)
@@ -131,9 +133,9 @@ fn bind(plan: &HostPlan, lane: Lane) -> anyhow::Result<Endpoint> {
     Ok(endpoint)
 }
 
-async fn serve(endpoint: Endpoint, server: &'static Server) {
+async fn serve(endpoint: Endpoint, lanes: Lanes, lane: Lane, server: &'static Server) {
     while let Some(incoming) = endpoint.accept().await {
-        tokio::spawn(async move {
+        lanes.toward(incoming.remote_address(), lane).spawn(async move {
             let Ok(connection) = incoming.await else { return };
             while let Ok((sending, receiving)) = connection.accept_bi().await {
                 tokio::spawn(async move {

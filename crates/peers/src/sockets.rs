@@ -39,10 +39,11 @@ impl TcpSettings {
     /// No priority, and Linux's usual congestion control.
     pub const PLAIN: Self = Self { dscp: 0, congestion_controls: &["cubic"] };
 
-    /// Must be called within a runtime.
+    /// Must be called within a runtime. Listeners on one address divide its connections.
     pub fn listen(self, address: SocketAddr) -> io::Result<TcpListener> {
         let socket = self.socket()?;
         socket.set_reuseaddr(true)?;
+        socket.set_reuseport(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     }

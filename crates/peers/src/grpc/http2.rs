@@ -53,8 +53,8 @@ impl Transport for Grpc {
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
         let lanes = Lanes::start_wide(plan)?;
-        for lane in Lane::ALL {
-            let _in_runtime = lanes[lane].enter();
+        for (lane, runtime) in lanes.all() {
+            let _in_runtime = runtime.enter();
             let incoming = TcpIncoming::from(TcpSettings::PLAIN.listen(lane.at(plan.address()))?);
             let builder = tonic::transport::Server::builder()
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -66,9 +66,10 @@ impl Transport for Grpc {
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
-        for (lane, address) in peers.iter().flat_map(|&peer| Lane::ALL.map(|lane| (lane, lane.at(peer)))) {
+        for (peer, lane) in peers.iter().flat_map(|&peer| Lane::ALL.map(|lane| (peer, lane))) {
+            let address = lane.at(peer);
             let (endpoint, connector) = (self.endpoint(address), self.connector(address));
-            let channel = self.lanes[lane].block_on(endpoint.connect_with_connector(connector));
+            let channel = self.lanes.toward(peer, lane).block_on(endpoint.connect_with_connector(connector));
             self.channels().insert(address, channel.with_context(|| format!("cannot connect to {address}"))?);
         }
         Ok(())
@@ -78,11 +79,11 @@ impl Transport for Grpc {
         let lane = Lane::of(&request);
         let address = lane.at(request.address);
         let open = || {
-            let _in_runtime = self.lanes[lane].enter();
+            let _in_runtime = self.lanes.toward(request.address, lane).enter();
             self.endpoint(address).connect_with_connector_lazy(self.connector(address))
         };
         let channel = self.channels().entry(address).or_insert_with(open).clone();
-        Call::spawn(&self.lanes, lane, call(channel, request))
+        Call::spawn(&self.lanes, (request.address, lane), call(channel, request))
     }
 }
 

@@ -29,8 +29,8 @@ impl Transport for GrpcOverLanebreak {
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         let mut plan = plan.clone();
-        if plan.express[0].waiting == Waiting::Polls {
-            plan.express[0].waiting = Waiting::Yields;
+        for seat in &mut plan.express {
+            seat.waiting = seat.waiting.max(Waiting::Yields);
         }
         let (lanes, mut builder) = (Lanes::start_wide(&plan)?, Lanebreak::builder(&plan, server));
         for lane in Lane::ALL {
@@ -47,7 +47,7 @@ impl Transport for GrpcOverLanebreak {
     fn call(&self, request: Request) -> Call {
         let lane = Lane::of(&request);
         let channel = Channel::new(&self.endpoint, request.address).with_method(method(lane));
-        Call::spawn(&self.lanes, lane, call(channel, request))
+        Call::spawn(&self.lanes, (request.address, lane), call(channel, request))
     }
 
     fn kernel_drops(&self) -> u64 {

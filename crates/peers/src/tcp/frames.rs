@@ -58,6 +58,14 @@ impl Outbox {
         }
     }
 
+    /// Has the connection's task write what is queued, so that several connections can be written at once.
+    pub fn hand_over(&self) {
+        let mut unsent = self.unsent();
+        if unsent.bytes > 0 && !std::mem::replace(&mut unsent.handed_over, true) {
+            self.stuck.notify_one();
+        }
+    }
+
     /// Carries frames both ways until the connection ends. Each that arrives goes to `deliver`, and whatever
     /// that pushes is flushed when no whole frame is left.
     pub async fn carry(&self, stream: TcpStream, deliver: impl FnMut(usize, Bytes)) -> io::Result<()> {

@@ -46,6 +46,8 @@ impl Connection {
 /// See [`Tcp`] and [`TcpDscp`].
 pub struct FramedTcp<const PRIORITIES: bool> {
     lanes: Lanes,
+    /// For short calls. They then write a step between them, sooner than its issuer could.
+    has_several_threads: bool,
     own_ip: IpAddr,
     connections: Mutex<FxHashMap<SocketAddr, Arc<Connection>>>,
 }
@@ -75,7 +77,7 @@ impl<const PRIORITIES: bool> FramedTcp<PRIORITIES> {
             Arc::new(Connection { outbox: Outbox::default(), waiting: Some(FxHashMap::default()).into() });
         connections.insert(address, Arc::clone(&connection));
         let shared = Arc::clone(&connection);
-        self.lanes[lane].spawn(async move {
+        self.lanes.toward(host, lane).spawn(async move {
             if let Ok(stream) = Self::settings(lane).connect(own_ip, address).await {
                 connected.map(|connected| connected.send(()));
                 let deliver = |row, response| {
@@ -107,11 +109,12 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
         let lanes = Lanes::start(plan)?;
-        for lane in Lane::ALL {
-            let _in_runtime = lanes[lane].enter();
+        for (lane, runtime) in lanes.all() {
+            let _in_runtime = runtime.enter();
             tokio::spawn(serve(Self::settings(lane).listen(lane.at(plan.address()))?, server));
         }
-        Ok(Self { lanes, own_ip: plan.address().ip(), connections: Mutex::default() })
+        let has_several_threads = plan.express.len() > 1;
+        Ok(Self { lanes, has_several_threads, own_ip: plan.address().ip(), connections: Mutex::default() })
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
@@ -132,7 +135,8 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
     fn step(&self, requests: Vec<Request>) -> Vec<Call> {
         let (connections, calls): (Vec<_>, _) =
             requests.into_iter().map(|request| self.queue(request)).unzip();
-        connections.iter().for_each(|connection| connection.outbox.flush());
+        let send = if self.has_several_threads { Outbox::hand_over } else { Outbox::flush };
+        connections.iter().for_each(|connection| send(&connection.outbox));
         calls
     }
 }
