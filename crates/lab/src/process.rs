@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 
+use nix::sys::personality::{self, Persona};
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
 /// A child that is killed and reaped when this is dropped.
@@ -62,6 +63,14 @@ pub fn die_with_parent(lab: u32) -> io::Result<()> {
         return Err(io::Error::other("the lab that started this process has ended"));
     }
     Ok(())
+}
+
+/// Turns address randomisation off for the processes that this thread starts, where that is allowed.
+///
+/// Hosts that take turns on a core run the same code. At the same addresses, they share what the core's branch
+/// predictors learn of it.
+pub fn lay_out_children_alike() {
+    let _ = personality::get().and_then(|persona| personality::set(persona | Persona::ADDR_NO_RANDOMIZE));
 }
 
 /// A thread that panicked alone would leave a host half alive, and its calls hanging.

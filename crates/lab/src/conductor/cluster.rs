@@ -53,8 +53,8 @@ impl Cluster {
                 network: Network::Racks(addresses.clone()),
                 secret,
                 busy_caller: load.is_busy_caller(host),
-                express: placement.lane_seats(Thread::Express, host, load.lane_threads(host)),
-                bulk: placement.lane_seats(Thread::Bulk, host, load.lane_threads(host)),
+                express: placement.lane_seats(Thread::Express, host, load.host_express_threads(host)),
+                bulk: placement.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
                 issuer: placement.seat(Thread::Issuer(host)).clone(),
                 pool: placement.pool().clone(),
             };

@@ -15,7 +15,8 @@ use std::{fmt, io, panic, thread};
 
 use lanebreak_workload::{History, Setup, Workload};
 
-use crate::placement::{Load, Placement, Seat, Thread, Waiting};
+use crate::placement::{Load, Placement, Seat, Thread, Waiting, nearest_first};
+use crate::process::lay_out_children_alike;
 use crate::{Machine, echo};
 use cluster::Cluster;
 
@@ -86,7 +87,7 @@ fn conduct(
         load.leave_out_hosts();
     }
     let placement = if machine.can_poll() {
-        Placement::new(cores, machine.occupied_cores(), &load)
+        Placement::new(&nearest_first(cores), machine.occupied_cores(), &load)
     } else {
         Placement::all_sleeping(cores)
     };
@@ -94,6 +95,7 @@ fn conduct(
     let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
     placement.pool().take();
     lanebreak_udp::tighten_timers();
+    lay_out_children_alike();
 
     let mut cluster = Cluster::new(workload, options, &load, &placement)?;
     let events = session::run(workload, &mut cluster, interrupt)?;

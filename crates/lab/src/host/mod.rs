@@ -52,7 +52,7 @@ pub struct HostPlan {
     pub busy_caller: bool,
     /// One for each thread that carries short calls.
     pub express: Vec<Seat>,
-    /// As many again, for the threads that carry long messages.
+    /// One for each thread that carries long messages.
     pub bulk: Vec<Seat>,
     /// For the thread that issues calls and times them.
     pub issuer: Seat,

@@ -1,8 +1,9 @@
 //! How much of a trace falls on each thread.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use lanebreak_workload::{MS, SECOND, Workload};
+use lanebreak_workload::{Host, MS, SECOND, Workload};
 
 use super::{BUSY_CALLS, Thread};
 
@@ -16,6 +17,11 @@ const CALLS_A_SWITCH_THREAD: f64 = 10_000.0;
 const GBPS_A_SWITCH_THREAD: f64 = 3.0;
 /// The same for traffic that is costly to relay.
 const COSTLY_GBPS_A_SWITCH_THREAD: f64 = 1.0;
+/// A host that takes part in every short call has an express thread for each so many cores of the machine, and
+/// for each so many peers, up to a limit.
+const CORES_AN_EXPRESS_THREAD: usize = 8;
+const PEERS_AN_EXPRESS_THREAD: usize = 2;
+const MAX_EXPRESS_THREADS: usize = 4;
 
 /// What passes through one host or switch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +48,8 @@ pub struct Load {
     issued: Vec<Traffic>,
     hosts: Vec<Traffic>,
     racks: Vec<Traffic>,
+    /// With whom each host has short calls.
+    short_peers: Vec<BTreeSet<Host>>,
 }
 
 impl Load {
@@ -50,7 +58,7 @@ impl Load {
         let topology = &workload.topology;
         let (mut total, mut racks) = (Traffic::default(), vec![Traffic::default(); topology.racks as usize]);
         let mut hosts = vec![Traffic::default(); topology.hosts() as usize];
-        let mut issued = hosts.clone();
+        let (mut issued, mut short_peers) = (hosts.clone(), vec![BTreeSet::new(); hosts.len()]);
         for row in &workload.trace {
             let bulk_bytes = if row.is_short() { 0 } else { row.request_bytes + row.response_bytes };
             let add = |traffic: &mut Traffic| {
@@ -58,6 +66,10 @@ impl Load {
                 traffic.short_calls += u64::from(row.is_short());
                 traffic.bulk_bytes += u64::from(bulk_bytes);
             };
+            if row.is_short() {
+                short_peers[row.src.index()].insert(row.dst);
+                short_peers[row.dst.index()].insert(row.src);
+            }
             add(&mut total);
             add(&mut issued[row.src.index()]);
             add(&mut hosts[row.src.index()]);
@@ -81,6 +93,7 @@ impl Load {
             issued,
             hosts,
             racks,
+            short_peers,
         }
     }
 
@@ -115,8 +128,19 @@ impl Load {
         2.0 * self.gbps(&self.total)
     }
 
-    /// How many threads each of this host's lanes should have.
-    pub fn lane_threads(&self, host: usize) -> usize {
+    /// How many express threads this host should have: its share of the short calls, of what all hosts may have.
+    /// One peer uses only one.
+    pub fn host_express_threads(&self, host: usize) -> usize {
+        let share = self.hosts.get(host).map_or(0, |host| host.short_calls) as f64
+            / self.total.short_calls.max(1) as f64;
+        let wanted =
+            (share * (self.cores / CORES_AN_EXPRESS_THREAD).min(MAX_EXPRESS_THREADS) as f64).round() as usize;
+        let wanted = wanted.min(self.short_peers[host].len() / PEERS_AN_EXPRESS_THREAD);
+        wanted.max(1).next_multiple_of(self.host_bulk_threads(host))
+    }
+
+    /// How many bulk threads this host should have.
+    pub fn host_bulk_threads(&self, host: usize) -> usize {
         if self.is_busy(self.hosts.get(host)) { self.busy_lane_threads } else { 1 }
     }
 
@@ -153,7 +177,7 @@ impl Load {
         }
         let busy_gbps = BUSY_BULK_GBPS.min(BUSY_BULK_SHARE * self.gbps(&self.total));
         for (host, traffic) in self.hosts.iter().enumerate().filter(|(_, host)| self.gbps(host) > busy_gbps) {
-            let count = self.lane_threads(host);
+            let count = self.host_bulk_threads(host);
             threads
                 .extend((0..count).map(|nth| (Thread::Bulk(host, nth), self.gbps(traffic) / count as f64)));
         }
@@ -171,7 +195,7 @@ impl Load {
                 .extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
         }
         for (host, calls) in urgent(&self.hosts) {
-            let count = self.lane_threads(host);
+            let count = self.host_express_threads(host);
             threads.extend((0..count).map(|nth| (Thread::Express(host, nth), calls / count as u64)));
         }
         threads.extend(urgent(&self.issued).map(|(host, calls)| (Thread::Issuer(host), calls)));

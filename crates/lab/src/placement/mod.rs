@@ -8,6 +8,7 @@
 //! - the *pool*, where every other thread sleeps until it has work.
 
 mod load;
+mod nearness;
 mod sharing;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 pub use load::Load;
+pub use nearness::nearest_first;
 
 /// Beyond this many on each core, yielding threads wait longer for a turn than sleeping ones take to wake.
 const THREADS_A_CORE: usize = 12;
@@ -25,9 +27,9 @@ const THREADS_A_CORE: usize = 12;
 const CALLS_TO_KEEP_A_CORE: f64 = 1_000.0;
 /// A thread with this many calls a second cannot share a core and be timed fairly.
 const BUSY_CALLS: f64 = 20_000.0;
-/// Every so-manyth core stays in the pool. The kernel looks for an idle core only nearby, and only while a good
-/// part of the machine is idle; failing that, another program that wakes takes milliseconds from a polling thread.
-const POOL_EVERY: usize = 4;
+/// One core in so many stays in the pool. Another program that wakes and finds no idle core takes milliseconds from
+/// a polling thread.
+const POOL_EVERY: usize = 6;
 /// What one core of the pool is counted on to send, receive and compare.
 const POOL_GBPS_A_CORE: f64 = 8.0;
 
@@ -95,15 +97,13 @@ impl Placement {
         Self { seats: BTreeMap::new(), pool: Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps } }
     }
 
-    /// Seats the threads of a run with this load, keeping those that poll off the `occupied` cores if it can.
+    /// Seats the threads of a run with this load. The busiest get the first of `cores`, but threads that poll keep
+    /// off the `occupied` ones if they can.
     pub fn new(cores: &[usize], occupied: &[usize], load: &Load) -> Self {
         let mut placement = Self::all_sleeping(cores);
         // Seats are taken from the pool's end, so the cores that it is sure to keep go first.
-        // A program that is confined to a few neighbouring cores moves about among them.
-        let near_occupied =
-            |core: &usize| occupied.iter().any(|other| other / POOL_EVERY == core / POOL_EVERY);
-        let is_spaced = |core: &usize| cores.iter().step_by(POOL_EVERY).any(|spaced| spaced == core);
-        placement.pool.cores.sort_by_key(|core| (!near_occupied(core), !is_spaced(core)));
+        placement.pool.cores.reverse();
+        placement.pool.cores.sort_by_key(|core| !occupied.contains(core));
         let mut pooled_gbps = load.hosts_bulk_gbps();
         for (thread, gbps) in load.bulk_threads().into_iter().take(cores.len() / 3) {
             placement.give_core(&[thread]);

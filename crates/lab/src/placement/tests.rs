@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use lanebreak_workload::{Host, MS, Row, Topology, Workload};
 
 use super::*;
@@ -58,6 +60,22 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             }
         }
     }
+}
+
+#[test]
+fn a_steps_caller_gets_several_express_threads_and_a_server_with_one_peer_does_not() {
+    let load = Load::of(&built_in("steps"), 32);
+    assert_eq!(load.host_express_threads(0), 4);
+    assert!((1..80).all(|host| load.host_express_threads(host) == 1));
+    assert_eq!(Load::of(&built_in("steps"), 8).host_express_threads(0), 1);
+}
+
+#[test]
+fn the_cores_of_the_larger_socket_come_first() {
+    let sockets = [1, 0, 0, 1, 0];
+    let distances = sockets
+        .map(|from| sockets.map(|to| Duration::from_nanos(if from == to { 60 } else { 140 })).to_vec());
+    assert_eq!(nearness::gather(&distances), [1, 2, 4, 0, 3]);
 }
 
 #[test]

@@ -38,7 +38,8 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         }
         let builder = builder
             .keys(Key::from(plan.secret))
-            .lane_threads(plan.express.len())
+            .threads(Lane::Express, plan.express.len())
+            .threads(Lane::Bulk, plan.bulk.len())
             .polling(Lane::Express, polling(&plan.express))
             .polling(Lane::Bulk, polling(&plan.bulk))
             .on_thread_start(move |role| match role {
