@@ -23,7 +23,9 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let memory_bytes = self.memory.as_u64().try_into()?;
+        let memory = self.memory;
+        anyhow::ensure!(memory >= ByteSize::kib(64), "--memory is only {memory}; give its unit, as in 4GiB");
+        let memory_bytes = memory.as_u64().try_into()?;
         let builder = lanebreak_cache::server(self.service.builder()?, memory_bytes, self.lane_threads);
         self.service.run(&builder.bind(&self.listen)?)?;
         Ok(ExitCode::SUCCESS)

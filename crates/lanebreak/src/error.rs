@@ -40,15 +40,15 @@ pub enum BindError {
     #[error("cannot use the key file {}: {reason}", path.display())]
     KeyFile { path: PathBuf, reason: String },
     #[error("cannot resolve the address to bind ({0}); give HOST:PORT, such as 0.0.0.0:7400")]
-    Address(#[source] io::Error),
+    Address(io::Error),
     #[error(
-        "cannot bind UDP {address}: {source}; an endpoint needs its port and the next, on an address of this host"
+        "cannot bind UDP {address}: {reason}; an endpoint needs its port and the next, on an address of this host"
     )]
-    Socket { address: SocketAddr, source: io::Error },
+    Socket { address: SocketAddr, reason: io::Error },
     #[error("{0}")]
     Setting(String),
     #[error("cannot start the endpoint's threads: {0}")]
-    Threads(#[source] io::Error),
+    Threads(io::Error),
 }
 
 impl From<ConfigError> for BindError {

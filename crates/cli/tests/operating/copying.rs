@@ -45,6 +45,7 @@ fn mistakes_get_errors_that_say_how_to_mend_them() {
         (format!("cp {peer}/file a --no-key"), "the same LANEBREAK_KEY_FILE"),
         ("ping nonsense".into(), "give HOST:PORT"),
         ("serve absent".into(), "cannot serve absent"),
+        ("cache --listen 127.0.0.1:0 --memory 4".into(), "give its unit"),
         (format!("serve served --listen {peer}"), "its port and the next"),
     ] {
         assert_says(&site.run(&words, 1), advice);

@@ -34,12 +34,12 @@ fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<[Vec<Socket>; 2
         };
         Socket::bind_group(address, &options, threads, port_offset)
             .and_then(|sockets| sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| sockets))
-            .map_err(|source| BindError::Socket { address, source })
+            .map_err(|reason| BindError::Socket { address, reason })
     };
     let express = group(address, settings.express_threads, BUFFER_BYTES, 0)?;
     let address = express[0].local_addr();
     if address.port() == u16::MAX {
-        return Err(BindError::Socket { address, source: io::ErrorKind::AddrNotAvailable.into() });
+        return Err(BindError::Socket { address, reason: io::ErrorKind::AddrNotAvailable.into() });
     }
     Ok([express, group(bulk_address(address), settings.bulk_threads, BULK_SEND_BUFFER_BYTES, 1)?])
 }
