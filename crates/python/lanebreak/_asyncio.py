@@ -13,7 +13,7 @@ from ._native import Request
 from ._reactor import Reactor, finish
 from ._settings import Settings
 from ._transfer import Follower, Path, TransferOptions
-from .errors import CallError
+from .errors import CallError, SetupError
 
 AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Buffer | None] | Buffer | None"]
 
@@ -91,6 +91,13 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+
+    def _check(self, handler: AsyncHandler) -> None:
+        super()._check(handler)
+        try:
+            asyncio.get_running_loop()
+        except RuntimeError:
+            raise SetupError("handlers run on the running loop: give them from within a coroutine") from None
 
     def _serve(self) -> None:
         self._server = _Server(self._native.inbox(), self._handlers)

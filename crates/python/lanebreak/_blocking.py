@@ -1,5 +1,6 @@
 """The endpoint for threads."""
 
+import inspect
 import threading
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -97,6 +98,11 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _check(self, handler: Handler) -> None:
+        super()._check(handler)
+        if inspect.iscoroutinefunction(handler):
+            raise TypeError(f"{handler!r} is a coroutine function: serve it with an AsyncEndpoint")
 
     def _serve(self) -> None:
         # The threads hold no reference to this object, so that forgetting it closes it.

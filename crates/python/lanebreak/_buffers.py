@@ -19,12 +19,19 @@ Buffer: TypeAlias = "Exporter | Array"
 def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
     """The same memory in a form that can be exported, for an object that has refused to be. It never copies."""
     name = type(given).__name__
-    torch = sys.modules.get("torch")
+    torch, numpy = sys.modules.get("torch"), sys.modules.get("numpy")
     if torch and isinstance(given, torch.Tensor):
         if not given.is_cpu or not given.is_contiguous():
             raise ValueError("a tensor must be contiguous and on the CPU: use .cpu().contiguous()")
         # As bytes, since NumPy lacks bfloat16 and the 8-bit floats.
-        return given.detach().view(-1).view(torch.uint8).numpy()
+        return given.detach().as_strided([given.numel()], [1]).view(torch.uint8).numpy()
+    if numpy and isinstance(given, numpy.ndarray) and given.flags.c_contiguous:
+        if given.dtype.hasobject:
+            raise TypeError(f"an array of {given.dtype} holds pointers, not data: serialize it")
+        if given.flags.writeable or not writable:
+            return given.reshape(-1).view(
+                numpy.uint8
+            )  # The protocol has no word for its type, such as a date.
     if isinstance(refusal, TypeError):
         advice = "encode() it" if isinstance(given, str) else "serialize it"
         raise TypeError(f"a message is bytes, an array, a CPU tensor or another buffer, not {name}: {advice}")

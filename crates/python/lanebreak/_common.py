@@ -17,6 +17,10 @@ log = logging.getLogger("lanebreak")
 
 class BaseEndpoint(Generic[H]):
     def __init__(self, address: str, handlers: Mapping[Method, H], settings: Settings) -> None:
+        if not isinstance(address, str):
+            raise TypeError(f"an address is a str, 'HOST:PORT', not {address!r}")
+        for handler in handlers.values():
+            self._check(handler)
         _janitor.ensure_running()
         self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings))
         self._transfers = self._native.transfers()
@@ -32,6 +36,7 @@ class BaseEndpoint(Generic[H]):
 
     def handle(self, method: Method, handler: H) -> None:
         """Serves `method` from now on. Handlers that the first callers need belong in the constructor."""
+        self._check(handler)
         number = next(self._numbers)
         self._handlers[number] = handler
         self._native.handle(method, number)
@@ -57,6 +62,11 @@ class BaseEndpoint(Generic[H]):
     def close(self) -> None:
         """Ends every call of ours, stops serving and frees the ports. To be kind to callers, `drain` first."""
         self._native.close()
+
+    def _check(self, handler: H) -> None:
+        """Refuses now a handler that would fail every call."""
+        if not callable(handler):
+            raise TypeError(f"a handler is a function that takes a Request, not {handler!r}")
 
     def _serve(self) -> None:
         """Starts taking requests from the inbox. It is called once."""

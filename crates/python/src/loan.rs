@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, reason = "the buffer protocol hands out raw memory")]
 
+use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
@@ -14,6 +15,7 @@ use std::task::{Context, Poll};
 use atomic_waker::AtomicWaker;
 use crossbeam_channel::{Receiver, Sender};
 use lanebreak::Bytes;
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::{ffi, intern};
 
@@ -42,12 +44,26 @@ impl Export {
 
     fn of(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
         let mut view = Box::new(ffi::Py_buffer::new());
-        let flags = if writable { ffi::PyBUF_WRITABLE } else { ffi::PyBUF_SIMPLE };
+        let flags =
+            ffi::PyBUF_C_CONTIGUOUS | ffi::PyBUF_FORMAT | if writable { ffi::PyBUF_WRITABLE } else { 0 };
         // SAFETY: we hold the GIL, and `view` stays at this address until it is released.
-        match unsafe { ffi::PyObject_GetBuffer(object.as_ptr(), &mut *view, flags) } {
-            0 => Ok(Self(view)),
-            _ => Err(PyErr::fetch(object.py())),
+        let export = match unsafe { ffi::PyObject_GetBuffer(object.as_ptr(), &mut *view, flags) } {
+            0 => Self(view),
+            _ => return Err(PyErr::fetch(object.py())),
+        };
+        if export.holds_objects() {
+            export.end(object.py());
+            return Err(PyTypeError::new_err("it holds Python objects"));
         }
+        Ok(export)
+    }
+
+    /// Their addresses mean nothing to a peer, and overwriting them would crash the interpreter.
+    fn holds_objects(&self) -> bool {
+        // SAFETY: a view's format is null, or a C string that lives as long as the view.
+        let format = (!self.0.format.is_null()).then(|| unsafe { CStr::from_ptr(self.0.format) }.to_bytes());
+        // The names of a record's fields stand between colons.
+        format.unwrap_or_default().split(|&byte| byte == b':').step_by(2).any(|types| types.contains(&b'O'))
     }
 
     /// Never null.

@@ -19,6 +19,8 @@ KINDS = {
     "ctypes": lambda: (ctypes.c_int * 12_000)(),
     "mmap": lambda: mmap.mmap(-1, 48_000),
     "numpy": lambda: numpy.zeros((2, 3, 4_000), numpy.float16),
+    "dates": lambda: numpy.zeros((2, 3_000), "datetime64[s]"),
+    "records": lambda: numpy.zeros(6_000, [("Ohms", "f4"), ("Order", "i4")]),
 }
 
 
@@ -29,12 +31,25 @@ def test_any_contiguous_buffer_can_be_filled_and_sent(client, peer, kind):
     assert client.call(peer.address, "echo", buffer) == pattern(48_000)
 
 
+@pytest.mark.parametrize("kind", [object, "T", [("name", object)], [("when", "M8[s]"), ("what", object)]])
+def test_an_array_of_pointers_is_neither_sent_nor_filled(client, kind):
+    pointers = numpy.zeros(4, kind)
+    for request, into in [
+        (pointers, bytearray(100)),
+        (bytes(8), pointers),
+        (bytes(8), (ctypes.py_object * 4)()),
+    ]:
+        with pytest.raises(TypeError, match="serialize it"):
+            client.call_into(client.address, "echo", request, into)
+
+
 def test_a_cpu_tensor_can_be_filled_and_sent(client, peer):
     torch = pytest.importorskip("torch", reason="scripts/check-lmcache runs this, since it installs PyTorch")
     sent = torch.randn(300, 400).to(torch.bfloat16).requires_grad_()
     received = torch.zeros(300, 400, dtype=torch.bfloat16)
     assert client.call_into(peer.address, "echo", sent, received) == 240_000
     assert torch.equal(sent, received)
+    assert client.call(peer.address, "echo", torch.arange(9, dtype=torch.int16)[7::5]) == b"\7\0"
     with pytest.raises(ValueError, match="contiguous"):
         client.call(peer.address, "echo", sent.T)
 

@@ -126,9 +126,23 @@ def test_a_wrong_setting_says_how_to_mend_it(settings, advice):
         lanebreak.Endpoint(**settings)
 
 
+def test_a_handler_that_could_never_run_is_refused_at_once(client):
+    async def coroutine(_):
+        pass
+
+    with pytest.raises(TypeError, match="takes a Request"):
+        client.handle("method", b"response")
+    with pytest.raises(TypeError, match="AsyncEndpoint"):
+        lanebreak.Endpoint(handlers={"method": coroutine})
+    with pytest.raises(errors.SetupError, match="within a coroutine"):
+        lanebreak.AsyncEndpoint(handlers={"method": coroutine})
+
+
 def test_a_wrong_argument_says_how_to_mend_it(client):
     with pytest.raises(TypeError, match="HOST:PORT"):
         client.call(("127.0.0.1", 7400), "echo")
+    with pytest.raises(TypeError, match="HOST:PORT"):
+        lanebreak.Endpoint(("127.0.0.1", 7400))
     with pytest.raises(TypeError, match="str or a 64-bit int"):
         client.call(client.address, -1)
     with pytest.raises(ValueError, match="use a transfer"):

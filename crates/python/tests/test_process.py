@@ -138,7 +138,7 @@ def test_the_interpreter_exits_cleanly_while_native_code_has_called_python_in_a_
             __fspath__ = lambda _: dawdle() or "unused"
 
         class Tensor:
-            is_cpu = is_contiguous = detach = view = lambda self, *_: self
+            is_cpu = is_contiguous = detach = as_strided = numel = view = lambda self, *_: self
 
             def __init__(self, size=100_000, slow=False):
                 self.numpy = lambda: dawdle() or bytes(size) if slow else Array(size)
