@@ -20,6 +20,8 @@ const NUDGE_CYCLE: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
 const MIN_CYCLE_BYTES: usize = 24_000;
 const NUDGE_BURST_PACKETS: u32 = 16;
+/// What a knock counts for against that rate. Only one in a row can bring a chunk.
+const KNOCK_BYTES: usize = 512;
 /// With no scheduled data for this long, short calls may be filling the link.
 const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
@@ -186,6 +188,7 @@ impl Receiver {
             }
             let priority = if scheduled { Priority::TOP_SCHEDULED } else { Priority::TOP };
             bytes = message.grant(now, Ask { count: 1, priority, nudge: true, patience }, shared);
+            bytes = if message.knocks.is_knocking() { KNOCK_BYTES } else { bytes };
             shared.counters.nudges_sent += 1;
         }
         self.settle(key);

@@ -23,6 +23,10 @@ impl Knocks {
         } else {
             self.first.get_or_insert(number);
         }
+        self.is_knocking()
+    }
+
+    pub fn is_knocking(&self) -> bool {
         self.first.is_some()
     }
 
