@@ -1,5 +1,6 @@
 //! The threads that a peer runs on: Tokio runtimes for short calls, and one for bulk.
 
+use std::hint::black_box;
 use std::net::SocketAddr;
 use std::ops::Index;
 use std::{future, io, thread};
@@ -79,9 +80,17 @@ fn single_runtime(seat: Seat) -> io::Result<Handle> {
     let handle = runtime.handle().clone();
     thread::Builder::new().name("express".into()).spawn(move || {
         seat.take();
+        if seat.waiting != Waiting::Sleeps {
+            warm_heap();
+        }
         runtime.block_on(idle(seat.waiting));
     })?;
     Ok(handle)
+}
+
+/// As Lanebreak's polling lanes do, so that a backlog does not wait for fresh pages. The allocator keeps them.
+fn warm_heap() {
+    drop((0..128).map(|_| black_box(vec![1_u8; 16 << 10])).collect::<Vec<_>>());
 }
 
 /// Never ends. A task that is always ready makes its runtime poll the sockets, rather than sleep on them.

@@ -1,5 +1,4 @@
-//! The service over Lanebreak, on the same two runtimes as over HTTP/2, and on no more cores: the runtime for
-//! short calls takes turns with the express lane on its seat.
+//! The service over Lanebreak, on runtimes like those over HTTP/2, and on no more cores.
 
 use std::net::SocketAddr;
 
@@ -22,17 +21,27 @@ fn method(lane: Lane) -> Method {
     Method(lane as u64)
 }
 
+/// The short calls' runtime gets a seat of the express lane's. If the lane cannot spare one, they take turns.
+fn divide_express_seats(plan: &HostPlan) -> (HostPlan, HostPlan) {
+    let with = |express| HostPlan { express, ..plan.clone() };
+    let mut seats = plan.express.clone();
+    if seats.len() > plan.bulk.len() {
+        let spared = seats.split_off(seats.len() - plan.bulk.len());
+        return (with(spared), with(seats));
+    }
+    seats.iter_mut().for_each(|seat| seat.waiting = seat.waiting.max(Waiting::Yields));
+    (with(seats.clone()), with(seats))
+}
+
 impl Transport for GrpcOverLanebreak {
     type Call = Call;
 
     const REPORTS_STALLS: bool = true;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        let mut plan = plan.clone();
-        for seat in &mut plan.express {
-            seat.waiting = seat.waiting.max(Waiting::Yields);
-        }
-        let (lanes, mut builder) = (Lanes::start_wide(&plan)?, Lanebreak::builder(&plan, server));
+        let (for_tonic, for_lanebreak) = divide_express_seats(plan);
+        let (lanes, mut builder) =
+            (Lanes::start_wide(&for_tonic)?, Lanebreak::builder(&for_lanebreak, server));
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
             builder = builder.handle(method(lane), lanebreak_grpc::Server::new(Handler(server)).handler());
