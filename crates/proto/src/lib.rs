@@ -45,7 +45,7 @@ pub use handoff::{ToBulk, ToExpress};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};
-pub use wire::handshake::{HelloPacket, as_hello};
+pub use wire::handshake::HELLO_BYTE;
 pub use wire::{Transmit, VERSION};
 
 use std::net::SocketAddr;

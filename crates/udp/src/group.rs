@@ -9,7 +9,8 @@ use std::os::fd::AsRawFd;
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX,
-    BPF_MISC, BPF_MOD, BPF_MSH, BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_W, BPF_X, sock_filter,
+    BPF_MISC, BPF_MOD, BPF_MSH, BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_TXA, BPF_W, BPF_X,
+    sock_filter,
 };
 
 use crate::sys::check;
@@ -38,6 +39,39 @@ impl Socket {
         n: usize,
         port_offset: u16,
     ) -> io::Result<Vec<Self>> {
+        Self::bind_steered(address, options, n, steering_program(n as u32, port_offset))
+    }
+
+    /// Like [`Self::bind_group`] with no offset, but each shard has a second socket, for the datagrams that begin
+    /// with `first_byte`. What GRO has joined to another datagram may arrive on either.
+    pub fn bind_sorting_group(
+        address: SocketAddr,
+        options: &Options,
+        n: usize,
+        first_byte: u8,
+    ) -> io::Result<Vec<(Self, Self)>> {
+        let sorting = [
+            op(BPF_MISC | BPF_TAX, 0),
+            op(BPF_LD | BPF_B | BPF_ABS, 0),
+            sock_filter { jf: 3, ..op(BPF_JMP | BPF_JEQ, first_byte.into()) },
+            op(BPF_MISC | BPF_TXA, 0),
+            op(BPF_ALU | BPF_ADD, n as u32),
+            op(BPF_RET | libc::BPF_A, 0),
+            op(BPF_MISC | BPF_TXA, 0),
+        ];
+        let program = [&steering_program(n as u32, 0)[..], &sorting].concat();
+        let mut firsts = Self::bind_steered(address, options, 2 * n, program)?;
+        let seconds = firsts.split_off(n);
+        Ok(firsts.into_iter().zip(seconds).collect())
+    }
+
+    /// `program` leaves a socket's index in A.
+    fn bind_steered(
+        address: SocketAddr,
+        options: &Options,
+        n: usize,
+        mut program: Vec<sock_filter>,
+    ) -> io::Result<Vec<Self>> {
         // The first binds without sharing, or it would silently join another process's group.
         let mut group = vec![Self::bind(address, &Options { share_port: false, ..options.clone() })?];
         if n > 1 {
@@ -46,7 +80,8 @@ impl Socket {
             for _ in 1..n {
                 group.push(Self::bind(address, &shared)?);
             }
-            group[0].steer(&mut steering_program(n as u32, port_offset))?;
+            program.push(op(BPF_RET | libc::BPF_A, 0));
+            group[0].steer(&mut program)?;
         }
         Ok(group)
     }
@@ -80,7 +115,7 @@ impl Socket {
     }
 }
 
-/// [`shard_of`] in classic BPF. IPv6 extension headers are not followed.
+/// [`shard_of`] in classic BPF, left in A. IPv6 extension headers are not followed.
 fn steering_program(n: u32, port_offset: u16) -> Vec<sock_filter> {
     let port_into_x =
         [op(BPF_ALU | BPF_SUB, port_offset.into()), op(BPF_ALU | BPF_AND, 0xffff), op(BPF_MISC | BPF_TAX, 0)];
@@ -108,7 +143,6 @@ fn steering_program(n: u32, port_offset: u16) -> Vec<sock_filter> {
         op(BPF_ALU | BPF_MUL, SPREAD),
         op(BPF_ALU | BPF_RSH, 16),
         op(BPF_ALU | BPF_MOD, n),
-        op(BPF_RET | libc::BPF_A, 0),
     ];
     [&by_version[..], &v4, &v6, &hash].concat()
 }

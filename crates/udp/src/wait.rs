@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd};
 use std::time::Duration;
 
+use crate::Socket;
 use crate::sys::check;
 
 /// Wakes a thread from [`wait`]. A ring while nobody waits ends the next wait at once.
@@ -31,13 +32,25 @@ impl Doorbell {
     }
 }
 
-/// Sleeps until `socket` has something to read (or room to send, if `writable`), `doorbell` rings, or
+/// Sleeps until `socket` has something to read (or room to send, if `writable`), or `second` has, `doorbell` rings, or
 /// `timeout` passes. Clears the doorbell. May return early, as on a signal.
-pub fn wait(socket: &impl AsFd, doorbell: &Doorbell, writable: bool, timeout: Option<Duration>) {
+pub fn wait(
+    socket: &impl AsFd,
+    second: Option<&Socket>,
+    doorbell: &Doorbell,
+    writable: bool,
+    timeout: Option<Duration>,
+) {
     let events = if writable { libc::POLLIN | libc::POLLOUT } else { libc::POLLIN };
     let mut watched = [
         libc::pollfd { fd: socket.as_fd().as_raw_fd(), events, revents: 0 },
         libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 },
+        // A negative descriptor is ignored.
+        libc::pollfd {
+            fd: second.map_or(-1, |second| second.as_fd().as_raw_fd()),
+            events: libc::POLLIN,
+            revents: 0,
+        },
     ];
     let timeout = timeout.map(|timeout| libc::timespec {
         tv_sec: timeout.as_secs().min(i32::MAX as u64) as _,

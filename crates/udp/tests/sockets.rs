@@ -32,7 +32,7 @@ fn receive(socket: &Socket, count: usize) -> Vec<Packet> {
     let (mut inbox, mut packets, start) = (Inbox::new(4), Vec::new(), Instant::now());
     while packets.len() < count {
         assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
-        wait(socket, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+        wait(socket, None, &Doorbell::new().unwrap(), false, Some(PATIENCE));
         socket.receive(&mut inbox).unwrap();
         for batch in inbox.iter_mut() {
             let (from, to, class) = (batch.from, batch.to, (batch.dscp, batch.ecn));
@@ -120,6 +120,20 @@ fn a_group_steers_each_peer_to_its_shard() {
 }
 
 #[test]
+fn a_sorting_group_gives_each_shard_a_second_socket_for_one_first_byte() {
+    let group =
+        Socket::bind_sorting_group("127.0.0.1:0".parse().unwrap(), &Options::default(), 3, b'h').unwrap();
+    for _ in 0..30 {
+        let peer = bind("127.0.0.1:0", &Options::default());
+        let (first, second) = &group[shard_of(peer.local_addr(), 3)];
+        for (socket, word) in [(first, b"other"), (second, b"hello")] {
+            peer.send(&envelope(first.local_addr()), word).unwrap();
+            assert_eq!(receive(socket, 1)[0].from, peer.local_addr());
+        }
+    }
+}
+
+#[test]
 fn a_relay_spreads_one_hosts_fan_out_over_its_sockets() {
     let shared = Options { share_port: true, ..Options::default() };
     let first = bind("0.0.0.0:0", &shared);
@@ -158,7 +172,7 @@ fn a_batch_can_be_received_into_the_callers_memory_with_its_time_of_arrival() {
     assert!(socket.receive_into(&mut memory).unwrap().is_none());
     let before = SystemTime::now();
     socket.send(&envelope(socket.local_addr()), b"hello").unwrap();
-    wait(&socket, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+    wait(&socket, None, &Doorbell::new().unwrap(), false, Some(PATIENCE));
     let batch = socket.receive_into(&mut memory).unwrap().unwrap();
     assert_eq!(batch.bytes, b"hello");
     assert!((before..=SystemTime::now()).contains(&batch.arrived.unwrap()));
@@ -168,9 +182,9 @@ fn a_batch_can_be_received_into_the_callers_memory_with_its_time_of_arrival() {
 fn a_ring_ends_one_wait_only() {
     let (socket, doorbell) = (bind("127.0.0.1:0", &Options::default()), Doorbell::new().unwrap());
     doorbell.ring();
-    wait(&socket, &doorbell, false, None);
+    wait(&socket, None, &doorbell, false, None);
     let (start, timeout) = (Instant::now(), Duration::from_millis(5));
-    wait(&socket, &doorbell, false, Some(timeout));
+    wait(&socket, None, &doorbell, false, Some(timeout));
     assert!(start.elapsed() >= timeout);
     assert_eq!(socket.receive(&mut Inbox::new(1)).unwrap(), 0);
 }

@@ -37,8 +37,10 @@ impl BulkLane {
             memory_bytes: settings.config.memory_bytes / settings.bulk_threads,
             ..settings.config.clone()
         };
-        let (bulk, wire) =
-            (Bulk::new(config, Box::new(pool)), Wire::new(socket, settings.dscp, settings.bulk_polling));
+        let (bulk, wire) = (
+            Bulk::new(config, Box::new(pool)),
+            Wire::new(socket, None, settings.dscp, settings.bulk_polling),
+        );
         Self { lanes, index, bulk, wire, blocked: None, express_wire_bytes: 0 }
     }
 

@@ -56,7 +56,6 @@ pub(super) struct ExpressLane {
     wire_bytes: u64,
     has_more_to_send: bool,
     staleness: Staleness,
-    hellos: Hellos,
     turn_began: Time,
     /// The time spent in turns that did something.
     busy: Duration,
@@ -66,20 +65,25 @@ pub(super) struct ExpressLane {
 }
 
 impl ExpressLane {
-    pub fn new(lanes: Arc<Lanes>, index: usize, socket: Socket, keys: Keys, routes: Routes) -> Self {
+    pub fn new(
+        lanes: Arc<Lanes>,
+        index: usize,
+        (socket, hellos): (Socket, Socket),
+        keys: Keys,
+        routes: Routes,
+    ) -> Self {
         let settings = &lanes.settings;
         Self {
             express: Express::new(settings.config.clone(), keys, Key::generate().into()),
             dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.express[index].mailbox.clone()),
             meter: Meter::new(lanes.express[index].latencies.clone(), lanes.clock),
-            wire: Wire::new(socket, settings.dscp, settings.express_polling),
+            wire: Wire::new(socket, Some(Hellos::new(hellos)), settings.dscp, settings.express_polling),
             staleness: Staleness::new(lanes.clock.now()),
             lanes,
             index,
             handles: FxHashMap::default(),
             wire_bytes: 0,
             has_more_to_send: false,
-            hellos: Hellos::default(),
             turn_began: Time(0),
             busy: Duration::ZERO,
             draining: Vec::new(),
@@ -112,7 +116,8 @@ impl ExpressLane {
     fn listen(&mut self, shard: &ExpressShard, inbox: &mut Inbox, due: Option<Time>) -> Time {
         loop {
             let now = self.lanes.clock.now();
-            if self.wire.socket.receive(inbox).unwrap_or(0) > 0 {
+            let is_idle = self.wire.socket.receive(inbox).unwrap_or(0) == 0;
+            if self.wire.hellos.as_mut().is_some_and(|hellos| hellos.look(now, is_idle)) || !is_idle {
                 return now;
             }
             self.staleness.emptied(now);
@@ -131,8 +136,7 @@ impl ExpressLane {
         if worked {
             self.flush(shard);
         }
-        if let Some((from, hello)) = self.hellos.next(inbox.emptied_socket()) {
-            self.express.handle_packet(now, from, &hello);
+        if self.wire.hellos.as_mut().is_some_and(|hellos| hellos.answer(now, &mut self.express)) {
             self.flush(shard);
             worked = true;
         }
@@ -171,9 +175,7 @@ impl ExpressLane {
             self.lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
             let waited = wait_of(batch.arrived);
             for packet in batch.bytes.chunks(batch.segment_bytes) {
-                if !self.hellos.hold(batch.from, packet) {
-                    self.express.handle_stale_packet(now, waited, batch.from, packet);
-                }
+                self.express.handle_stale_packet(now, waited, batch.from, packet);
             }
         }
         if inbox.emptied_socket() {

@@ -1,40 +1,61 @@
-//! Hellos that wait their turn.
+//! Hellos, which wait their turn in a socket of their own.
 //!
-//! A hello costs several times what a call does, and after a restart every peer sends one at once. So they are
-//! taken out of the socket as fast as they come, and answered one at a time between the calls of peers that are
-//! in session already.
+//! A hello costs several times what a call does, and after a restart every peer sends one at once. Even reading them
+//! out of the lane's socket would hold calls up for a millisecond. So the kernel sets them aside, and they are
+//! answered one at a time, between the calls of peers that are in session already.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::time::Duration;
 
-use lanebreak_proto::{HelloPacket, as_hello};
+use lanebreak_proto::{Express, Time};
+use lanebreak_udp::{Inbox, Socket};
 
-/// More are answered as they come, which slows the lane until the socket sheds the excess.
-const MOST_WAITING: usize = 16_384;
-/// While the socket has more, a hello is answered only once in this many turns.
-const BUSY_TURNS: u32 = 8;
+/// Looking costs a system call, so it is done this often.
+const LOOK_EVERY: Duration = Duration::from_micros(25);
+/// Hellos that have waited this long are answered as fast as the lane has time for, or a flood would keep all out.
+const PATIENCE: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
 pub(super) struct Hellos {
-    waiting: VecDeque<(SocketAddr, HelloPacket)>,
-    turns_passed: u32,
+    socket: Socket,
+    inbox: Inbox,
+    looked_at: Time,
+    /// The inbox holds one that has not been answered.
+    has_one: bool,
+    /// There may be more, and an idle lane need not wait to look.
+    may_hurry: bool,
 }
 
 impl Hellos {
-    /// Keeps the packet for later if it is a hello, and says whether it did.
-    pub fn hold(&mut self, from: SocketAddr, packet: &[u8]) -> bool {
-        let hello = as_hello(packet).filter(|_| self.waiting.len() < MOST_WAITING);
-        self.waiting.extend(hello.map(|&hello| (from, hello)));
-        hello.is_some()
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, inbox: Inbox::new(1), looked_at: Time(0), has_one: false, may_hurry: false }
     }
 
-    /// The hello to answer in this turn.
-    pub fn next(&mut self, socket_is_empty: bool) -> Option<(SocketAddr, HelloPacket)> {
-        self.turns_passed = if socket_is_empty { 0 } else { (self.turns_passed + 1) % BUSY_TURNS };
-        (self.turns_passed == 0).then(|| self.waiting.pop_front())?
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Reads one if it is time to, and says whether it did.
+    pub fn look(&mut self, now: Time, lane_is_idle: bool) -> bool {
+        if now >= self.looked_at + LOOK_EVERY || (self.may_hurry && lane_is_idle) {
+            self.has_one = self.socket.receive(&mut self.inbox).unwrap_or(0) > 0;
+            (self.looked_at, self.may_hurry) = (now, false);
+        }
+        self.has_one
+    }
+
+    /// Hands the one that was read to the protocol. Returns whether there was one.
+    pub fn answer<T>(&mut self, now: Time, express: &mut Express<T>) -> bool {
+        if !std::mem::take(&mut self.has_one) {
+            return false;
+        }
+        let (sessions, mut waited) = (express.counters().sessions_opened, None);
+        for batch in self.inbox.iter_mut() {
+            waited = batch.arrived.and_then(|stamp| stamp.elapsed().ok());
+            for packet in batch.bytes.chunks(batch.segment_bytes) {
+                express.handle_packet(now, batch.from, packet);
+            }
+        }
+        // Each new session brings calls. Opened at full speed, they would bring the rush back as those.
+        self.may_hurry = express.counters().sessions_opened == sessions || waited > Some(PATIENCE);
+        true
     }
 }
-
-#[cfg(test)]
-#[path = "hellos_tests.rs"]
-mod tests;

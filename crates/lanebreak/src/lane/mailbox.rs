@@ -1,13 +1,12 @@
 //! How work reaches a lane's thread: a queue with no lock, and a doorbell that rings only if the thread sleeps.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::time::Duration;
 
 use crossbeam_queue::{ArrayQueue, SegQueue};
-use lanebreak_udp::Doorbell;
+use lanebreak_udp::{Doorbell, Socket};
 
 /// What fits here is posted without allocating.
 const RING_ITEMS: usize = 512;
@@ -52,12 +51,18 @@ impl<T> Mailbox<T> {
         self.ring.pop().or_else(|| overflowed.then(|| self.overflow.pop())?)
     }
 
-    /// Sleeps until there is mail, the mailbox closes, `socket` is ready or `timeout` passes.
-    pub fn sleep(&self, socket: &impl AsFd, until_writable: bool, timeout: Option<Duration>) {
+    /// Sleeps until there is mail, the mailbox closes, a socket is ready or `timeout` passes.
+    pub fn sleep(
+        &self,
+        socket: &Socket,
+        second: Option<&Socket>,
+        until_writable: bool,
+        timeout: Option<Duration>,
+    ) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
         if !self.wants_attention() {
-            lanebreak_udp::wait(socket, &self.doorbell, until_writable, timeout);
+            lanebreak_udp::wait(socket, second, &self.doorbell, until_writable, timeout);
         }
         self.asleep.store(false, Relaxed);
     }

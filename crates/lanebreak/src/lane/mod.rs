@@ -216,13 +216,13 @@ pub(crate) fn start(
     keys: &Keys,
     routes: &Routes,
 ) -> Result<(Arc<Lanes>, Threads), BindError> {
-    let [express_sockets, bulk_sockets] = sockets::bind(address, &settings)?;
+    let sockets = sockets::bind(address, &settings)?;
     let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes));
     let to_trim = shelves.clone();
     let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
         .map_err(BindError::Threads)?;
     let lanes = Arc::new(Lanes {
-        address: express_sockets[0].local_addr(),
+        address: sockets.express[0].0.local_addr(),
         express: shards(settings.express_threads, ExpressShard::new)?,
         bulk: shards(settings.bulk_threads, BulkShard::new)?,
         settings,
@@ -231,11 +231,11 @@ pub(crate) fn start(
         queue: Arc::default(),
     });
     let mut threads = Threads { lanes: lanes.clone(), handles: Mutex::default() };
-    for (index, socket) in express_sockets.into_iter().enumerate() {
-        let express = ExpressLane::new(lanes.clone(), index, socket, keys.clone(), routes.clone());
+    for (index, sockets) in sockets.express.into_iter().enumerate() {
+        let express = ExpressLane::new(lanes.clone(), index, sockets, keys.clone(), routes.clone());
         threads.spawn("lb-express", Role::Express(index), move || express.run())?;
     }
-    for (index, socket) in bulk_sockets.into_iter().enumerate() {
+    for (index, socket) in sockets.bulk.into_iter().enumerate() {
         let pool = Pool::new(shelves.clone(), lanes.workers.clone());
         let bulk = BulkLane::new(lanes.clone(), index, socket, pool);
         threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use lanebreak_proto::bulk_address;
+use lanebreak_proto::{HELLO_BYTE, bulk_address};
 use lanebreak_udp::{Options, Socket};
 
 use crate::BindError;
@@ -15,8 +15,14 @@ const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// How many free ports to try for one whose neighbour is free too.
 const TRIES: usize = 64;
 
-/// A socket for each express thread, and one for each bulk thread.
-pub(super) fn bind(address: SocketAddr, settings: &Settings) -> Result<[Vec<Socket>; 2], BindError> {
+/// For each thread.
+pub(super) struct Sockets {
+    /// The second of each is for hellos.
+    pub express: Vec<(Socket, Socket)>,
+    pub bulk: Vec<Socket>,
+}
+
+pub(super) fn bind(address: SocketAddr, settings: &Settings) -> Result<Sockets, BindError> {
     let mut bound = bind_pair(address, settings);
     for _ in 0..if address.port() == 0 { TRIES } else { 0 } {
         bound = bound.or_else(|_| bind_pair(address, settings));
@@ -24,22 +30,29 @@ pub(super) fn bind(address: SocketAddr, settings: &Settings) -> Result<[Vec<Sock
     bound
 }
 
-fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<[Vec<Socket>; 2], BindError> {
-    let group = |address: SocketAddr, threads, send_buffer_bytes, port_offset| {
-        let options = Options {
-            receive_buffer_bytes: BUFFER_BYTES,
-            send_buffer_bytes,
-            offloads: settings.offloads,
-            ..Options::default()
-        };
-        Socket::bind_group(address, &options, threads, port_offset)
-            .and_then(|sockets| sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| sockets))
-            .map_err(|reason| BindError::Socket { address, reason })
+fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<Sockets, BindError> {
+    let options = |send_buffer_bytes| Options {
+        receive_buffer_bytes: BUFFER_BYTES,
+        send_buffer_bytes,
+        offloads: settings.offloads,
+        ..Options::default()
     };
-    let express = group(address, settings.express_threads, BUFFER_BYTES, 0)?;
-    let address = express[0].local_addr();
+    let at = |address| move |reason| BindError::Socket { address, reason };
+    let express =
+        Socket::bind_sorting_group(address, &options(BUFFER_BYTES), settings.express_threads, HELLO_BYTE)
+            .map_err(at(address))?;
+    let address = express[0].0.local_addr();
     if address.port() == u16::MAX {
-        return Err(BindError::Socket { address, reason: io::ErrorKind::AddrNotAvailable.into() });
+        return Err(at(address)(io::ErrorKind::AddrNotAvailable.into()));
     }
-    Ok([express, group(bulk_address(address), settings.bulk_threads, BULK_SEND_BUFFER_BYTES, 1)?])
+    let second = bulk_address(address);
+    let bulk = Socket::bind_group(second, &options(BULK_SEND_BUFFER_BYTES), settings.bulk_threads, 1)
+        .map_err(at(second))?;
+    express
+        .iter()
+        .flat_map(|(socket, hellos)| [socket, hellos])
+        .chain(&bulk)
+        .try_for_each(Socket::stamp_arrivals)
+        .map_err(at(address))?;
+    Ok(Sockets { express, bulk })
 }

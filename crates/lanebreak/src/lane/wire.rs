@@ -8,6 +8,7 @@ use lanebreak_proto::{MAX_BATCH_BYTES, Priority, Time, Transmit};
 use lanebreak_udp::{Ecn, Envelope, Socket};
 
 use super::Mailbox;
+use super::hellos::Hellos;
 use crate::{Polling, Stats};
 
 /// How long a lane polls after its last work before it sleeps: a few round trips, or the gaps in steady traffic.
@@ -22,6 +23,8 @@ const PUBLISH_EVERY: Duration = Duration::from_millis(1);
 
 pub(super) struct Wire {
     pub socket: Socket,
+    /// Only the express lane has these.
+    pub hellos: Option<Hellos>,
     /// Where the protocol writes what it sends.
     pub buffer: Box<[u8; MAX_BATCH_BYTES]>,
     dscp: [u8; Priority::COUNT],
@@ -34,10 +37,16 @@ pub(super) struct Wire {
 }
 
 impl Wire {
-    pub fn new(socket: Socket, dscp: [u8; Priority::COUNT], polling: Polling) -> Self {
+    pub fn new(
+        socket: Socket,
+        hellos: Option<Hellos>,
+        dscp: [u8; Priority::COUNT],
+        polling: Polling,
+    ) -> Self {
         let buffer = Box::new([0; MAX_BATCH_BYTES]);
         Self {
             socket,
+            hellos,
             buffer,
             dscp,
             polling,
@@ -81,7 +90,8 @@ impl Wire {
             && let Ok(mut place) = place.try_lock()
         {
             *place = Stats {
-                kernel_drops: self.socket.kernel_drops(),
+                kernel_drops: self.socket.kernel_drops()
+                    + self.hellos.as_ref().map_or(0, |hellos| hellos.socket().kernel_drops()),
                 failed_sends: self.failed_sends,
                 ..stats()
             };
@@ -102,7 +112,7 @@ impl Wire {
             Polling::Briefly if now >= self.worked_at + POLL_FOR || now < self.crowded_until => {
                 let left = due().into_iter().chain(self.publish_at).min().map(|at| at - now);
                 if left.is_none_or(|left| left > WAKING) {
-                    mailbox.sleep(&self.socket, blocked, left);
+                    mailbox.sleep(&self.socket, self.hellos.as_ref().map(Hellos::socket), blocked, left);
                 }
             }
             Polling::Briefly => {

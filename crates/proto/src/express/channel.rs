@@ -32,9 +32,9 @@ pub(super) struct Channel {
     pub theirs: Terms,
     secret: Secret,
     least_round_trip: Duration,
-    /// Each with its epoch. Made when needed: an expanded key is most of a session's memory.
-    sealer: Option<(u64, Cipher)>,
-    opener: Option<(u64, Cipher)>,
+    /// Each with its epoch. Made with the session, so that its first call costs no more than any other.
+    sealer: (u64, Cipher),
+    opener: (u64, Cipher),
     next_number: u64,
     seen: ReplayWindow,
 }
@@ -57,10 +57,10 @@ impl Channel {
             key,
             ours,
             theirs,
+            sealer: (0, secret.cipher(side.sends(0))),
+            opener: (0, secret.cipher(side.receives(0))),
             secret,
             least_round_trip: MAX_RTT,
-            sealer: None,
-            opener: None,
             next_number: 0,
             seen,
         }
@@ -79,10 +79,8 @@ impl Channel {
     pub fn seal(&mut self, packet: &mut [u8]) {
         let (number, epoch) = (self.next_number, self.next_number >> EPOCH_BITS);
         self.next_number += 1;
-        let (kind, purpose) = match self.side {
-            Side::Caller => (kind::FROM_CALLER, Purpose::FromCaller(epoch)),
-            Side::Server => (kind::FROM_SERVER, Purpose::FromServer(epoch)),
-        };
+        let kind = if self.side == Side::Caller { kind::FROM_CALLER } else { kind::FROM_SERVER };
+        let purpose = self.side.sends(epoch);
         let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
         let header_bytes = wire::put(packet, &header);
         cipher(&mut self.sealer, epoch, || self.secret.cipher(purpose)).seal(number, packet, header_bytes);
@@ -103,21 +101,13 @@ impl Channel {
         if !self.seen.is_new(number) {
             return Err(Dropped::Replayed);
         }
-        let purpose = match self.side {
-            Side::Caller => Purpose::FromServer(epoch),
-            Side::Server => Purpose::FromCaller(epoch),
-        };
+        let purpose = self.side.receives(epoch);
         let opener = cipher(&mut self.opener, epoch, || self.secret.cipher(purpose));
         if !opener.open(number, packet.header.as_bytes(), packet.body, packet.trailer, body) {
             return Err(Dropped::Unauthentic);
         }
         self.seen.record(number);
         Ok(body)
-    }
-
-    /// Frees what an idle session can do without.
-    pub fn rest(&mut self) {
-        (self.sealer, self.opener) = (None, None);
     }
 
     pub fn message_id(&self, seq: Seq, leg: Leg) -> MessageId {
@@ -140,7 +130,25 @@ impl Channel {
     }
 }
 
-fn cipher(kept: &mut Option<(u64, Cipher)>, epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
-    kept.take_if(|kept| kept.0 != epoch);
-    &kept.get_or_insert_with(|| (epoch, derive())).1
+impl Side {
+    fn sends(self, epoch: u64) -> Purpose {
+        match self {
+            Self::Caller => Purpose::FromCaller(epoch),
+            Self::Server => Purpose::FromServer(epoch),
+        }
+    }
+
+    fn receives(self, epoch: u64) -> Purpose {
+        match self {
+            Self::Caller => Purpose::FromServer(epoch),
+            Self::Server => Purpose::FromCaller(epoch),
+        }
+    }
+}
+
+fn cipher(kept: &mut (u64, Cipher), epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
+    if kept.0 != epoch {
+        *kept = (epoch, derive());
+    }
+    &kept.1
 }

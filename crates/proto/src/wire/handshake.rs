@@ -69,10 +69,5 @@ pub(crate) type Reject = Preamble;
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);
 
-/// A hello of this version, as it is on the wire.
-pub type HelloPacket = [u8; HELLO_BYTES];
-
-/// The packet, if it looks like a hello: for a driver that puts those off in favour of open sessions.
-pub fn as_hello(packet: &[u8]) -> Option<&HelloPacket> {
-    packet.try_into().ok().filter(|_| packet[0] == kind::HELLO)
-}
+/// The first byte of every hello and of nothing else: for a driver that puts those off in favour of open sessions.
+pub const HELLO_BYTE: u8 = kind::HELLO;

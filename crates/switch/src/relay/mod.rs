@@ -169,7 +169,7 @@ impl<'a, M: Medium> Relay<'a, M> {
         match (self.waiting, left_ns) {
             (_, Some(..IMMINENT_NS)) if matches!(self.role, Role::Express(_)) => {}
             (Waiting::Sleep, _) => {
-                lanebreak_udp::wait(&self.medium, doorbell, false, left_ns.map(Duration::from_nanos));
+                lanebreak_udp::wait(&self.medium, None, doorbell, false, left_ns.map(Duration::from_nanos));
             }
             _ => std::thread::yield_now(),
         }

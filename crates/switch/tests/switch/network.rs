@@ -147,7 +147,7 @@ impl Host {
         let doorbell = Doorbell::new().unwrap();
         while packets.len() < count {
             assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
-            wait(&self.socket, &doorbell, false, Some(PATIENCE));
+            wait(&self.socket, None, &doorbell, false, Some(PATIENCE));
             let Some(batch) = self.socket.receive_into(&mut frame).unwrap() else { continue };
             let (from, dscp, ecn) = (batch.from, batch.dscp, batch.ecn);
             let packet = |bytes: &[u8]| Packet { from, dscp, ecn, bytes: bytes.to_vec() };

@@ -131,7 +131,6 @@ impl Session {
         if !self.open.is_empty() || now < self.used_at + REST_AFTER {
             return Some(now + REST_AFTER);
         }
-        self.channel.rest();
         self.open.shrink_to_fit();
         Some(self.used_at + FORGET_AFTER).filter(|&at| at > now)
     }

@@ -38,8 +38,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 /// A hello that names a live session from another address may be a copy, whose welcome would end that session's
 /// calls. The real one is answered in less time than this, so only a caller that has moved waits so long (rule S4).
 const MOVED_AFTER: Duration = Duration::from_millis(100);
-/// Sessions whose hello may have been a replay. The oldest makes way for a new one (rule S4).
-const MAX_UNCONFIRMED: usize = 16_384;
+/// When the oldest makes way for a new one, its session goes with it if that is unconfirmed (rule S4).
+const MAX_HELLOS: usize = 16_384;
 const MAX_SESSIONS: usize = 1 << 18;
 
 /// Tells the copies of a hello from other hellos.
@@ -60,9 +60,9 @@ pub(super) struct Server {
     last_id: SessionId,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// Sessions on which no frame has arrived yet. `unconfirmed_order` may name some on which one has.
-    unconfirmed: FxHashMap<HelloId, SessionId>,
-    unconfirmed_order: VecDeque<HelloId>,
+    /// The latest hellos that opened a session, for as long as that lasts. `hello_order` may name others too.
+    hellos: FxHashMap<HelloId, SessionId>,
+    hello_order: VecDeque<HelloId>,
     timers: Timers<SessionId>,
     common: Common,
 }
@@ -75,8 +75,8 @@ impl Server {
             // With the top bit clear, counting up never comes round to zero.
             last_id: SessionId(first_id.map_or(0, u64::from_be_bytes) >> 1),
             sessions: FxHashMap::default(),
-            unconfirmed: FxHashMap::default(),
-            unconfirmed_order: VecDeque::new(),
+            hellos: FxHashMap::default(),
+            hello_order: VecDeque::new(),
             timers: Timers::default(),
             common: Common::default(),
         }
@@ -103,11 +103,15 @@ impl Server {
             })
         };
         let previous = Some(SessionId(hello.previous.get())).filter(vouched);
-        let id =
-            match previous.or(self.unconfirmed.get(&(hello.preamble.nonce, from)).copied().filter(vouched)) {
-                Some(id) => id,
-                None => self.open_session(now, from, hello, shared)?,
-            };
+        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(vouched);
+        if opened.is_some_and(|id| self.sessions[&id].is_confirmed) {
+            // Its caller has had the welcome. After a rush, most of the hellos that wait are such copies.
+            return Err(Dropped::Replayed);
+        }
+        let id = match previous.or(opened) {
+            Some(id) => id,
+            None => self.open_session(now, from, hello, shared)?,
+        };
         let channel = &self.sessions[&id].channel;
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
@@ -129,9 +133,9 @@ impl Server {
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
         let hello_id = (hello.preamble.nonce, from);
-        if self.unconfirmed_order.len() >= MAX_UNCONFIRMED
-            && let Some(oldest) =
-                self.unconfirmed_order.pop_front().and_then(|id| self.unconfirmed.remove(&id))
+        if self.hello_order.len() >= MAX_HELLOS
+            && let Some(oldest) = self.hello_order.pop_front().and_then(|id| self.hellos.remove(&id))
+            && self.sessions.get(&oldest).is_some_and(|session| !session.is_confirmed)
         {
             self.forget(now, oldest, shared);
         }
@@ -145,8 +149,8 @@ impl Server {
         let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
         let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
         self.timers.set(id, &mut session.due, now + REST_AFTER);
-        self.unconfirmed.insert(hello_id, id);
-        self.unconfirmed_order.push_back(hello_id);
+        self.hellos.insert(hello_id, id);
+        self.hello_order.push_back(hello_id);
         shared.counters.sessions_opened += 1;
         Ok(id)
     }
@@ -171,13 +175,12 @@ impl Server {
             return Err(Dropped::Stray);
         };
         let mut body = session.channel.open(&packet, scratch)?;
-        if session.hello_nonce.is_some() {
+        if !std::mem::replace(&mut session.is_confirmed, true) {
             // A caller's first frame follows our welcome at once.
             session.channel.on_round_trip(now - session.heard_at);
         }
         session.heard_at = now;
         self.timers.advance(id, &mut session.due, now + SWEEP_EVERY);
-        confirm(&mut self.unconfirmed, session);
         let mut turn = Turn { now, shared, common: &mut self.common };
         while let Some((mut frame, data)) = Frame::read(&mut body)? {
             if let Says::Request { time_left, .. } = &mut frame.says {
@@ -270,7 +273,10 @@ impl Server {
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         session.sweep(Time::NEVER, &mut Turn { now, shared, common: &mut self.common });
-        confirm(&mut self.unconfirmed, &mut session);
+        let hello_id = (session.hello_nonce, session.channel.peer);
+        if self.hellos.get(&hello_id) == Some(&id) {
+            self.hellos.remove(&hello_id);
+        }
         shared.counters.sessions_forgotten += 1;
     }
 
@@ -291,16 +297,7 @@ impl Server {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty() && self.unconfirmed.is_empty() && self.common.tally == Tally::default()
-    }
-}
-
-/// Takes a session out of the table of those that may be evicted.
-fn confirm(unconfirmed: &mut FxHashMap<HelloId, SessionId>, session: &mut Session) {
-    if let Some(hello_id) = session.hello_nonce.take().map(|nonce| (nonce, session.channel.peer))
-        && unconfirmed.get(&hello_id) == Some(&session.channel.id)
-    {
-        unconfirmed.remove(&hello_id);
+        self.sessions.is_empty() && self.hellos.is_empty() && self.common.tally == Tally::default()
     }
 }
 

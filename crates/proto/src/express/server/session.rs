@@ -44,8 +44,9 @@ pub(super) struct Session {
     pub channel: Channel,
     pub heard_at: Time,
     pub due: Time,
-    /// Kept until a frame shows that the hello was no replay.
-    pub hello_nonce: Option<[u8; 16]>,
+    pub hello_nonce: [u8; 16],
+    /// A frame has shown that the hello was no replay.
+    pub is_confirmed: bool,
     marks: Marks,
     /// In order of number.
     calls: VecDeque<Served>,
@@ -58,7 +59,8 @@ impl Session {
             channel,
             heard_at: now,
             due: Time::NEVER,
-            hello_nonce: Some(hello_nonce),
+            hello_nonce,
+            is_confirmed: false,
             marks: Marks::default(),
             calls: VecDeque::new(),
             tally: Tally::default(),
@@ -376,7 +378,6 @@ impl Session {
     }
 
     pub fn rest(&mut self) {
-        self.channel.rest();
         self.calls.shrink_to_fit();
     }
 
