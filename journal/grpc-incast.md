@@ -2,8 +2,8 @@
 
     lanebreak lab incast --tun --warm --transport grpc-lanebreak    # then grpc
 
-The aim was a short P99 five times lower. It is not shown. Every pair that was run is here, with the flood P99 of the
-worst size and rack. Other programs were using some of the 32 cores in all but the fifth, which kept off theirs.
+The aim was a short P99 five times lower. For a long time it was no lower at all. Figures are the flood P99 of the worst
+size and rack. In these first pairs other programs were using some of the 32 cores, and only the fifth kept off theirs.
 
 | Machine | Over Lanebreak | Gbit/s | Over HTTP/2 | Gbit/s |
 |---|---|---|---|---|
@@ -17,15 +17,35 @@ worst size and rack. Other programs were using some of the 32 cores in all but t
 
 Without tonic, and with the same 8 cores taken, Lanebreak gave 80 us, 7.58 Gbit/s and no errors.
 
-## What is known of the cause
+On an idle machine it was 12.7 ms against 7.6, and later 9.1 ms against 1.3.
 
-In the fifth pair nearly all calls slower than 2 ms fall in a few bursts of 10 to 50 ms, on both transports. The worst
-are at the start of a wave, hit all four callers at once, and come before the handler starts. So the receiving host
-stalls, and not the port, which dropped nothing. Two guesses, neither tested:
+## The cause
 
-- tonic allocates 16 MB for each of 50 shards at once, and the short calls' thread waits for the memory map.
-- The short calls' runtime shares one core with the express lane, so that Lanebreak gets no more cores than HTTP/2. At
-  45,000 calls a second that leaves little to catch up with.
+We guessed that tonic's 16 MB copies and page faults were blocking the Tokio workers that short calls need. That was
+wrong: the lab already gives short calls a runtime of their own. `calls.csv` showed that 95% of the flood's calls took
+under 300 us. The rest came from all four callers at once, 40 to 80 ms into each wave, and waited before their handler.
+Page faults on the receiver's express thread explained only a run's first wave. But
 
-A shard is also copied twice more than without gRPC, by tonic and into chunks, on the pool's cores. That may be why
-goodput halves when the pool is crowded.
+    perf record -a -g -e sched:sched_switch --filter 'prev_comm ~ "*express*" && prev_state & 3'
+
+showed that thread asleep in every wave, in `__lll_lock_wait_private`: a lock of glibc's allocator. The answer to each
+shard's `Open` is a few bytes, made by a thread of the bulk runtime and freed by the express lane. Freeing takes the lock
+of the heap that the bytes came from. That same runtime is just then reserving 16 MB for each of fifty messages, which
+touches a fresh huge page under that lock. We did not trace the holder; the evidence for it is the timing and the cure.
+The lab's allocator settings, which keep large buffers in the heap, probably make the wait longer than it would be by default.
+
+## The changes
+
+| | Over Lanebreak | Over HTTP/2 |
+|---|---|---|
+| Before; all but the first under `perf` | 9.1, 24.8, 3.7, 1.0 ms | 1.27 ms |
+| The thread that makes a short message frees it (`grpc/src/wire/own.rs`); under `perf` | 206 us | |
+| The same on later code, where a busy host has two express seats; the second under `perf` | 289, 291 us | |
+| tonic's runtime takes one of those seats, and every peer's polling threads warm their heaps | 151 us | 1.82 ms |
+
+The last row changes the lab and not the library. Before it, HTTP/2 served on both seats, while tonic over Lanebreak took
+turns with a lane on the first. The warming is for one wave in which a backlog grew the heaps a page at a time, at every
+host. It was done for HTTP/2 too. [docs/grpc.md](../docs/grpc.md#under-incast) has the final runs.
+
+Making the express lane hand back whatever it frees would protect every handler, and not only gRPC's. It would also cost
+every short call something, and was not tried.

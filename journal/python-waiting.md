@@ -25,4 +25,5 @@ An event loop at first always slept in `epoll`. It now keeps a callback ready fo
 while its other tasks still run. Back to back, the median fell from 105 and 106 us to 45. A millisecond apart nothing
 shows through the noise: 227, 234, 257 and 230 us without it at the client, and 198, 196, 326 and 268 with it, run in
 turn. There the time goes on waking two lanes and the server's loop. Having a blocked thread poll for 0.4 ms showed no
-gain either, and was taken back.
+gain either, and was taken back. Having both it and the lanes poll for 0.4 ms gave, in six runs of each in turn, 146 to
+165 us against 121 to 166 for threads, and 150 to 191 against 172 to 224 for asyncio, which is not worth the CPU.
