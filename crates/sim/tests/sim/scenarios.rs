@@ -47,3 +47,14 @@ fn the_built_in_scenarios_keep_their_promises_and_their_figures() {
     let chosen = scenarios::ALL.par_iter().filter(|scenario| !LEFT_OUT.contains(&scenario.name));
     insta::assert_snapshot!("scenarios", header + &chosen.map(run).collect::<String>());
 }
+
+/// With these seeds a receiver loses all of its first grants, which once passed for a starved level.
+#[test]
+fn neighbours_without_ecn_drop_little_even_after_an_unlucky_start() {
+    for seed in [2, 6] {
+        let workload = scenarios::find("neighbours").unwrap().build(seed, 1.0);
+        let options = Options { seed, no_ecn: true, stand_ins: true, ..Options::default() };
+        let drops = simulate(&workload, options, |_| ()).unwrap().counters.switch_drops;
+        assert!(drops < 600, "{drops} drops with seed {seed}");
+    }
+}

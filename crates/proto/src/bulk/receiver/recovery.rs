@@ -13,6 +13,8 @@ use crate::units::{GrantNumber, Priority, Time};
 
 /// A level that has been silent for less may just have a long queue. Leaving it would starve that queue for good.
 const CLOGGED_AFTER: Duration = Duration::from_millis(5);
+/// Nor does a younger message's silence show that: all of its first grants may be lost in the rush of a wave's start.
+const FIRST_TRIES: Duration = Duration::from_millis(15);
 /// The queue for nudges can take a quarter of a second. So a message whose turn brought nothing, though its sender
 /// has been heard from, keeps its place for this many tries.
 const PROMPT_RETRIES: u32 = 12;
@@ -72,7 +74,9 @@ impl Receiver {
                 return self.book(key, booking);
             }
             let was_passed = may_be_passed || self.delays.was_passed(priority, since);
-            let is_shut = now >= self.delays.served_at(priority).max(message.identity.began) + CLOGGED_AFTER;
+            let is_shut = now
+                >= (self.delays.served_at(priority) + CLOGGED_AFTER)
+                    .max(message.identity.began + FIRST_TRIES);
             self.lower_levels_clogged |= was_passed && is_shut;
             self.reclaim(now, key, since, shared);
         }
