@@ -28,16 +28,16 @@ pub(super) fn new_block(capacity: usize) -> Block {
     }
 }
 
-/// Writes to every page, with the help of a few threads on the caller's cores.
 pub(super) fn fault_in(memory: &mut [u8]) {
+    memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+}
+
+/// The same, with the help of a few threads on the caller's cores.
+pub(super) fn fault_in_together(memory: &mut [u8]) {
     let threads = (memory.len() / BYTES_A_THREAD).min(MAX_FAULTING_THREADS);
     let stretches = Mutex::new(memory.chunks_mut(HUGE_PAGE_BYTES));
     let next = || stretches.lock().unwrap_or_else(PoisonError::into_inner).next();
-    let work = || {
-        while let Some(stretch) = next() {
-            stretch.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
-        }
-    };
+    let work = || std::iter::from_fn(next).for_each(fault_in);
     thread::scope(|scope| {
         // If the system has no more threads to give, this one does it all.
         (1..threads)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::BytesMut;
 use lanebreak_udp::prefer_huge_pages;
 
-use super::pages::{PAGE_BYTES, fault_in};
+use super::pages::{PAGE_BYTES, fault_in_together};
 
 #[derive(Default)]
 pub(super) struct Reserve {
@@ -20,7 +20,7 @@ impl Reserve {
     pub fn new(bytes: usize) -> Self {
         let mut whole = BytesMut::zeroed(bytes);
         prefer_huge_pages(&mut whole);
-        fault_in(&mut whole);
+        fault_in_together(&mut whole);
         let mut reserve = Self::default();
         reserve.put(whole);
         reserve

@@ -21,12 +21,19 @@ pub(super) struct Capacity {
     /// The time and the byte count at which the present sample began. `None` if it is spoiled.
     began: Option<(Time, u64)>,
     samples: VecDeque<(usize, std::time::Duration)>,
+    /// How many have been taken since memory last held the link back.
+    warm_samples: usize,
 }
 
 impl Capacity {
     /// The link has had less to carry than it could, so the present sample says nothing about it.
     pub fn spoil(&mut self) {
         self.began = None;
+    }
+
+    /// Page faults have slowed the samples so far, and will pass once buffers are used again.
+    pub fn on_cold_memory(&mut self) {
+        self.warm_samples = 0;
     }
 
     /// Ends a sample and begins the next. Returns whether the one that ended counts.
@@ -39,6 +46,7 @@ impl Capacity {
         if self.samples.len() == SAMPLES {
             self.samples.pop_front();
         }
+        self.warm_samples += 1;
         self.samples.push_back(((total_bytes - bytes) as usize, now - at));
         true
     }
@@ -50,10 +58,10 @@ impl Capacity {
 
     /// A rate that the link has beaten three times in four of late. On a steady link that is its rate.
     pub fn dependable(&self) -> Option<Rate> {
-        let latest = self.samples.iter().rev().take(DEPENDABLE_SAMPLES);
+        let latest = self.samples.iter().rev().take(DEPENDABLE_SAMPLES.min(self.warm_samples));
         let mut rates: Vec<_> = latest.map(|&(bytes, span)| Rate::of(bytes, span)).collect();
         rates.sort_unstable_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
-        rates.get(rates.len() / 4).copied()
+        (rates.len() >= DEPENDABLE_SAMPLES / 2).then(|| rates[rates.len() / 4])
     }
 
     pub fn best(&self, stated: Option<Rate>) -> Option<Rate> {

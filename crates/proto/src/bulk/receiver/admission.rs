@@ -94,6 +94,13 @@ impl Receiver {
         let sampled = admission
             .capacity
             .sample(now, shared.counters.bulk_bytes_received + shared.siblings.received_bytes);
+        if self
+            .messages
+            .values()
+            .any(|message| message.storage.is_cold() && now < message.progress_at + PLAN_EVERY)
+        {
+            admission.capacity.on_cold_memory();
+        }
         let stated = shared.config.goodput();
         self.pressure = admission.capacity.best(stated).map_or(0, |rate| plan.pressure(rate));
         let share =
