@@ -106,6 +106,7 @@ impl Solo {
             express: vec![seat.clone()],
             bulk: vec![seat.clone()],
             issuer: seat.clone(),
+            checker: seat.clone(),
             pool: seat,
         })
     }

@@ -56,6 +56,7 @@ impl Cluster {
                 express: placement.lane_seats(Thread::Express, host, load.host_express_threads(host)),
                 bulk: placement.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
                 issuer: placement.seat(Thread::Issuer(host)).clone(),
+                checker: placement.checkers().clone(),
                 pool: placement.pool().clone(),
             };
             HostProcess::new(plan, page)

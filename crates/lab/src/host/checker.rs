@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crossbeam_queue::SegQueue;
 use lanebreak_workload::Outcome;
 
+use crate::Seat;
 use crate::ledger::{CallSlot, ExecutionSlot, Integrity, Ledger};
 
 /// Waking the checker costs its waker a system call. After work it naps unwakeably, so that this is rare.
@@ -28,10 +29,11 @@ pub struct Checker {
 }
 
 impl Checker {
-    pub fn start(ledger: &'static Ledger) -> io::Result<Self> {
+    pub fn start(ledger: &'static Ledger, seat: Seat) -> io::Result<Self> {
         let jobs = Arc::new(SegQueue::new());
         let queue = Arc::clone(&jobs);
         let thread = thread::Builder::new().name("checker".into()).spawn(move || {
+            seat.take();
             loop {
                 while let Some(job) = queue.pop() {
                     work(ledger, job);

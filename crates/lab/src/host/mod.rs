@@ -56,6 +56,8 @@ pub struct HostPlan {
     pub bulk: Vec<Seat>,
     /// For the thread that issues calls and times them.
     pub issuer: Seat,
+    /// For the thread that compares long messages.
+    pub checker: Seat,
     /// For all other threads.
     pub pool: Seat,
 }
@@ -83,7 +85,7 @@ impl HostPlan {
         lanebreak_udp::tighten_timers();
         let page = &ledger.pages[self.host as usize];
         ledger.fault_in(page);
-        let checker = Checker::start(ledger)?;
+        let checker = Checker::start(ledger, self.checker.clone())?;
         let server = Server::start(ledger, page, self.incarnation, checker.clone(), self.timer_seat())?;
 
         // A successor is made ready while the host is still down, so that it comes back on time.

@@ -5,7 +5,7 @@
 //! - *bulk cores*, one for each switch or host that moves much of the bulk;
 //! - *express cores*, for the threads that carry short calls: a busy one polls alone, and light ones take
 //!   turns by yielding. Nothing that works for long at a time runs here;
-//! - the *pool*, where every other thread sleeps until it has work.
+//! - the *pool*, where every other thread sleeps until it has work. Bulk threads are spread over it.
 
 mod load;
 mod nearness;
@@ -32,6 +32,9 @@ const BUSY_CALLS: f64 = 20_000.0;
 const POOL_EVERY: usize = 6;
 /// What one core of the pool is counted on to send, receive and compare.
 const POOL_GBPS_A_CORE: f64 = 8.0;
+
+/// What one core is counted on to compare.
+const CHECKER_GBPS_A_CORE: f64 = 16.0;
 
 /// A thread whose place matters. A lane's thread is known by its host or rack, and its number in the lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,12 +92,14 @@ pub fn waiting_of(lane: &[Seat]) -> Waiting {
 pub struct Placement {
     seats: BTreeMap<Thread, Seat>,
     pool: Seat,
+    checkers: Seat,
 }
 
 impl Placement {
     /// Every thread sleeps, wherever the kernel puts it.
     pub fn all_sleeping(cores: &[usize]) -> Self {
-        Self { seats: BTreeMap::new(), pool: Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps } }
+        let pool = Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps };
+        Self { seats: BTreeMap::new(), checkers: pool.clone(), pool }
     }
 
     /// Seats the threads of a run with this load. The busiest get the first of `cores`, but threads that poll keep
@@ -123,6 +128,10 @@ impl Placement {
             placement.give_core(&sharers);
         }
         placement.pool.cores.sort_unstable();
+        placement.checkers = placement.pool.clone();
+        if occupied.is_empty() {
+            placement.divide_pool(load);
+        }
         placement
     }
 
@@ -130,6 +139,19 @@ impl Placement {
         let core = self.pool.cores.pop().expect("some cores are always left to the pool");
         let waiting = if threads.len() == 1 { Waiting::Polls } else { Waiting::Yields };
         self.seats.extend(threads.iter().map(|&thread| (thread, Seat { cores: vec![core], waiting })));
+    }
+
+    /// Keeps the checkers to the pool's first cores, and each sleeping bulk thread to one of the rest. Left to choose, a
+    /// kernel may wake the few that are at work on the same core, with ten idle beside it.
+    fn divide_pool(&mut self, load: &Load) {
+        let wanted = 1 + (load.hosts_bulk_gbps() / 2.0 / CHECKER_GBPS_A_CORE) as usize;
+        let cores = self.checkers.cores.split_off(wanted.min(self.pool.cores.len().div_ceil(2)));
+        let mut unseated = load.bulk_movers();
+        unseated.retain(|(thread, _)| !self.seats.contains_key(thread));
+        for (sharers, core) in sharing::share(&unseated, cores.len()).into_iter().zip(cores) {
+            let seat = Seat { cores: vec![core], waiting: Waiting::Sleeps };
+            self.seats.extend(sharers.into_iter().map(|thread| (thread, seat.clone())));
+        }
     }
 
     /// The seat of this thread.
@@ -147,6 +169,11 @@ impl Placement {
         &self.pool
     }
 
+    /// The seat of the threads that compare long messages, for milliseconds at a time.
+    pub fn checkers(&self) -> &Seat {
+        &self.checkers
+    }
+
     /// How many busy threads had to go without a core of their own.
     pub fn crowded_threads(&self, load: &Load) -> usize {
         let busy =
@@ -157,7 +184,7 @@ impl Placement {
     /// One line for each core that threads poll on, and one for the pool.
     pub fn describe(&self) -> Vec<String> {
         let mut by_core = BTreeMap::<usize, Vec<Thread>>::new();
-        for (&thread, seat) in &self.seats {
+        for (&thread, seat) in self.seats.iter().filter(|(_, seat)| seat.waiting != Waiting::Sleeps) {
             by_core.entry(seat.cores[0]).or_default().push(thread);
         }
         let polled = by_core.iter().map(|(core, threads)| format!("core {core}: {threads:?}"));

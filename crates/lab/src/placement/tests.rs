@@ -53,7 +53,8 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             let cores = Vec::from_iter((0..count).map(|nth| 3 + 2 * nth));
             let placement = place(&workload, &cores);
             assert!(!placement.pool.cores.is_empty());
-            for (&thread, seat) in &placement.seats {
+            for (&thread, seat) in placement.seats.iter().filter(|(_, seat)| seat.waiting != Waiting::Sleeps)
+            {
                 assert!(cores.contains(&seat.cores[0]) && !placement.pool.cores.contains(&seat.cores[0]));
                 let is_bulk = matches!(thread, Thread::Bulk(..) | Thread::SwitchBulk(..));
                 assert!(!is_bulk || sharers(&placement, thread) == 1);
@@ -76,6 +77,17 @@ fn the_cores_of_the_larger_socket_come_first() {
     let distances = sockets
         .map(|from| sockets.map(|to| Duration::from_nanos(if from == to { 60 } else { 140 })).to_vec());
     assert_eq!(nearness::gather(&distances), [1, 2, 4, 0, 3]);
+}
+
+#[test]
+fn shard_senders_are_spread_over_the_pool_and_kept_apart_from_the_checkers() {
+    let placement = place(&built_in("incast"), &Vec::from_iter(0..32));
+    let sleepers = placement.seats.iter().filter(|(_, seat)| seat.waiting == Waiting::Sleeps);
+    assert_eq!(sleepers.clone().count(), 50);
+    for (&thread, Seat { cores, .. }) in sleepers {
+        assert!(placement.pool.cores.contains(&cores[0]) && !placement.checkers.cores.contains(&cores[0]));
+        assert!(sharers(&placement, thread) <= 50_usize.div_ceil(placement.pool.cores.len() - 1));
+    }
 }
 
 #[test]
