@@ -118,7 +118,10 @@ fn serve<M: Medium>(
         relay.run(&halt, doorbell)
     };
     thread::scope(|scope| {
-        let spawn = |((role, state), doorbell)| scope.spawn(move || relay(role, state, doorbell));
+        let spawn = |((role, state), doorbell)| {
+            let named = thread::Builder::new().name(format!("sw-{role:?}").to_lowercase());
+            named.spawn_scoped(scope, move || relay(role, state, doorbell)).expect("a thread can be started")
+        };
         let threads: Vec<_> = relays.into_iter().zip(&doorbells).map(spawn).collect();
         on_thread_start(Role::Monitor);
         let should_stop = || stop.load(Relaxed) || threads.iter().any(|thread| thread.is_finished());

@@ -18,9 +18,6 @@ const MAX_FLIGHTS: usize = 1 << 15;
 /// Not a power of two, or the start of every frame would compete for the same few cache lines.
 const FRAME_STRIDE: usize = MAX_FRAME_BYTES + 256;
 
-/// The longest that a packet which has left its last port waits for the rest of its batch.
-const HOLD_NS: u64 = 25_000;
-
 const TOUCHED_FRAMES: FlightId = 128;
 const TOUCHED_BYTES: usize = 4_096;
 
@@ -62,12 +59,14 @@ pub(super) struct Flights {
     /// The flights that have a run `gathering`.
     gathering: Vec<FlightId>,
     ready: VecDeque<Outgoing>,
+    /// The longest that a packet which has left its last port waits for the rest of its batch.
+    hold_ns: u64,
 }
 
 impl Flights {
-    pub(super) fn new() -> io::Result<Self> {
+    pub(super) fn new(hold_ns: u64) -> io::Result<Self> {
         let frames = MmapOptions::new().len(MAX_FLIGHTS * FRAME_STRIDE).no_reserve_swap().map_anon()?;
-        Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: VecDeque::new() })
+        Ok(Self { frames, flights: vec![], free: vec![], gathering: vec![], ready: VecDeque::new(), hold_ns })
     }
 
     /// Takes the page faults of the first frames now, so that a burst of short packets does not wait for them.
@@ -116,7 +115,7 @@ impl Flights {
             Some(Outgoing { run, .. }) if continues(run, &next) => run.packets.end += 1,
             _ => {
                 self.close_run(id, at_ns);
-                let outgoing = Outgoing { flight: id, run: next, due_ns: at_ns + HOLD_NS };
+                let outgoing = Outgoing { flight: id, run: next, due_ns: at_ns + self.hold_ns };
                 self.flights[usize::from(id)].gathering = Some(outgoing);
                 self.gathering.push(id);
             }

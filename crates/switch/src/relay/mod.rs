@@ -31,6 +31,10 @@ const BULK_STRIDE_NS: u64 = 4_000;
 /// The same for a sleeping one, which could not wake much more often.
 const SLEEPING_BULK_STRIDE_NS: u64 = 50_000;
 
+/// How long a batch's first packet waits for the rest. A full batch takes 55 us of a 10 Gbit/s link.
+const BULK_HOLD_NS: u64 = 60_000;
+const EXPRESS_HOLD_NS: u64 = 25_000;
+
 /// An express thread keeps its core for a packet that is due this soon. Getting it back would take longer.
 const IMMINENT_NS: u64 = 5_000;
 
@@ -68,7 +72,11 @@ impl<'a, M: Medium> Relay<'a, M> {
             waiting,
             tally: rack.panel.tally(role),
             medium,
-            flights: Flights::new()?,
+            flights: Flights::new(if matches!(role, Role::Bulk(_)) {
+                BULK_HOLD_NS
+            } else {
+                EXPRESS_HOLD_NS
+            })?,
             ingress: stage(stream),
             egress: stage(stream + 1),
             crossing: vec![],
