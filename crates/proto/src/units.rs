@@ -86,6 +86,10 @@ impl Rate {
         Self(self.0.max(other.0))
     }
 
+    pub(crate) fn min(self, other: Self) -> Self {
+        Self(self.0.min(other.0))
+    }
+
     pub(crate) fn bytes_in(self, span: Duration) -> usize {
         (self.0 * span.as_secs_f64()) as usize
     }

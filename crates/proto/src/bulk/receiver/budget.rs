@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::slack::Slack;
 use crate::config::Config;
 use crate::units::{Rate, Time};
 
@@ -81,6 +82,7 @@ pub(super) struct Budget {
     measuring: (Time, usize),
     /// The highest rate and the least base round trip that were ever measured.
     best: (Option<Rate>, Duration),
+    slack: Slack,
     /// Whether the latest plan found a message near its deadline, or likely to miss it.
     short_of_time: bool,
     /// This lane's part of the endpoint's link.
@@ -110,6 +112,7 @@ impl Budget {
             rates: [None; 8],
             measuring: (Time(0), 0),
             best: (None, Duration::MAX),
+            slack: Slack::default(),
             short_of_time: false,
             share: 1.0,
         }
@@ -133,7 +136,7 @@ impl Budget {
 
     /// The most for one grant: small enough that several are always under way.
     pub fn grant_bytes(&self) -> usize {
-        (self.bytes() / 4).clamp(self.packet_bytes, 63_000)
+        (self.bytes() / 4).clamp(self.packet_bytes, 64_000)
     }
 
     pub fn base_rtt(&self) -> Option<Duration> {
@@ -174,6 +177,7 @@ impl Budget {
 
     pub fn on_limited(&mut self) {
         self.round.limited = true;
+        self.slack.on_limited();
     }
 
     pub fn on_data(&mut self, bytes: usize, marked: bool) {
@@ -202,6 +206,7 @@ impl Budget {
             self.rates[0] = Some(rate);
             self.best = (Some(self.best.0.map_or(rate, |best| best.max(rate))), self.best.1.min(base));
             self.measuring = (now, 0);
+            self.slack.on_rate(rate, self.stated_rate.map(|link| link.times(self.share)));
         }
         if issued >= self.round.began {
             let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
@@ -275,7 +280,7 @@ impl Budget {
         // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
         let untried = self.stated_rate.is_none() && delay < base / 16;
         let more = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
-        let for_jitter = if base >= UNSTEADY_PATH { HEADROOM_BYTES } else { 0 };
+        let for_jitter = if base >= UNSTEADY_PATH { HEADROOM_BYTES } else { self.slack.bytes() };
         let headroom = ((HEADROOM_BYTES + for_jitter) as f64 * self.share) as usize;
         (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
     }

@@ -16,12 +16,16 @@ use crate::units::{Priority, Rate, Time};
 const MAX_OVERDRAFT_BYTES: usize = 96_000;
 /// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
 const NUDGE_PART: f64 = 0.125;
-const NUDGE_CYCLE: Duration = Duration::from_millis(250);
+/// Nor are there more than this in a second. Each costs the threads on its way as much as a third of a full batch.
+const MAX_NUDGES_A_SECOND: usize = 30_000;
+pub(super) const NUDGE_CYCLE: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
 const MIN_CYCLE_BYTES: usize = 24_000;
 const NUDGE_BURST_PACKETS: u32 = 16;
 /// What a knock counts for against that rate. Only one in a row can bring a chunk.
 const KNOCK_BYTES: usize = 512;
+/// Once the pacer holds nudges back, it saves up for a burst of them, which can share sends. But not for longer than this.
+const MAX_NUDGE_GATHERING: Duration = Duration::from_micros(500);
 /// With no scheduled data for this long, short calls may be filling the link.
 const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
@@ -152,16 +156,22 @@ impl Receiver {
 
     fn send_nudges(&mut self, now: Time, shared: &mut Shared) {
         while let Some(&key) = self.nudges.front() {
+            if now < self.nudges_resume_at {
+                self.paced_until = self.nudges_resume_at;
+                return;
+            }
             let needed =
                 Rate::of((self.messages.len() * shared.config.mtu).max(MIN_CYCLE_BYTES), NUDGE_CYCLE);
-            let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).max(needed));
+            let most = Rate::of(MAX_NUDGES_A_SECOND * shared.config.mtu, Duration::from_secs(1));
+            let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).min(most).max(needed));
             let packet = rate.time_for(shared.config.mtu);
             // Nudges that were charged while the rate seemed far lower must not hold up these.
             self.nudge_pacer.forgive_beyond(now + packet * (NUDGE_BURST_PACKETS + 1));
             let ready_at = self.nudge_pacer.ready_at(packet * NUDGE_BURST_PACKETS);
             if ready_at > now {
-                self.paced_until = ready_at;
-                return;
+                self.nudges_resume_at =
+                    ready_at + (packet * (NUDGE_BURST_PACKETS - 1)).min(MAX_NUDGE_GATHERING);
+                continue;
             }
             self.nudges.pop_front();
             // It may have been granted to in earnest while it was queued.

@@ -13,6 +13,7 @@ mod ledger;
 mod leeway;
 mod path;
 mod recovery;
+mod slack;
 mod storage;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -80,6 +81,7 @@ pub(super) struct Receiver {
     admission: Admission,
     grant_pacer: Pacer,
     nudge_pacer: Pacer,
+    nudges_resume_at: Time,
     /// When one of those pacers will let more go.
     paced_until: Time,
     timers: Timers<InboundKey>,
@@ -109,6 +111,7 @@ impl Receiver {
             admission: Admission::default(),
             grant_pacer: Pacer::default(),
             nudge_pacer: Pacer::default(),
+            nudges_resume_at: Time(0),
             paced_until: Time::NEVER,
             timers: Timers::default(),
         }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::delays::MAX_SILENCE;
+use super::grants::NUDGE_CYCLE;
 use super::inbound::Inbound;
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
@@ -87,6 +88,8 @@ impl Receiver {
             let sender_lives = path.is_some_and(|path| path.heard_at > message.progress_at);
             match message.strikes {
                 1..=PROMPT_RETRIES if sender_lives => self.nudges.push_front(key),
+                // It has been through the queue once, and found too many of its sender's nudges unanswered.
+                0 if now >= message.progress_at + NUDGE_CYCLE / 2 => self.nudges.push_front(key),
                 _ => self.nudges.push_back(key),
             }
         }
