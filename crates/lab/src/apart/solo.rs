@@ -103,6 +103,7 @@ impl Solo {
             warm: self.warm && clock.now_ns() == 0,
             network: Network::Real(self.addresses.clone()),
             secret: self.secret,
+            reserve_bytes: 0,
             express: vec![seat.clone()],
             bulk: vec![seat.clone()],
             issuer: seat.clone(),

@@ -53,6 +53,7 @@ impl Cluster {
                 network: Network::Racks(addresses.clone()),
                 secret,
                 busy_caller: load.is_busy_caller(host),
+                reserve_bytes: if placement.has_pollers() { load.reserve_bytes(host) } else { 0 },
                 express: placement.lane_seats(Thread::Express, host, load.host_express_threads(host)),
                 bulk: placement.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
                 issuer: placement.seat(Thread::Issuer(host)).clone(),

@@ -50,6 +50,8 @@ pub struct HostPlan {
     pub secret: [u8; 32],
     /// Whether it issues tens of thousands of calls a second.
     pub busy_caller: bool,
+    /// How much memory to keep ready for arriving messages.
+    pub reserve_bytes: usize,
     /// One for each thread that carries short calls.
     pub express: Vec<Seat>,
     /// One for each thread that carries long messages.

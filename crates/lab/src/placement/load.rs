@@ -22,6 +22,11 @@ const COSTLY_GBPS_A_SWITCH_THREAD: f64 = 1.0;
 const CORES_AN_EXPRESS_THREAD: usize = 8;
 const PEERS_AN_EXPRESS_THREAD: usize = 2;
 const MAX_EXPRESS_THREADS: usize = 4;
+const MAX_BULK_THREADS: usize = 4;
+/// A host that receives this much bulk in all has a reserve of memory.
+const BYTES_TO_RESERVE: u64 = 4_000_000;
+const RESERVE_BYTES_A_CORE: usize = 128 << 20;
+const MAX_RESERVE_BYTES: usize = 384 << 20;
 
 /// What passes through one host or switch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +53,8 @@ pub struct Load {
     issued: Vec<Traffic>,
     hosts: Vec<Traffic>,
     racks: Vec<Traffic>,
+    /// The part of each host's bulk bytes that it receives.
+    received_bytes: Vec<u64>,
     /// With whom each host has short calls.
     short_peers: Vec<BTreeSet<Host>>,
 }
@@ -59,6 +66,7 @@ impl Load {
         let (mut total, mut racks) = (Traffic::default(), vec![Traffic::default(); topology.racks as usize]);
         let mut hosts = vec![Traffic::default(); topology.hosts() as usize];
         let (mut issued, mut short_peers) = (hosts.clone(), vec![BTreeSet::new(); hosts.len()]);
+        let mut received_bytes = vec![0; hosts.len()];
         for row in &workload.trace {
             let bulk_bytes = if row.is_short() { 0 } else { row.request_bytes + row.response_bytes };
             let add = |traffic: &mut Traffic| {
@@ -69,6 +77,9 @@ impl Load {
             if row.is_short() {
                 short_peers[row.src.index()].insert(row.dst);
                 short_peers[row.dst.index()].insert(row.src);
+            } else {
+                received_bytes[row.dst.index()] += u64::from(row.request_bytes);
+                received_bytes[row.src.index()] += u64::from(row.response_bytes);
             }
             add(&mut total);
             add(&mut issued[row.src.index()]);
@@ -93,6 +104,7 @@ impl Load {
             issued,
             hosts,
             racks,
+            received_bytes,
             short_peers,
         }
     }
@@ -139,9 +151,26 @@ impl Load {
         wanted.max(1).next_multiple_of(self.host_bulk_threads(host))
     }
 
-    /// How many bulk threads this host should have.
+    /// How many bulk threads this host should have: twice as many if much of all bulk goes both to it and from it.
     pub fn host_bulk_threads(&self, host: usize) -> usize {
-        if self.is_busy(self.hosts.get(host)) { self.busy_lane_threads } else { 1 }
+        let Some(traffic) = self.hosts.get(host) else { return 1 };
+        let (received, sent) = (self.received_bytes[host], traffic.bulk_bytes - self.received_bytes[host]);
+        let is_much = |bytes: u64| bytes as f64 > BUSY_BULK_SHARE * self.total.bulk_bytes as f64;
+        let is_hub = is_much(traffic.bulk_bytes) && self.gbps(traffic) > BUSY_BULK_GBPS;
+        match is_hub && is_much(received.min(sent)) {
+            true => (2 * self.busy_lane_threads).min(MAX_BULK_THREADS.max(self.busy_lane_threads)),
+            false if is_hub || self.is_busy(Some(traffic)) => self.busy_lane_threads,
+            false => 1,
+        }
+    }
+
+    /// How much memory this host keeps ready for arriving messages. Those that get any share a fixed sum equally,
+    /// whatever the sizes of their messages.
+    pub fn reserve_bytes(&self, host: usize) -> usize {
+        let receives = |bytes: &u64| *bytes >= BYTES_TO_RESERVE;
+        let receivers = self.received_bytes.iter().filter(|bytes| receives(bytes)).count();
+        let share = || (self.cores * RESERVE_BYTES_A_CORE / receivers).min(MAX_RESERVE_BYTES);
+        if receives(&self.received_bytes[host]) { share() } else { 0 }
     }
 
     /// Whether this host issues so many calls that it may need more than one thread for them.

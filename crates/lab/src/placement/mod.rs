@@ -169,6 +169,11 @@ impl Placement {
         &self.pool
     }
 
+    /// Whether any thread polls, as in a run that is to be timed.
+    pub fn has_pollers(&self) -> bool {
+        self.seats.values().any(|seat| seat.waiting != Waiting::Sleeps)
+    }
+
     /// The seat of the threads that compare long messages, for milliseconds at a time.
     pub fn checkers(&self) -> &Seat {
         &self.checkers

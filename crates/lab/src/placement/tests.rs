@@ -91,6 +91,20 @@ fn shard_senders_are_spread_over_the_pool_and_kept_apart_from_the_checkers() {
 }
 
 #[test]
+fn a_host_that_sends_as_many_shards_as_it_receives_gets_two_bulk_threads_and_its_receivers_a_reserve() {
+    let mut workload = built_in("incast");
+    let one_way = Load::of(&workload, 32);
+    assert_eq!((one_way.host_bulk_threads(0), one_way.reserve_bytes(1)), (1, 0));
+    let shards = workload.trace.iter().filter(|row| !row.is_short());
+    let back: Vec<_> = shards.map(|row| Row { src: row.dst, dst: row.src, ..*row }).collect();
+    let receiver = back[0].dst.index();
+    workload.trace.extend(back);
+    let both_ways = Load::of(&workload, 32);
+    assert_eq!((both_ways.host_bulk_threads(0), both_ways.host_bulk_threads(receiver)), (2, 1));
+    assert!(both_ways.reserve_bytes(receiver) > 0);
+}
+
+#[test]
 fn nothing_polls_on_a_core_that_another_program_is_using() {
     let placement = Placement::new(&Vec::from_iter(0..32), &[3, 31], &Load::of(&built_in("steps"), 32));
     assert!(placement.pool.cores.contains(&3) && placement.pool.cores.contains(&31));

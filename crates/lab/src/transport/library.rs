@@ -13,9 +13,6 @@ use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
 use crate::{HostPlan, Seat, Server, Waiting};
 
-/// For a host whose bulk lane has cores of its own. It is the same whatever the trace's sizes.
-const RESERVE_BYTES: usize = 384 << 20;
-
 /// Lanebreak as it comes.
 pub type Lanebreak = Library<false>;
 /// The same engine with Homa's default settings: an imitation of Homa.
@@ -33,8 +30,8 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
             builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
         }
         // A killed host's successor does without, since it has to be back on time.
-        if plan.incarnation == 0 && waiting_of(&plan.bulk) == Waiting::Polls {
-            builder = builder.reserve_bytes(RESERVE_BYTES);
+        if plan.incarnation == 0 {
+            builder = builder.reserve_bytes(plan.reserve_bytes);
         }
         let builder = builder
             .keys(Key::from(plan.secret))
