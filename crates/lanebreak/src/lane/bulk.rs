@@ -18,6 +18,10 @@ use crate::{Lane, Stats};
 const BATCHES_PER_TURN: usize = 4;
 /// Timers wait while the socket has more, since what seems lost may be in it. But not for longer than this.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+/// A send of so many packets is part of a stream, whose next grants come in lumps. A lane that slept between them would
+/// answer late, and waking it costs whoever does so more than the grant.
+const STREAM_PACKETS: usize = 8;
+const STREAM_GAP: Duration = Duration::from_micros(400);
 
 pub(super) struct BulkLane {
     lanes: Arc<Lanes>,
@@ -122,14 +126,15 @@ impl BulkLane {
     /// Returns whether anything left.
     fn send(&mut self) -> bool {
         for sent in 0..BATCHES_PER_TURN {
-            let next = self
-                .blocked
-                .take()
-                .or_else(|| self.bulk.poll_transmit(self.lanes.clock.now(), &mut self.wire.buffer));
+            let now = self.lanes.clock.now();
+            let next = self.blocked.take().or_else(|| self.bulk.poll_transmit(now, &mut self.wire.buffer));
             let Some(transmit) = next else { return sent > 0 };
             if !self.wire.send(&transmit) {
                 self.blocked = Some(transmit);
                 return sent > 0;
+            }
+            if transmit.ecn_capable && transmit.packets() >= STREAM_PACKETS {
+                self.wire.expect_work_at(now + STREAM_GAP);
             }
         }
         true

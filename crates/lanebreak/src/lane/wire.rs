@@ -75,8 +75,13 @@ impl Wire {
     }
 
     pub fn worked(&mut self, now: Time) {
-        self.worked_at = now;
+        self.expect_work_at(now);
         self.changed(now);
+    }
+
+    /// The lane is not to sleep until a little after `at`.
+    pub fn expect_work_at(&mut self, at: Time) {
+        self.worked_at = self.worked_at.max(at);
     }
 
     /// The lane's numbers may have changed, though there is no reason to expect more work soon.

@@ -26,7 +26,7 @@ use crate::wire::bulk::Packet;
 use crate::wire::{Dropped, Transmit, kind};
 
 /// The link's time that a small burst takes: the most that a short call of ours then waits behind our own bulk.
-const BURST: Duration = Duration::from_micros(12);
+const BURST: Duration = Duration::from_micros(18);
 /// Small bursts cost every hop several times the work of full ones. So they are used only for this long after the
 /// express lane has had to share the link with bulk.
 const CONSIDERATE_FOR: Duration = Duration::from_millis(1);
@@ -164,7 +164,8 @@ impl Sender {
 
     pub fn write_data(&mut self, now: Time, buffer: &mut [u8], shared: &Shared) -> Option<Transmit> {
         let pace = self.pace(shared);
-        let transmit = self.answer_nudges(now, buffer).or_else(|| self.serve(now, pace, buffer))?;
+        let transmit =
+            self.answer_nudges(now, buffer).or_else(|| self.serve(now, shared.config.link, buffer))?;
         if let Some(rate) = pace {
             self.pacer.charge(now, transmit.wire_bytes(), rate);
         }
@@ -195,7 +196,7 @@ impl Sender {
         batch
     }
 
-    fn serve(&mut self, now: Time, pace: Option<Rate>, buffer: &mut [u8]) -> Option<Transmit> {
+    fn serve(&mut self, now: Time, link: Option<Rate>, buffer: &mut [u8]) -> Option<Transmit> {
         if self.pacer.ready_at(LEAD) > now {
             return None;
         }
@@ -206,7 +207,7 @@ impl Sender {
         let message = &mut self.messages[key];
         (message.passed_over_at, self.served_at) = (None, now);
         let burst = if now < self.considerate_until { BURST } else { LONG_BURST };
-        let limit_bytes = pace.map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(burst));
+        let limit_bytes = link.map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(burst));
         let transmit = message.write(now, &mut held, false, limit_bytes, buffer);
         self.serving = (!held.grant.chunks.is_empty()).then_some((key, held));
         self.settle(key);
