@@ -69,3 +69,7 @@ impl Capacity {
         self.samples.iter().map(|&(bytes, span)| Rate::of(bytes, span)).chain(stated).reduce(Rate::max)
     }
 }
+
+#[cfg(test)]
+#[path = "capacity_tests.rs"]
+mod tests;
