@@ -44,7 +44,7 @@ and overflows the host's queue. The window now follows the link's rate.
 **5291019, 5478328**: a sender that got a packet through now and then was never silent for half a second, and so kept the
 buffer that a healthy call needed. Once its message is a second old, 100 ms of silence is enough.
 
-**963530, 7023446, 7028805** still fail. Forgiving a silent path's nudges ever more slowly took 963530 from 1,844 nudges to
+**963530, 7023446, 7028805** still failed then ([and were mended later](copies-in-the-queue.md)). Forgiving a silent path's nudges ever more slowly took 963530 from 1,844 nudges to
 1,618, and was dropped. The nudges' least rate counts messages whose senders do not answer, and with jumbo frames it can
 be more than such an uplink carries. Leaving those out is the next thing to try.
 
@@ -53,3 +53,10 @@ be more than such an uplink carries. Leaving those out is the next thing to try.
 `overload` finished 10 to 30 of 50 in the lab, against 31 once the VM's memory had been touched. Faulting a buffer in
 with more threads was not built: in a trial two were no faster than one (125 to 161 ms for 64 MB), and four took 63 to 100.
 Small pages took 30 ms while the guest had some to spare, and then 100 to 150. Why short calls also wait at that moment is not known.
+
+## The long stalls of a starved run
+
+With a busy loop on every core, `chaos` reported stalls of 1,148 and 480 ms. In the second run I printed each long one with the outages around it. The longest
+was of a message whose sender had been killed 20 ms before its head arrived, and was back 5 ms before: the head had waited out the whole outage in a late switch.
+The receiver holds such an orphan until its deadline, and the checker, seeing two running hosts, counts it. That would also give the earlier 1.7 and 1.9 s, though those runs are
+gone. The checker was left as it is. The other long ones were 207 to 293 ms, nearly all just after an outage.

@@ -38,3 +38,12 @@ a caller would then set timers in the past and overstate the time left of the ca
   average against 2 ms under as much junk. None failed. A limit on hellos would keep sessions fast but shut newcomers out,
   and a replay passes any check of the key. It was not tried.
 - **Members are not protected from each other's greed**, only bounded.
+
+## Closed later
+
+- **The reset** is now as long as a hello, and callers pad their packets to that length, so it is still no longer than what provokes it.
+- **The copied hello** cannot take a live session any more. A server cannot tell a copy from a caller that has moved, except by time: the real hello is
+  answered within a round trip, and one that has moved keeps asking. Remembering the first sighting would cost memory for each session, so the hello
+  says, under its signature, how long the caller has been greeting. A first hello can still be outrun. Binding the session to its first frame instead was considered, and
+  only moves the race to that frame.
+- **The pool of short buffers** gives up one buffer in every 251 loans, while half of a size is free and it holds over 256 KiB.
