@@ -20,5 +20,4 @@ too busy for two runs to be compared.
 Cold, `fleet` was still at 5,092 µs, because welcomes went after everything else. They now count as answers: in `fleet-600` without
 bulk, that took 445 µs to 319, and `fleet` came down to 714.
 
-What is left is a step that waits behind its own host's wider one. Serving the newest step first would mend that here,
-but in the library a step's calls reach the lane a few at a time, and old calls could starve, so I did not build it.
+What was left was a step that waits behind its own host's wider one. [That came next](narrow-steps-first.md).

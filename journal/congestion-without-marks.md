@@ -28,6 +28,16 @@ a higher floor: 23,000 drops. It now also needs a delay a quarter over the goal:
 I also cut the tolerated delay on long paths to an eighth of a round trip. That was wrong: the simulator has no jitter,
 and on real machines it took an incast down to 0.12 Gbit/s. It was undone.
 
+## An unlucky start
+
+Later, 7 seeds of 16 dropped 38,000 to 136,000 packets, and the rest under 300. I suspected that a queue was again taken for
+distance. A log of the rounds showed the opposite: delays of 150 µs, budgets of 18 KB, and loss all the time. The port was
+full of chunks at a level that was never served.
+
+A wave's first grants overflow the port. A lane that lost all of its own heard nothing for 5 ms, took its level for starved, and
+climbed. That did starve the others, who followed. Now a message must be 15 ms old before its silence counts, and all 16 seeds
+drop under 300. Waiting 15 ms for every message did as well there, but `mixed` at a twentieth of its rate once had five errors with it.
+
 ## Still weak
 
 - A shared port at 100 Gbit/s is full before its delay counts, and drops 5%. A delay target scaled to the link, with a

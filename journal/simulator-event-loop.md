@@ -15,3 +15,13 @@ The first version kept near and far events in two binary heaps. It ran `fleet --
 busy machine with assertions on. A profile of `fleet-600` put 24% of the time in the heaps, more than
 anything else, so near events moved to a wheel with a slot for each nanosecond, which keeps the same order.
 The agenda then took 17% of the profile, which is less of a gain than I had hoped; `fleet-600 --warm` took 46 s.
+
+## Ten thousand hosts
+
+`fleet-10k` has a billion events, and on one core it was given up after 13 minutes. Huge pages for the heap took a fifth off
+`fleet-600` (40 s of CPU to 32), which was not enough. So above 512 hosts each rack now has an agenda of its own, and the racks
+run side by side for one cable's delay at a time. Smaller worlds are as they were, so every seed of the swarm still means the same.
+
+It adds an event for each packet that changes racks, and `fleet --warm` took 308 s of CPU where it had taken 281. But it ended
+in 96 s, on twelve busy cores. Its step P99s moved by under 0.3%, from ties that fall the other way. Waking the other cores for every
+microsecond made the tests eight times slower, so a stretch with few events runs on one.
