@@ -57,6 +57,17 @@ fn a_whole_conversation_replayed_at_any_time_runs_nothing_and_harms_nothing() {
     }
 }
 
+/// Rule S4.
+#[test]
+fn a_late_copy_of_a_hello_opens_no_second_session() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.inject(network.sent[0].clone(), network.now);
+    network.run(MS);
+    let server = &network.hosts[1].express;
+    assert_eq!((server.sessions(), server.counters().dropped_replayed), (1, 1));
+}
+
 /// Rule S6.
 #[test]
 fn a_forged_reset_ends_no_call() {
