@@ -66,6 +66,7 @@ pub(crate) struct Settings {
     pub reserve_bytes: usize,
     pub on_thread_start: Hook<Role>,
     pub on_stall: Hook<Stall>,
+    pub on_poll: Option<Hook<()>>,
     pub watch: Arc<Watch>,
 }
 
@@ -93,6 +94,7 @@ impl Builder {
             reserve_bytes: 0,
             on_thread_start: Arc::new(|_| ()),
             on_stall: Arc::new(|_| ()),
+            on_poll: None,
             watch: Arc::default(),
         };
         Self { settings, keys: None, mtu: None, link_gbps: None, routes: Routes::default() }
@@ -212,6 +214,15 @@ impl Builder {
     /// It runs in a lane, so it must be quick.
     pub fn on_stall(mut self, hook: impl Fn(Stall) + Send + Sync + 'static) -> Self {
         self.settings.on_stall = Arc::new(hook);
+        self
+    }
+
+    /// Runs `hook` on each express thread whenever it looks for work. It must be quick.
+    ///
+    /// [Deferred](Handler::deferred) handlers can be finished from here, say by polling a device's completion queue,
+    /// with no thread of their own. That needs a lane that never sleeps: see [`polling`](Self::polling).
+    pub fn on_poll(mut self, hook: impl Fn() + Send + Sync + 'static) -> Self {
+        self.settings.on_poll = Some(Arc::new(move |()| hook()));
         self
     }
 

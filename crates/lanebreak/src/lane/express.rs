@@ -115,6 +115,7 @@ impl ExpressLane {
     /// Returns the time just before the last read, so that being descheduled here makes nothing look overdue.
     fn listen(&mut self, shard: &ExpressShard, inbox: &mut Inbox, due: Option<Time>) -> Time {
         loop {
+            self.lanes.settings.on_poll.iter().for_each(|hook| hook(()));
             let now = self.lanes.clock.now();
             let is_idle = self.wire.socket.receive(inbox).unwrap_or(0) == 0;
             if self.wire.hellos.as_mut().is_some_and(|hellos| hellos.look(now, is_idle)) || !is_idle {
