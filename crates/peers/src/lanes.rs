@@ -38,16 +38,20 @@ pub struct Lanes([Vec<Handle>; 2]);
 
 impl Lanes {
     /// With as many threads for short calls as Lanebreak has.
-    pub fn start(plan: &HostPlan) -> io::Result<Self> {
-        let express = plan.express.iter().cloned().map(single_runtime).collect::<io::Result<_>>()?;
+    pub fn start(plan: &HostPlan, server: &Server) -> io::Result<Self> {
+        let express = plan
+            .express
+            .iter()
+            .map(|seat| single_runtime(seat.clone(), server))
+            .collect::<io::Result<_>>()?;
         Ok(Self([express, vec![bulk_runtime(plan)?]]))
     }
 
     /// For a transport whose calls cost so much that polling cannot help a busy caller. Such a host
     /// gets an ordinary Tokio runtime.
-    pub fn start_wide(plan: &HostPlan) -> io::Result<Self> {
+    pub fn start_wide(plan: &HostPlan, server: &Server) -> io::Result<Self> {
         if !plan.busy_caller {
-            return Self::start(plan);
+            return Self::start(plan, server);
         }
         Ok(Self([vec![wide_runtime(&plan.express, &plan.pool, BUSY_THREADS)?], vec![bulk_runtime(plan)?]]))
     }
@@ -75,7 +79,8 @@ impl Index<Lane> for Lanes {
     }
 }
 
-fn single_runtime(seat: Seat) -> io::Result<Handle> {
+fn single_runtime(seat: Seat, server: &Server) -> io::Result<Handle> {
+    let run_due = (seat.waiting != Waiting::Sleeps).then(|| server.take_over_timer()).flatten();
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name("express".into()).spawn(move || {
@@ -83,7 +88,7 @@ fn single_runtime(seat: Seat) -> io::Result<Handle> {
         if seat.waiting != Waiting::Sleeps {
             warm_heap();
         }
-        runtime.block_on(idle(seat.waiting));
+        runtime.block_on(idle(seat.waiting, run_due));
     })?;
     Ok(handle)
 }
@@ -94,8 +99,9 @@ fn warm_heap() {
 }
 
 /// Never ends. A task that is always ready makes its runtime poll the sockets, rather than sleep on them.
-async fn idle(waiting: Waiting) {
+async fn idle(waiting: Waiting, run_due: Option<impl Fn()>) {
     loop {
+        run_due.iter().for_each(|run_due| run_due());
         match waiting {
             Waiting::Polls => {}
             Waiting::Yields => thread::yield_now(),

@@ -67,7 +67,7 @@ impl Transport for Quic {
     type Call = Call;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        let lanes = Lanes::start(plan)?;
+        let lanes = Lanes::start(plan, server)?;
         let endpoints = Lane::ALL.into_iter().map(|lane| {
             let _in_runtime = lanes[lane].enter();
             let endpoint = bind(plan, lane)?;

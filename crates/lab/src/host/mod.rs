@@ -25,7 +25,7 @@ pub use server::Server;
 
 use crate::Network;
 use crate::ledger::{Ledger, Page, Stage};
-use crate::placement::{Seat, Waiting};
+use crate::placement::Seat;
 use crate::transport::Transport;
 use checker::Checker;
 use issuer::Issuer;
@@ -88,7 +88,7 @@ impl HostPlan {
         let page = &ledger.pages[self.host as usize];
         ledger.fault_in(page);
         let checker = Checker::start(ledger, self.checker.clone())?;
-        let server = Server::start(ledger, page, self.incarnation, checker.clone(), self.timer_seat())?;
+        let server = Server::start(ledger, page, self.incarnation, checker.clone(), &self.pool)?;
 
         // A successor is made ready while the host is still down, so that it comes back on time.
         page.status.prepared.raise(self.incarnation);
@@ -117,11 +117,6 @@ impl HostPlan {
             page.status.finished.raise(Stage::Stop);
             sleep_for_ever()
         })
-    }
-
-    /// Beside an express thread that yields, the timer runs as soon as it wakes. In the pool it may wait for bulk.
-    fn timer_seat(&self) -> &Seat {
-        self.express.iter().find(|seat| seat.waiting == Waiting::Yields).unwrap_or(&self.pool)
     }
 
     /// The hosts that this one calls.

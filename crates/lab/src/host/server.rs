@@ -18,7 +18,7 @@ pub struct Server {
     page: &'static Page,
     incarnation: u32,
     checker: Checker,
-    timer: Option<Timer>,
+    timer: Option<&'static Timer>,
 }
 
 impl Server {
@@ -38,13 +38,21 @@ impl Server {
         self.timer.is_none()
     }
 
+    /// For a transport with a thread that never sleeps. It must call what this gives between polls, which spares the
+    /// responses that have a service time a hand-over between threads.
+    pub fn take_over_timer(&self) -> Option<impl Fn() + Send + Sync + use<>> {
+        let timer = self.timer?;
+        timer.take_over();
+        Some(|| timer.run_due())
+    }
+
     /// Runs the handler for `row`, leaving out its service time, and returns the response.
     pub fn answer(&self, row: usize, request: Bytes) -> Bytes {
         self.record(row, request);
         self.ledger.payloads.response(row, &self.ledger.row(row))
     }
 
-    /// Runs the handler for `row`, and responds after its service time: from another thread, if it has one.
+    /// Runs the handler for `row`, and responds after its service time: perhaps from another thread.
     pub fn answer_in_time(&self, row: usize, request: Bytes, respond: impl FnOnce(Bytes) + Send + 'static) {
         let response = self.answer(row, request);
         match (&self.timer, self.ledger.row(row).service_ns) {

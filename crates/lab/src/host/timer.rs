@@ -1,70 +1,87 @@
-//! Service times. One sleeping thread holds back every response that is not yet due, so that handlers overlap
-//! and use no core meanwhile.
+//! Service times. Responses that are not yet due are held here, so that handlers overlap and use no core meanwhile.
+//!
+//! A transport that polls looks here between polls. For one that sleeps, a thread of the timer's own does.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU64, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
-
-use crossbeam_queue::SegQueue;
 
 use crate::Seat;
 use crate::clock::monotonic_ns;
 
 type Task = Box<dyn FnOnce() + Send>;
 
-#[derive(Default)]
-struct Inbox {
-    tasks: SegQueue<(u64, Task)>,
-    /// When the thread will next look, unless it is woken.
-    wakes_ns: AtomicU64,
-}
+const NEVER: u64 = u64::MAX;
 
 pub struct Timer {
-    inbox: Arc<Inbox>,
-    thread: Thread,
+    waiting: Mutex<Waiting>,
+    /// When the first task is due. Changed only under the lock.
+    next_ns: AtomicU64,
+    is_polled: AtomicBool,
+    thread: OnceLock<Thread>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// By when they are due, and then by arrival.
+    tasks: BTreeMap<(u64, u64), Task>,
+    arrivals: u64,
 }
 
 impl Timer {
-    pub fn start(seat: Seat) -> io::Result<Self> {
-        let inbox = Arc::<Inbox>::default();
-        let shared = Arc::clone(&inbox);
-        let thread = thread::Builder::new().name("service-timer".into()).spawn(move || {
+    pub fn start(seat: Seat) -> io::Result<&'static Self> {
+        let (waiting, is_polled, thread) = Default::default();
+        let timer: &Self = Box::leak(Box::new(Self { waiting, next_ns: NEVER.into(), is_polled, thread }));
+        let handle = thread::Builder::new().name("service-timer".into()).spawn(move || {
             seat.take();
-            run(&shared)
+            loop {
+                timer.run_due();
+                thread::park_timeout(Duration::from_nanos(
+                    timer.next_ns.load(SeqCst).saturating_sub(monotonic_ns()),
+                ));
+            }
         })?;
-        Ok(Self { inbox, thread: thread.thread().clone() })
+        timer.thread.get_or_init(|| handle.thread().clone());
+        Ok(timer)
     }
 
-    /// Runs `task` on the timer's thread, no sooner than `delay_ns` from now.
+    /// Leaves the thread asleep from now on. The caller must keep calling [`Self::run_due`].
+    pub fn take_over(&self) {
+        self.is_polled.store(true, SeqCst);
+    }
+
+    /// Runs `task` no sooner than `delay_ns` from now.
     pub fn after(&self, delay_ns: u64, task: impl FnOnce() + Send + 'static) {
-        let due_ns = monotonic_ns() + delay_ns;
-        self.inbox.tasks.push((due_ns, Box::new(task)));
-        fence(SeqCst);
-        if due_ns < self.inbox.wakes_ns.load(SeqCst) {
-            self.thread.unpark();
+        let (due_ns, mut waiting) = (monotonic_ns() + delay_ns, self.waiting());
+        waiting.arrivals += 1;
+        let key = (due_ns, waiting.arrivals);
+        waiting.tasks.insert(key, Box::new(task));
+        let is_first = due_ns < self.next_ns.fetch_min(due_ns, SeqCst);
+        drop(waiting);
+        if is_first && !self.is_polled.load(SeqCst) {
+            self.thread.wait().unpark();
         }
     }
-}
 
-fn run(inbox: &Inbox) -> ! {
-    let (mut waiting, mut arrivals) = (BTreeMap::<(u64, u64), Task>::new(), 0);
-    loop {
-        while let Some((due_ns, task)) = inbox.tasks.pop() {
-            arrivals += 1;
-            waiting.insert((due_ns, arrivals), task);
+    pub fn run_due(&self) {
+        while let Some(task) = self.take_due() {
+            task();
         }
-        while let Some(first) = waiting.first_entry().filter(|first| first.key().0 <= monotonic_ns()) {
-            first.remove()();
-        }
-        let next_ns = waiting.first_key_value().map_or(u64::MAX, |(&(due_ns, _), _)| due_ns);
-        inbox.wakes_ns.store(next_ns, SeqCst);
-        fence(SeqCst);
-        if inbox.tasks.is_empty() {
-            thread::park_timeout(Duration::from_nanos(next_ns.saturating_sub(monotonic_ns())));
-        }
+    }
+
+    fn take_due(&self) -> Option<Task> {
+        let is_due = |at_ns| at_ns != NEVER && at_ns <= monotonic_ns();
+        let mut waiting = is_due(self.next_ns.load(SeqCst)).then(|| self.waiting())?;
+        let task = waiting.tasks.first_entry().filter(|first| is_due(first.key().0))?.remove();
+        self.next_ns.store(waiting.tasks.first_key_value().map_or(NEVER, |(&(due_ns, _), _)| due_ns), SeqCst);
+        Some(task)
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Waiting> {
+        self.waiting.lock().expect("a panic ends the process")
     }
 }

@@ -33,6 +33,11 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
         if plan.incarnation == 0 {
             builder = builder.reserve_bytes(plan.reserve_bytes);
         }
+        if waiting_of(&plan.express) != Waiting::Sleeps
+            && let Some(run_due) = server.take_over_timer()
+        {
+            builder = builder.on_poll(run_due);
+        }
         let builder = builder
             .keys(Key::from(plan.secret))
             .threads(Lane::Express, plan.express.len())

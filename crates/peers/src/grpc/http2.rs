@@ -52,7 +52,7 @@ impl Transport for Grpc {
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
-        let lanes = Lanes::start_wide(plan)?;
+        let lanes = Lanes::start_wide(plan, server)?;
         for (lane, runtime) in lanes.all() {
             let _in_runtime = runtime.enter();
             let incoming = TcpIncoming::from(TcpSettings::PLAIN.listen(lane.at(plan.address()))?);

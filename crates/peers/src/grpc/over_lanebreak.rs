@@ -41,7 +41,7 @@ impl Transport for GrpcOverLanebreak {
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         let (for_tonic, for_lanebreak) = divide_express_seats(plan);
         let (lanes, mut builder) =
-            (Lanes::start_wide(&for_tonic)?, Lanebreak::builder(&for_lanebreak, server));
+            (Lanes::start_wide(&for_tonic, server)?, Lanebreak::builder(&for_lanebreak, server));
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
             builder = builder.handle(method(lane), lanebreak_grpc::Server::new(Handler(server)).handler());

@@ -108,7 +108,7 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
-        let lanes = Lanes::start(plan)?;
+        let lanes = Lanes::start(plan, server)?;
         for (lane, runtime) in lanes.all() {
             let _in_runtime = runtime.enter();
             tokio::spawn(serve(Self::settings(lane).listen(lane.at(plan.address()))?, server));
