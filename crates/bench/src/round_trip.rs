@@ -1,12 +1,11 @@
 //! One 100 B call at a time: polling, as the defaults run it, and under Tokio.
 
-use std::net::{SocketAddr, UdpSocket};
-use std::sync::{Arc, Mutex};
+use std::net::UdpSocket;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use lanebreak::{Bytes, Call, Endpoint};
+use lanebreak::Bytes;
 
 use crate::cores::{self, Seat};
 use crate::subject::{ECHO, Style, Subject};
@@ -32,7 +31,6 @@ pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> an
         ));
     };
     line("bare polling echo", &bare);
-    line("polling, called in the lane", &in_the_lane(remote, span)?);
     for (name, style, gap) in [
         ("polling", Style::PollingExpress, Duration::ZERO),
         ("default, back to back", Style::Sleeping, Duration::ZERO),
@@ -75,46 +73,6 @@ fn endpoint(remote: &Remote, span: Duration, style: Style, gap: Duration) -> any
     })
 }
 
-/// Makes the calls from the client's express thread itself, so that nothing is handed between threads.
-fn in_the_lane(remote: &Remote, span: Duration) -> anyhow::Result<Figures> {
-    let server = remote.show(Subject::Endpoint { style: Style::PollingExpress, threads: 1 })?;
-    let chain = Arc::new(Mutex::new(None::<Chain>));
-    let in_lane = chain.clone();
-    let advance = move || in_lane.lock().expect("nothing panics").iter_mut().for_each(Chain::advance);
-    let builder = Style::PollingExpress.builder(remote.keys.clone(), Seat::Near);
-    let client = builder.on_poll(advance).bind(remote.local())?;
-    let request = Bytes::from(pattern(CALL_BYTES));
-    let call = (Instant::now(), client.call(server, ECHO, request.clone()));
-    let first = Chain { client: client.clone(), server, request, call, times: Vec::new(), wrong: 0 };
-    measure(remote, || {
-        *chain.lock().expect("nothing panics") = Some(first);
-        thread::sleep(span);
-        let Chain { times, wrong, .. } =
-            chain.lock().expect("nothing panics").take().expect("it was put there");
-        ensure!(wrong == 0 && !times.is_empty(), "{wrong} responses were wrong, of {}", times.len());
-        Ok(times)
-    })
-}
-
-/// Calls, each of which starts when the last has ended.
-struct Chain {
-    client: Endpoint,
-    server: SocketAddr,
-    request: Bytes,
-    call: (Instant, Call),
-    times: Vec<Duration>,
-    wrong: usize,
-}
-
-impl Chain {
-    fn advance(&mut self) {
-        let Some(response) = self.call.1.try_result() else { return };
-        self.wrong += usize::from(response.ok().as_ref() != Some(&self.request));
-        self.times.push(self.call.0.elapsed());
-        self.call = (Instant::now(), self.client.call(self.server, ECHO, self.request.clone()));
-    }
-}
-
 fn time(
     remote: &Remote,
     span: Duration,
@@ -122,29 +80,18 @@ fn time(
     gap: Duration,
     mut call: impl FnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<Figures> {
-    measure(remote, || {
-        let (began, mut times) = (Instant::now(), Vec::new());
-        seat.take();
-        while times.is_empty() || began.elapsed() < span {
-            let sent = Instant::now();
-            call()?;
-            times.push(sent.elapsed());
-            if !gap.is_zero() {
-                thread::sleep(gap);
-            }
-        }
-        Seat::Anywhere.take();
-        Ok(times)
-    })
-}
-
-fn measure(
-    remote: &Remote,
-    times: impl FnOnce() -> anyhow::Result<Vec<Duration>>,
-) -> anyhow::Result<Figures> {
     let cpu_time = || anyhow::Ok(cores::cpu_time() + remote.status()?.cpu_time);
-    let (cpu_before, began) = (cpu_time()?, Instant::now());
-    let mut times = times()?;
+    let (cpu_before, began, mut times) = (cpu_time()?, Instant::now(), Vec::new());
+    seat.take();
+    while times.is_empty() || began.elapsed() < span {
+        let sent = Instant::now();
+        call()?;
+        times.push(sent.elapsed());
+        if !gap.is_zero() {
+            thread::sleep(gap);
+        }
+    }
+    Seat::Anywhere.take();
     let cores = (cpu_time()? - cpu_before).div_duration_f64(began.elapsed());
     times.sort_unstable();
     Ok(Figures { p50: times[times.len() / 2], p99: times[times.len() * 99 / 100], cores })
