@@ -189,7 +189,8 @@ impl Load {
 
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
-        self.switch_threads(self.gbps(&self.racks[rack]) / self.gbps_a_switch_thread, self.cores / 4)
+        let wanted = self.gbps(&self.racks[rack]) / self.gbps_a_switch_thread;
+        self.switch_threads(wanted.round(), self.cores / 4)
     }
 
     /// All racks together have `cores` for this lane.
