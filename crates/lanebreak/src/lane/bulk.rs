@@ -116,7 +116,11 @@ impl BulkLane {
 
     /// The bulk threads of one endpoint divide one budget and one link by how much each has to do.
     fn trade_loads(&mut self, shard: &BulkShard) {
-        shard.load.iter().zip(self.bulk.load().to_words()).for_each(|(word, own)| word.store(own, Relaxed));
+        // A store takes the cache line from the siblings, even if it changes nothing.
+        let words = shard.load.iter().zip(self.bulk.load().to_words());
+        words
+            .filter(|(word, own)| word.load(Relaxed) != *own)
+            .for_each(|(word, own)| word.store(own, Relaxed));
         let others = self.lanes.bulk.iter().filter(|other| !std::ptr::eq(*other, shard));
         let siblings =
             others.map(|other| Load::from_words(other.load.each_ref().map(|word| word.load(Relaxed))));

@@ -6,7 +6,6 @@
 
 use std::iter::Sum;
 
-use super::plan::Rank;
 use crate::MAX_MESSAGE_BYTES;
 
 /// However little a lane has to do, it may use this part of the link.
@@ -29,7 +28,7 @@ pub(super) struct Demand {
     pub bytes: u64,
     /// The same, or more when deadlines are near: see [`Plan::pressure`](super::plan::Plan::pressure).
     pressure: u64,
-    /// What is left of the message that it serves first, or less if that is urgent. Zero if there is none.
+    /// The size of the message that it serves first, or less if that is urgent. Zero if there is none.
     leading_bytes: u64,
 }
 
@@ -42,9 +41,19 @@ impl Demand {
         }
     }
 
-    /// The same, with the rank of the message that the lane serves first.
-    pub fn led_by(self, rank: Option<Rank>) -> Self {
-        Self { leading_bytes: rank.map_or(0, |rank| rank.bytes().clamp(1, MAX_MESSAGE_BYTES) as u64), ..self }
+    /// The same, with the bytes that the message which the lane serves first counts for.
+    pub fn led_by(self, bytes: Option<usize>) -> Self {
+        Self { leading_bytes: bytes.map_or(0, |bytes| bytes.clamp(1, MAX_MESSAGE_BYTES) as u64), ..self }
+    }
+
+    /// The demand of two lanes together, which is led by the better of their leaders.
+    fn and(self, other: Self) -> Self {
+        let leaders = [self.leading_bytes, other.leading_bytes].into_iter().filter(|&bytes| bytes > 0);
+        Self {
+            bytes: self.bytes + other.bytes,
+            pressure: self.pressure + other.pressure,
+            leading_bytes: leaders.min().unwrap_or(0),
+        }
     }
 
     /// Whether its first message ranks far ahead of theirs, and theirs have time to wait for it (rule A1).
@@ -106,9 +115,10 @@ impl Load {
 
 impl Sum for Load {
     fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
-        let add = |sum: [u64; Self::WORDS], words: [u64; Self::WORDS]| {
-            std::array::from_fn(|at| sum[at] + words[at])
-        };
-        Self::from_words(loads.map(Self::to_words).fold([0; Self::WORDS], add))
+        loads.fold(Self::default(), |sum, load| Self {
+            inbound: sum.inbound.and(load.inbound),
+            outbound: sum.outbound.and(load.outbound),
+            received_bytes: sum.received_bytes + load.received_bytes,
+        })
     }
 }

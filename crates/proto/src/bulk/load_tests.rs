@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use super::load::Demand;
-use super::plan::{Claim, Plan, Urgency};
+use super::load::{Demand, Load};
+use super::plan::{Claim, Plan};
 use crate::units::{Rate, Time};
 
 /// The demand of a lane with one message, on a link of 125 MB a second.
@@ -30,7 +30,15 @@ fn a_message_that_cannot_make_its_deadline_does_not_take_the_link() {
 /// Rule B4.
 #[test]
 fn a_lane_with_a_short_message_gets_the_link_from_one_with_a_long_backlog() {
-    let lane = |bytes| Demand::new(bytes, 0).led_by(Some(Urgency::Relaxed.rank(bytes, Time::NEVER)));
+    let lane = |bytes| Demand::new(bytes, 0).led_by(Some(bytes));
     let (short, long) = (lane(300_000), lane(16_000_000));
     assert!(short.share(long) > 0.8 && long.share(short) < 0.2);
+}
+
+/// Rule B4.
+#[test]
+fn four_lanes_that_are_alike_get_a_quarter_each() {
+    let inbound = Demand::new(48_000_000, 0).led_by(Some(16_000_000));
+    let others: Load = [Load { inbound, ..Load::default() }; 3].into_iter().sum();
+    assert!((inbound.share(others.inbound) - 0.25).abs() < 0.001);
 }

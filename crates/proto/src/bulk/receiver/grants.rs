@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::inbound::{Ask, Inbound};
+use super::inbound::{Ask, Inbound, SHARD_BYTES};
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
 
@@ -31,9 +31,8 @@ const SHUT_AFTER: Duration = Duration::from_millis(10);
 /// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
 const TRY_SHUT_EVERY: Duration = Duration::from_millis(4);
 
-/// So many senders are a crowd, if their messages are this long.
+/// So many senders are a crowd, if their messages are shards.
 const CROWD: usize = 8;
-const SHARD_BYTES: usize = 2_000_000;
 
 impl Receiver {
     pub fn grant(&mut self, now: Time, shared: &mut Shared) {

@@ -16,6 +16,8 @@ pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(56);
 /// The level goes by length, not by rank, so that it never changes under packets that are already queued. Nor do
 /// loss or urgency raise it: a receiver that rose above a queue would no longer feel it, and would starve it.
 const CUTOFFS_BYTES: [usize; 3] = [200_000, 1_000_000, 5_000_000];
+/// From this length on, it hardly matters which of several like messages is first.
+pub(super) const SHARD_BYTES: usize = 2_000_000;
 
 pub(super) struct Inbound {
     pub identity: Identity,
@@ -80,6 +82,13 @@ impl Inbound {
             true => Rank::first(self.identity.began),
             false => self.urgency.rank(self.remaining_bytes(), self.identity.deadline),
         }
+    }
+
+    /// What it counts for against another lane's first message. A shard gains nothing there by nearing its end, or
+    /// lanes with like shards would take the link in turns, and one thread would have to fill it.
+    pub fn bytes_among_lanes(&self) -> usize {
+        let length = self.identity.layout.length;
+        if length >= SHARD_BYTES && self.urgency == Urgency::Relaxed { length } else { self.rank().bytes() }
     }
 
     /// Whether its sender is neither silent nor busy.

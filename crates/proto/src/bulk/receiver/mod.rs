@@ -339,7 +339,8 @@ impl Receiver {
     }
 
     pub fn demand(&self) -> Demand {
-        Demand::new(self.total.remaining_bytes, self.pressure).led_by(self.leader().map(Inbound::rank))
+        Demand::new(self.total.remaining_bytes, self.pressure)
+            .led_by(self.leader().map(Inbound::bytes_among_lanes))
     }
 
     fn leader(&self) -> Option<&Inbound> {
