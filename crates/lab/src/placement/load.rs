@@ -215,18 +215,6 @@ impl Load {
         threads
     }
 
-    /// The bulk threads of all hosts that have long messages, with their bytes, busiest first.
-    pub(super) fn bulk_movers(&self) -> Vec<(Thread, u64)> {
-        let mut threads = Vec::new();
-        for (host, traffic) in self.hosts.iter().enumerate().filter(|(_, host)| host.bulk_bytes > 0) {
-            let count = self.host_bulk_threads(host);
-            threads
-                .extend((0..count).map(|nth| (Thread::Bulk(host, nth), traffic.bulk_bytes / count as u64)));
-        }
-        threads.sort_by_key(|&(_, bytes)| Reverse(bytes));
-        threads
-    }
-
     /// The threads that some short call waits for, with the calls that pass through each, busiest first.
     pub(super) fn express_threads(&self) -> Vec<(Thread, u64)> {
         let mut threads = Vec::new();

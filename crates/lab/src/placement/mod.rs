@@ -5,7 +5,7 @@
 //! - *bulk cores*, one for each switch or host that moves much of the bulk;
 //! - *express cores*, for the threads that carry short calls: a busy one polls alone, and light ones take
 //!   turns by yielding. Nothing that works for long at a time runs here;
-//! - the *pool*, where every other thread sleeps until it has work. Bulk threads are spread over it.
+//! - the *pool*, where every other thread sleeps until it has work. Bulk threads and checkers each keep to a part.
 
 mod load;
 mod nearness;
@@ -92,14 +92,16 @@ pub fn waiting_of(lane: &[Seat]) -> Waiting {
 pub struct Placement {
     seats: BTreeMap<Thread, Seat>,
     pool: Seat,
+    /// The pool's two parts: for the checkers, and for bulk threads.
     checkers: Seat,
+    movers: Seat,
 }
 
 impl Placement {
     /// Every thread sleeps, wherever the kernel puts it.
     pub fn all_sleeping(cores: &[usize]) -> Self {
         let pool = Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps };
-        Self { seats: BTreeMap::new(), checkers: pool.clone(), pool }
+        Self { seats: BTreeMap::new(), checkers: pool.clone(), movers: pool.clone(), pool }
     }
 
     /// Seats the threads of a run with this load. The busiest get the first of `cores`, but threads that poll keep
@@ -128,10 +130,7 @@ impl Placement {
             placement.give_core(&sharers);
         }
         placement.pool.cores.sort_unstable();
-        placement.checkers = placement.pool.clone();
-        if occupied.is_empty() {
-            placement.divide_pool(load);
-        }
+        placement.divide_pool(load);
         placement
     }
 
@@ -141,22 +140,22 @@ impl Placement {
         self.seats.extend(threads.iter().map(|&thread| (thread, Seat { cores: vec![core], waiting })));
     }
 
-    /// Keeps the checkers to the pool's first cores, and each sleeping bulk thread to one of the rest. Left to choose, a
-    /// kernel may wake the few that are at work on the same core, with ten idle beside it.
+    /// Keeps checkers and bulk threads apart. Left to choose, a kernel may wake a checker on the core of a sender, which
+    /// then loses milliseconds with ten cores idle beside it.
     fn divide_pool(&mut self, load: &Load) {
         let wanted = 1 + (load.hosts_bulk_gbps() / 2.0 / CHECKER_GBPS_A_CORE) as usize;
-        let cores = self.checkers.cores.split_off(wanted.min(self.pool.cores.len().div_ceil(2)));
-        let mut unseated = load.bulk_movers();
-        unseated.retain(|(thread, _)| !self.seats.contains_key(thread));
-        for (sharers, core) in sharing::share(&unseated, cores.len()).into_iter().zip(cores) {
-            let seat = Seat { cores: vec![core], waiting: Waiting::Sleeps };
-            self.seats.extend(sharers.into_iter().map(|thread| (thread, seat.clone())));
-        }
+        let cores = &self.pool.cores;
+        let at = wanted.min(cores.len() / 2);
+        (self.checkers.cores, self.movers.cores) = (cores[..at.max(1)].to_vec(), cores[at..].to_vec());
     }
 
     /// The seat of this thread.
     pub fn seat(&self, thread: Thread) -> &Seat {
-        self.seats.get(&thread).unwrap_or(&self.pool)
+        self.seats.get(&thread).unwrap_or(if matches!(thread, Thread::Bulk(..)) {
+            &self.movers
+        } else {
+            &self.pool
+        })
     }
 
     /// The seats of the `count` threads in one lane of one host or switch.
@@ -171,7 +170,7 @@ impl Placement {
 
     /// Whether any thread polls, as in a run that is to be timed.
     pub fn has_pollers(&self) -> bool {
-        self.seats.values().any(|seat| seat.waiting != Waiting::Sleeps)
+        !self.seats.is_empty()
     }
 
     /// The seat of the threads that compare long messages, for milliseconds at a time.
@@ -189,7 +188,7 @@ impl Placement {
     /// One line for each core that threads poll on, and one for the pool.
     pub fn describe(&self) -> Vec<String> {
         let mut by_core = BTreeMap::<usize, Vec<Thread>>::new();
-        for (&thread, seat) in self.seats.iter().filter(|(_, seat)| seat.waiting != Waiting::Sleeps) {
+        for (&thread, seat) in &self.seats {
             by_core.entry(seat.cores[0]).or_default().push(thread);
         }
         let polled = by_core.iter().map(|(core, threads)| format!("core {core}: {threads:?}"));

@@ -53,8 +53,7 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             let cores = Vec::from_iter((0..count).map(|nth| 3 + 2 * nth));
             let placement = place(&workload, &cores);
             assert!(!placement.pool.cores.is_empty());
-            for (&thread, seat) in placement.seats.iter().filter(|(_, seat)| seat.waiting != Waiting::Sleeps)
-            {
+            for (&thread, seat) in &placement.seats {
                 assert!(cores.contains(&seat.cores[0]) && !placement.pool.cores.contains(&seat.cores[0]));
                 let is_bulk = matches!(thread, Thread::Bulk(..) | Thread::SwitchBulk(..));
                 assert!(!is_bulk || sharers(&placement, thread) == 1);
@@ -80,14 +79,10 @@ fn the_cores_of_the_larger_socket_come_first() {
 }
 
 #[test]
-fn shard_senders_are_spread_over_the_pool_and_kept_apart_from_the_checkers() {
+fn shard_senders_and_checkers_sleep_in_different_parts_of_the_pool() {
     let placement = place(&built_in("incast"), &Vec::from_iter(0..32));
-    let sleepers = placement.seats.iter().filter(|(_, seat)| seat.waiting == Waiting::Sleeps);
-    assert_eq!(sleepers.clone().count(), 50);
-    for (&thread, Seat { cores, .. }) in sleepers {
-        assert!(placement.pool.cores.contains(&cores[0]) && !placement.checkers.cores.contains(&cores[0]));
-        assert!(sharers(&placement, thread) <= 50_usize.div_ceil(placement.pool.cores.len() - 1));
-    }
+    let parts = [placement.checkers(), placement.seat(Thread::Bulk(2, 0))].map(|seat| seat.cores.clone());
+    assert!(parts.iter().all(|part| !part.is_empty()) && parts.concat() == placement.pool.cores);
 }
 
 #[test]
