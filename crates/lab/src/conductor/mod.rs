@@ -86,10 +86,11 @@ fn conduct(
     if options.sleeping_hosts {
         load.leave_out_hosts();
     }
-    let placement = if machine.can_poll() {
-        Placement::new(&nearest_first(cores), machine.occupied_cores(), &load)
+    let (placement, vigil) = if machine.can_poll() {
+        let (cores, vigil) = nearest_first(cores);
+        (Placement::new(&cores, machine.occupied_cores(), &load), Some(vigil))
     } else {
-        Placement::all_sleeping(cores)
+        (Placement::all_sleeping(cores), None)
     };
     let mut warnings = machine_warnings(workload, machine, placement.crowded_threads(&load));
     let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
@@ -98,7 +99,7 @@ fn conduct(
     lay_out_children_alike();
 
     let mut cluster = Cluster::new(workload, options, &load, &placement)?;
-    let events = session::run(workload, &mut cluster, interrupt)?;
+    let events = session::run(workload, &mut cluster, vigil, interrupt)?;
     let mut history = history::gather(workload, cluster, events);
 
     history.counters.bare_echo_us = bare_echo.map(|echo| echo.as_secs_f64() * 1e6);

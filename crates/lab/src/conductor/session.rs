@@ -16,6 +16,7 @@ use super::faults::Faults;
 use super::switches::Switch;
 use crate::clock::{TraceClock, monotonic_ns};
 use crate::ledger::{HUNG_AFTER_NS, Stage};
+use crate::placement::Vigil;
 
 /// How often the lab looks at its processes, and at the short requests that they have copied out.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -34,13 +35,19 @@ struct Session<'a> {
 }
 
 /// Starts the hosts, plays the trace, and returns the faults as they happened.
-pub fn run(workload: &Workload, cluster: &mut Cluster, interrupt: &AtomicBool) -> anyhow::Result<Vec<Event>> {
+pub fn run(
+    workload: &Workload,
+    cluster: &mut Cluster,
+    vigil: Option<Vigil>,
+    interrupt: &AtomicBool,
+) -> anyhow::Result<Vec<Event>> {
     let style = ProgressStyle::with_template("{msg:9} {bar:40} {percent:>3}%")?;
     let bar =
         ProgressBar::new(workload.span_ns().max(1)).with_style(style).with_finish(ProgressFinish::AndClear);
     let ledger = cluster.ledger;
     let mut session = Session { cluster, interrupt, bar };
     session.start()?;
+    drop(vigil);
     thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || {

@@ -19,7 +19,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 pub use load::Load;
-pub use nearness::nearest_first;
+pub use nearness::{Vigil, nearest_first};
 
 /// Beyond this many on each core, yielding threads wait longer for a turn than sleeping ones take to wake.
 const THREADS_A_CORE: usize = 12;

@@ -3,8 +3,9 @@
 //! A packet on loopback is a handful of cache lines that move between cores, and a move between sockets or chiplets
 //! costs over twice as much. A VM does not show where its cores lie, so this measures it.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,22 +19,37 @@ const TRIPS: usize = 16;
 /// An idle machine needs a small part of this. On a busy one, nearness hardly matters.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// Keeps every core awake, with a thread that yields to any other, until it is dropped. A hypervisor moves a core
+/// that sleeps, and what was measured would not last until the run's own threads were polling.
+pub struct Vigil(Arc<Survey>);
+
+impl Drop for Vigil {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, Release);
+    }
+}
+
 /// The cores, in an order in which each is as near as can be to all before it.
-pub fn nearest_first(cores: &[usize]) -> Vec<usize> {
-    let (cells, turn) = (cores.iter().map(|_| CachePadded::default()).collect(), AtomicUsize::new(0));
-    let survey = &Survey { cells, turn, deadline: Instant::now() + PATIENCE };
-    let distances: Option<Vec<_>> = thread::scope(|scope| {
-        let threads: Vec<_> = (cores.iter().enumerate())
-            .map(|(own, &core)| {
-                scope.spawn(move || {
-                    Seat { cores: vec![core], waiting: Waiting::Polls }.take();
-                    survey.take_part(own)
-                })
-            })
-            .collect();
-        threads.into_iter().map(|thread| thread.join().expect("measuring does not panic")).collect()
-    });
-    distances.map_or(cores.to_vec(), |distances| gather(&distances).into_iter().map(|at| cores[at]).collect())
+pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, Vigil) {
+    let (cells, (turn, is_over)) =
+        (cores.iter().map(|_| CachePadded::default()).collect(), Default::default());
+    let survey = Arc::new(Survey { cells, turn, is_over, deadline: Instant::now() + PATIENCE });
+    let start = |(own, &core)| {
+        let (survey, (tell, told)) = (survey.clone(), mpsc::channel());
+        thread::spawn(move || {
+            Seat { cores: vec![core], waiting: Waiting::Polls }.take();
+            let _ = tell.send(survey.take_part(own));
+            while !survey.is_over.load(Acquire) {
+                thread::yield_now();
+            }
+        });
+        told
+    };
+    let answers: Vec<_> = cores.iter().enumerate().map(start).collect();
+    let distances: Option<Vec<_>> = answers.iter().map(|told| told.recv().ok()?).collect();
+    let order = distances
+        .map_or(cores.to_vec(), |distances| gather(&distances).into_iter().map(|at| cores[at]).collect());
+    (order, Vigil(survey))
 }
 
 /// Begins with the most central, and adds the one that is nearest to those chosen.
@@ -53,6 +69,7 @@ pub(super) fn gather(distances: &[Vec<Duration>]) -> Vec<usize> {
 struct Survey {
     cells: Vec<CachePadded<AtomicUsize>>,
     turn: AtomicUsize,
+    is_over: AtomicBool,
     deadline: Instant,
 }
 
