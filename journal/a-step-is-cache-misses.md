@@ -1,5 +1,7 @@
 # A step is its caller's cache misses
 
+The diagnosis here was half wrong: see [following a step](following-a-step.md).
+
 ## The problem
 
 With two lanes and priorities, a step did not notice the incast at all: its P99 was 555 us in the flood and 554 us without. So what was left was the step itself.

@@ -50,7 +50,7 @@ binary differ by about 20%, so only the larger differences mean anything.
 | Choice | Options, with what was measured | Taken |
 |---|---|---|
 | Express threads | quiet step P50: 1 thread 224 us; 2 threads 141 to 181; 3 threads 156; 4 threads 144 | 2 |
-| Which thread gets a packet | by source: step P50 173 quiet, 211 flood. By both addresses: 141 to 164, and 151 to 186 | both addresses: by source, a whole fan-out lands on one thread |
+| Which thread gets a packet | by source: step P50 173 quiet, 211 flood. By both addresses: 141 to 164, and 151 to 186 | both addresses: by source, a whole fan-out lands on one thread. (We left that to the kernel, which [did not do it](following-a-step.md).) |
 | Kernel timestamps | 2 KB across racks, quiet P50: 28 to 34 us with, 39 without. No difference at 100 B | with |
 | Longest wait for the rest of a batch | 0 us: 113 k sends, 2 KB P50 42 us. 25 us: 84 to 91 k, 28 to 34 us. 60 us: 77 k, 34 us | 25 us: most of the gain, at under half of a full batch's time on a 10 Gbit/s link |
 | How often a bulk thread looks at a busy port | every turn, or every 4 us: no difference beyond the noise | 4 us, which leaves the lock free |
