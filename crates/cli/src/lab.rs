@@ -19,7 +19,7 @@ pub struct Arguments {
     #[arg(long)]
     tun: bool,
     /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more
-    /// [default: one for each 10 Gbit/s of the link, up to 3]
+    /// [default: one for each 12.5 Gbit/s of the link, up to 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
     lane_threads: Option<u8>,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll
@@ -51,9 +51,9 @@ impl Arguments {
     }
 }
 
-/// As a service would choose: one thread receives 10 to 20 Gbit/s, and peers do not fall evenly on the threads.
+/// As a service would choose: one thread receives at least half of a 25 Gbit/s link.
 fn lane_threads_for(link_gbps: f64) -> usize {
-    ((link_gbps / 10.0).ceil() as usize).clamp(1, 3)
+    ((link_gbps / 12.5).ceil() as usize).clamp(1, 3)
 }
 
 impl ScenarioArguments {

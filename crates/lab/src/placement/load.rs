@@ -190,7 +190,8 @@ impl Load {
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
         let wanted = self.gbps(&self.racks[rack]) / self.gbps_a_switch_thread;
-        self.switch_threads(wanted.round(), self.cores / 4)
+        // Waves make the peak far higher than the mean, so the second thread comes early.
+        self.switch_threads(wanted.max(wanted.round().min(1.0)), self.cores / 4)
     }
 
     /// All racks together have `cores` for this lane.
