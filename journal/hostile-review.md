@@ -47,3 +47,6 @@ a caller would then set timers in the past and overstate the time left of the ca
   says, under its signature, how long the caller has been greeting. A first hello can still be outrun. Binding the session to its first frame instead was considered, and
   only moves the race to that frame.
 - **The pool of short buffers** gives up one buffer in every 251 loans, while half of a size is free and it holds over 256 KiB.
+
+With those hellos no longer held back, the fuzzer ended an honest call after 23,000 inputs. I had thought only of a copy sent to the same server. Any other member
+also answers one, with a new session, which looks like a restart. So a caller now gives the real server 10 ms to vouch, and a true restart is noticed that much later.

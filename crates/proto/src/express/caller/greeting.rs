@@ -21,6 +21,10 @@ use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 /// The wait for a welcome when the round trip is not known.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
 
+/// Any member answers a copy of a hello with a new session. So that is believed only once the real server has had this
+/// long, or the first wait if that is longer, to vouch for the old one (rule S6).
+const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
+
 /// Ties a welcome to its hello.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Nonce(pub [u8; 16]);
@@ -108,7 +112,8 @@ impl<T> Caller<T> {
         let nonce = Nonce(welcome.preamble.nonce);
         let address = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
         let peer = self.peers.get_mut(&address).ok_or(Dropped::Stray)?;
-        let &Greeting { key, previous, .. } = peer.greeting.as_deref().ok_or(Dropped::Stray)?;
+        let greeting = peer.greeting.as_deref_mut().ok_or(Dropped::Stray)?;
+        let Greeting { key, previous, began, first_wait, .. } = *greeting;
         let credential =
             shared.keys.find(key).filter(|credential| credential.verify(welcome.as_bytes(), trailer));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
@@ -116,6 +121,11 @@ impl<T> Caller<T> {
         welcome.terms.validate()?;
         if previous != Some(id) && (id.0 == 0 || self.sessions.contains_key(&id)) {
             return Err(Dropped::Malformed);
+        }
+        let believed_at = began + TIME_TO_VOUCH.max(first_wait);
+        if previous.is_some_and(|previous| previous != id) && now < believed_at {
+            self.timers.set(Timer::Greeting(nonce), &mut greeting.due, believed_at);
+            return Ok(());
         }
         peer.greeting = None;
         self.greetings.remove(&nonce);
