@@ -30,6 +30,9 @@ const BURST: Duration = Duration::from_micros(18);
 /// Small bursts cost every hop several times the work of full ones. So they are used only for this long after the
 /// express lane has had to share the link with bulk.
 const CONSIDERATE_FOR: Duration = Duration::from_millis(1);
+/// Or that long for each so many of its bytes, up to a limit. Steps are many bytes at once with long gaps between.
+const CONSIDERATE_BYTES: usize = 2_048;
+const MAX_CONSIDERATE_FOR: Duration = Duration::from_millis(20);
 /// Otherwise a burst is a full batch, unless the link is so slow that it would take longer than this.
 const LONG_BURST: Duration = Duration::from_micros(55);
 /// The next burst is made this long before the link needs it.
@@ -218,7 +221,9 @@ impl Sender {
     pub fn yield_link(&mut self, now: Time, wire_bytes: usize, shared: &Shared) {
         let is_sending = self.has_work() || now < self.served_at + LONG_BURST * 4;
         if let Some(rate) = self.pace(shared).filter(|_| wire_bytes > 0 && is_sending) {
-            self.considerate_until = now + CONSIDERATE_FOR;
+            let earned = CONSIDERATE_FOR.mul_f64(wire_bytes as f64 / CONSIDERATE_BYTES as f64);
+            self.considerate_until = (self.considerate_until.max(now) + earned)
+                .clamp(now + CONSIDERATE_FOR, now + MAX_CONSIDERATE_FOR);
             let burst = BURST.max(rate.time_for(shared.config.mtu));
             self.pacer.charge(now, wire_bytes, rate);
             self.pacer.forgive_beyond(self.served_at + burst * MAX_YIELD_BURSTS);
