@@ -11,9 +11,8 @@ use memmap2::MmapMut;
 use super::link::{Link, Pending};
 use super::message::hash;
 use super::store::allocate;
-use super::{Draft, folder};
+use super::{Draft, PAGE_BYTES, folder};
 
-const PAGE_BYTES: usize = 4_096;
 const HAS_DRAFT: &str = "a destination is finished once, and has a draft until then";
 
 pub(super) trait Destination {

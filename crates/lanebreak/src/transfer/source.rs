@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hint::black_box;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -11,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 
+use super::PAGE_BYTES;
 use super::message::{Ticket, length_of};
 
 /// A file's times move in ticks of up to this length, so a write may hide in the tick of the one before it.
@@ -57,7 +59,12 @@ impl Source {
     /// The piece must lie within the length.
     pub(super) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
         match &self.contents {
-            Contents::Memory(bytes) => Ok(bytes.slice(piece.start as usize..piece.end as usize)),
+            Contents::Memory(bytes) => {
+                let bytes = bytes.slice(piece.start as usize..piece.end as usize);
+                // It may be a mapped file. This thread can wait for its pages, where the bulk lane cannot.
+                black_box(bytes.iter().step_by(PAGE_BYTES).fold(0, |all, byte| all ^ byte));
+                Ok(bytes)
+            }
             Contents::File(file) => {
                 let mut bytes = vec![0; length_of(piece)];
                 let read = file.read_exact_at(&mut bytes, piece.start);
