@@ -187,12 +187,15 @@ def main():
     parser.add_argument("--binary", default="target/release/lanebreak")
     parser.add_argument("--seconds", type=float, default=2, help="of lookups under load")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--one-redis", action="store_true", help="leave out Redis with I/O threads")
     arguments = parser.parse_args()
     subjects = {
         "Lanebreak": functools.partial(caches, arguments.binary),
         "Redis": redis,
         "Redis, 8 I/O threads": functools.partial(redis, "--io-threads", "8", "--io-threads-do-reads", "yes"),
     }
+    if arguments.one_redis:
+        subjects.popitem()
     for _ in range(arguments.runs):
         compare(subjects, arguments.seconds)
     with caches(arguments.binary, 3) as (settings, pids):
