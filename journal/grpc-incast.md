@@ -45,7 +45,12 @@ The lab's allocator settings, which keep large buffers in the heap, probably mak
 
 The last row changes the lab and not the library. Before it, HTTP/2 served on both seats, while tonic over Lanebreak took
 turns with a lane on the first. The warming is for one wave in which a backlog grew the heaps a page at a time, at every
-host. It was done for HTTP/2 too. [docs/grpc.md](../docs/grpc.md#under-incast) has the final runs.
+host. It was done for HTTP/2 too.
+
+The [final three pairs](../docs/grpc.md#under-incast), half an hour later, gave 0.6, 3.7 and 4.6 times, so the aim is still
+missed. None has the stall at 40 to 80 ms in every wave. HTTP/2 was at its best in two, near 0.9 ms. In the second, nearly half
+of our slow calls came from one stall of 9 ms in mid-wave, which was not traced. In the first, three of the four callers
+were slow throughout and mostly after their handlers had run, which points to one of the switch's threads.
 
 Making the express lane hand back whatever it frees would protect every handler, and not only gRPC's. It would also cost
 every short call something, and was not tried.
