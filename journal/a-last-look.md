@@ -23,6 +23,8 @@ The margin has a price: where the last look refused something, the idle machine'
 what finished, as the relay's rate differed severalfold. The late ones that remain came when it fell by half after the last look. No margin covers that, short of
 refusing all that cannot finish within a second.
 
+In a `chaos` that was starved of cores, five or so healthy calls to the hottest host were refused at about the last look. Whether they would have finished is not known.
+
 ## A mistake
 
 I first tried this only with a [reserve](memory-ahead.md) and in the audit. A receiver that starts cold is slow for just those first 700 ms, and `overload --sleeping-hosts`
