@@ -87,7 +87,8 @@ impl Cipher {
         });
     }
 
-    /// Opens `sealed` into `body`, of the same length: the receiver's one copy. On failure `body` is junk.
+    /// Opens `sealed` into `body`, of the same length: the receiver's one copy.
+    /// On failure `body` is junk, and with a key holds nothing that was decrypted, as AEGIS requires.
     #[must_use]
     pub fn open(
         &self,
@@ -124,3 +125,7 @@ pub(super) fn checksum(salt: Nonce, header: &[u8], body: &[u8]) -> Trailer {
     trailer[8..].copy_from_slice(&salt[..8]);
     trailer
 }
+
+#[cfg(test)]
+#[path = "cipher_tests.rs"]
+mod tests;
