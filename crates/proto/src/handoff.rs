@@ -39,6 +39,10 @@ pub(crate) struct MessageId {
     pub leg: Leg,
 }
 
+/// A message and its other end. Servers name their own sessions, and a bulk lane may serve several express lanes that
+/// cannot compare those names. So a [`MessageId`] alone would let one server stop another's messages.
+pub(crate) type PeersMessage = (SocketAddr, MessageId);
+
 /// What both ends know of a long message once it has been announced.
 #[derive(Debug)]
 pub(crate) struct LongMessage {
@@ -63,8 +67,8 @@ pub(crate) enum Order {
         head: Bytes,
         into: Option<Box<dyn Buffer>>,
     },
-    StopSending(MessageId),
-    StopReceiving(MessageId),
+    StopSending(PeersMessage),
+    StopReceiving(PeersMessage),
     /// Freeing a large buffer takes milliseconds, which the express lane does not have.
     Discard(Bytes),
 }

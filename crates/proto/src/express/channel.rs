@@ -6,7 +6,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use crate::crypto::{Cipher, KeyId, Purpose, ReplayWindow, Secret};
-use crate::handoff::{Leg, LongMessage, MessageId};
+use crate::handoff::{Leg, LongMessage, MessageId, PeersMessage};
 use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
@@ -110,15 +110,15 @@ impl Channel {
         Ok(body)
     }
 
-    pub fn message_id(&self, seq: Seq, leg: Leg) -> MessageId {
-        MessageId { session: self.id, seq, leg }
+    pub fn message(&self, seq: Seq, leg: Leg) -> PeersMessage {
+        (self.peer, MessageId { session: self.id, seq, leg })
     }
 
     /// Describes a message of this session to the bulk lane.
     pub fn long_message(&self, seq: Seq, leg: Leg, length: usize, deadline: Time) -> Box<LongMessage> {
         let we_send_it = (self.side == Side::Caller) == (leg == Leg::Request);
         Box::new(LongMessage {
-            id: self.message_id(seq, leg),
+            id: MessageId { session: self.id, seq, leg },
             peer: self.peer,
             secret: self.secret.clone(),
             packet_bytes: self.packet_bytes(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::hostile::member::{MEMBER, Member, latest, usual_terms};
 use super::network::*;
+use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::Grant;
 use crate::wire::frame::{Frame, Piece, Says};
@@ -159,4 +160,38 @@ fn a_cancellation_alone_keeps_a_later_request_from_running() {
     }
     network.run(MS);
     assert!(network.executed.is_empty());
+}
+
+/// Two express lanes that share a bulk lane can each be given the same name for a session.
+#[test]
+fn a_server_that_copies_anothers_session_name_stops_only_its_own_messages() {
+    let (now, mut bulk) = (Time(0), Bulk::new(Config::default(), Box::new(Heap)));
+    let id = |leg| MessageId { session: SessionId(7), seq: Seq(0), leg };
+    let message = |host, leg| {
+        Box::new(LongMessage {
+            id: id(leg),
+            peer: address(host),
+            secret: Keys::none().first().secret(&[host as u8; 16], &[0; 16], 7),
+            packet_bytes: 1_400,
+            length: 50_000,
+            head_bytes: 0,
+            deadline: now + MAX_TIMEOUT,
+            round_trip: MS,
+        })
+    };
+    let mut obey = |orders: [Order; 2]| {
+        orders.into_iter().for_each(|order| bulk.handle_handoff(now, ToBulk(order)));
+        bulk.is_empty()
+    };
+    for host in [1, 2] {
+        obey([
+            Order::Send(message(host, Leg::Request), payload(50_000).into()),
+            Order::Receive { message: message(host, Leg::Response), head: payload(0), into: None },
+        ]);
+    }
+    let stop = |host| {
+        let at = address(host);
+        [Order::StopSending((at, id(Leg::Request))), Order::StopReceiving((at, id(Leg::Response)))]
+    };
+    assert_eq!([obey(stop(1)), obey(stop(1)), obey(stop(2))], [false, false, true]);
 }

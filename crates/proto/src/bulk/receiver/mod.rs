@@ -37,7 +37,7 @@ use super::plan::{Rank, relist};
 use super::{Buffer, Identity, Shared};
 use crate::Stall;
 use crate::config::Config;
-use crate::handoff::{MessageId, Report};
+use crate::handoff::{PeersMessage, Report};
 use crate::rtt::MAX_RTT;
 use crate::timers::Timers;
 use crate::units::{GrantNumber, Priority, Tag, Time};
@@ -51,7 +51,7 @@ slotmap::new_key_type! {
 pub(super) struct Receiver {
     messages: SlotMap<InboundKey, Inbound>,
     by_tag: FxHashMap<Tag, InboundKey>,
-    by_id: FxHashMap<MessageId, InboundKey>,
+    by_id: FxHashMap<PeersMessage, InboundKey>,
     paths: FxHashMap<SocketAddr, Path>,
     /// The best message of each sender that may have room for a grant.
     candidates: BTreeSet<(Rank, InboundKey)>,
@@ -129,7 +129,7 @@ impl Receiver {
             return shared.report(&identity, Report::TooLarge);
         }
         self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
-        let (id, tag) = (identity.id, identity.tag);
+        let (id, tag) = ((identity.peer, identity.id), identity.tag);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now, tag.0));
         path.messages += 1;
         path.heard_at = now;
@@ -142,7 +142,7 @@ impl Receiver {
         self.settle(key);
     }
 
-    pub fn stop(&mut self, now: Time, id: MessageId, shared: &mut Shared) {
+    pub fn stop(&mut self, now: Time, id: PeersMessage, shared: &mut Shared) {
         if let Some(&key) = self.by_id.get(&id) {
             self.remove(now, key, shared);
         }
@@ -315,7 +315,7 @@ impl Receiver {
         let message = self.messages.remove(key)?;
         let Identity { id, tag, peer, .. } = message.identity;
         self.by_tag.remove(&tag);
-        self.by_id.remove(&id);
+        self.by_id.remove(&(peer, id));
         let path = self.paths.get_mut(&peer)?;
         path.messages -= 1;
         if path.messages == 0 {

@@ -19,7 +19,7 @@ use super::pacer::Pacer;
 use super::plan::{Claim, PLAN_EVERY, Plan, Rank, relist};
 use super::{Identity, Shared};
 use crate::MAX_BATCH_BYTES;
-use crate::handoff::{MessageId, Report};
+use crate::handoff::{PeersMessage, Report};
 use crate::parts::Parts;
 use crate::units::{Rate, Tag, Time};
 use crate::wire::bulk::Packet;
@@ -58,7 +58,7 @@ slotmap::new_key_type! {
 pub(super) struct Sender {
     messages: SlotMap<OutboundKey, Outbound>,
     by_tag: FxHashMap<Tag, OutboundKey>,
-    by_id: FxHashMap<MessageId, OutboundKey>,
+    by_id: FxHashMap<PeersMessage, OutboundKey>,
     /// Messages with grants, best first.
     ready: BTreeSet<(Rank, OutboundKey)>,
     /// Messages whose receivers wait to hear that we are ready, best first.
@@ -84,7 +84,7 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn start(&mut self, now: Time, identity: Identity, data: Parts) {
-        let (id, tag) = (identity.id, identity.tag);
+        let (id, tag) = ((identity.peer, identity.id), identity.tag);
         let key = self.messages.insert(Outbound::new(identity, data));
         self.by_tag.insert(tag, key);
         self.by_id.insert(id, key);
@@ -92,7 +92,7 @@ impl Sender {
         self.settle(key);
     }
 
-    pub fn stop(&mut self, id: MessageId, shared: &mut Shared) {
+    pub fn stop(&mut self, id: PeersMessage, shared: &mut Shared) {
         if let Some(&key) = self.by_id.get(&id) {
             self.remove(key, None, shared);
         }
@@ -310,7 +310,7 @@ impl Sender {
         self.serving.take_if(|(serving, _)| *serving == key);
         let Some(Outbound { identity, data, .. }) = self.messages.remove(key) else { return };
         self.by_tag.remove(&identity.tag);
-        self.by_id.remove(&identity.id);
+        self.by_id.remove(&(identity.peer, identity.id));
         shared.memory.release(data.body);
         if let Some(report) = report {
             shared.report(&identity, report);

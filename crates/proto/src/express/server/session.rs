@@ -358,7 +358,7 @@ impl Session {
     }
 
     fn stop_bulk<T>(&self, call: &Served, turn: &mut Turn<'_, T>) {
-        let id = |leg| self.channel.message_id(call.seq, leg);
+        let id = |leg| self.channel.message(call.seq, leg);
         match call.stage {
             Stage::InBulk(_) => turn.shared.order(Order::StopReceiving(id(Leg::Request))),
             Stage::Responded { sending: true, .. } => {

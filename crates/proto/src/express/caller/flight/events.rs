@@ -6,7 +6,6 @@ use super::{Reply, conclude};
 use crate::express::Shared;
 use crate::express::caller::news::PROBES_PER_ANSWER;
 use crate::express::caller::patience::Patience;
-
 use crate::express::caller::{CallHandle, Caller, Stage, Timer};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{MessageId, Report};

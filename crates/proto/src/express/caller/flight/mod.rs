@@ -113,7 +113,7 @@ impl Flight {
         let receiving = matches!(self.reply, Reply::InBulk { .. });
         self.stop_sending(session, shared);
         if receiving && !ok {
-            shared.order(Order::StopReceiving(session.channel.message_id(self.seq, Leg::Response)));
+            shared.order(Order::StopReceiving(session.channel.message(self.seq, Leg::Response)));
         }
         if receiving || !ok {
             // The server may be holding something large, or still running the handler.
@@ -131,7 +131,7 @@ impl Flight {
 
     fn stop_sending<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
         if std::mem::take(&mut self.sending) {
-            shared.order(Order::StopSending(session.channel.message_id(self.seq, Leg::Request)));
+            shared.order(Order::StopSending(session.channel.message(self.seq, Leg::Request)));
         }
     }
 
