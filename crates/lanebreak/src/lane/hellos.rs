@@ -59,3 +59,7 @@ impl Hellos {
         true
     }
 }
+
+#[cfg(test)]
+#[path = "hellos_tests.rs"]
+mod tests;
