@@ -29,9 +29,8 @@ def adapt(given: Any, writable: bool, refusal: Exception) -> Any:
         if given.dtype.hasobject:
             raise TypeError(f"an array of {given.dtype} holds pointers, not data: serialize it")
         if given.flags.writeable or not writable:
-            return given.reshape(-1).view(
-                numpy.uint8
-            )  # The protocol has no word for its type, such as a date.
+            # The buffer protocol has no word for its type, such as a date.
+            return given.reshape(-1).view(numpy.uint8)
     if isinstance(refusal, TypeError):
         advice = "encode() it" if isinstance(given, str) else "serialize it"
         raise TypeError(f"a message is bytes, an array, a CPU tensor or another buffer, not {name}: {advice}")

@@ -10,7 +10,6 @@ use lanebreak_proto::{
     Answer, CallHandle, Event, Express, Failure, Key, Keys, Method, NewCall, RequestId, Time, ToExpress,
 };
 use lanebreak_udp::{Inbox, Socket};
-
 use rustc_hash::FxHashMap;
 
 use super::hellos::Hellos;

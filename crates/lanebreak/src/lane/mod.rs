@@ -1,6 +1,6 @@
 //! The threads that drive the protocol. Each lane divides the peers among its threads, by address.
 //!
-//! A thread owns its socket and its state machine outright. All that others can reach of it is in its shard:
+//! A thread owns its sockets and its state machine outright. All that others can reach of it is in its shard:
 //! a mailbox and a few published numbers. No lane ever waits for a lock that the other holds.
 
 mod bulk;

@@ -9,7 +9,7 @@ use memmap2::{Advice, MmapMut};
 
 /// From this size on, memory is mapped in huge pages, made ready ahead, and freed by a worker.
 pub(super) const LARGE_BYTES: usize = 1 << 20;
-pub(super) const PAGE_BYTES: usize = 4_096;
+pub(crate) const PAGE_BYTES: usize = 4_096;
 /// Under a hypervisor one thread faults in less than a fast link delivers.
 const MAX_FAULTING_THREADS: usize = 4;
 /// Less than this is not worth starting a thread for.
@@ -28,7 +28,8 @@ pub(super) fn new_block(capacity: usize) -> Block {
     }
 }
 
-pub(super) fn fault_in(memory: &mut [u8]) {
+/// Spoils what it held.
+pub(crate) fn fault_in(memory: &mut [u8]) {
     memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
 }
 

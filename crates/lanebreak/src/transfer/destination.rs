@@ -11,7 +11,8 @@ use memmap2::MmapMut;
 use super::link::{Link, Pending};
 use super::message::hash;
 use super::store::allocate;
-use super::{Draft, PAGE_BYTES, folder};
+use super::{Draft, folder};
+use crate::memory::fault_in;
 
 const HAS_DRAFT: &str = "a destination is finished once, and has a draft until then";
 
@@ -62,7 +63,7 @@ impl<B: AsMut<[u8]> + Send + 'static> Landing for InPlace<B> {
     fn fetch(&self, link: &Link<'_>, request: Vec<u8>, piece: &Range<u64>) -> Pending {
         let mut window = self.window(piece);
         // Fresh pages are slow to come, and this thread can wait for them where the bulk lane cannot.
-        window.as_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+        fault_in(window.as_mut());
         link.call_into(request, window)
     }
 

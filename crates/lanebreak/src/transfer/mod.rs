@@ -33,8 +33,6 @@ pub use self::source::Source;
 pub use self::store::{Draft, Store};
 use crate::{Builder, Endpoint, ToPeer};
 
-const PAGE_BYTES: usize = 4_096;
-
 impl Builder {
     /// Lets peers push objects into `store` and pull them from it.
     pub fn serve(self, store: impl Store) -> Self {

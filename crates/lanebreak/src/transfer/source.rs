@@ -12,8 +12,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 
-use super::PAGE_BYTES;
 use super::message::{Ticket, length_of};
+use crate::memory::PAGE_BYTES;
 
 /// A file's times move in ticks of up to this length, so a write may hide in the tick of the one before it.
 const CLOCK_TICK: Duration = Duration::from_millis(10);

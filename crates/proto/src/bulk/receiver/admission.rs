@@ -1,7 +1,7 @@
 //! Admission by deadline: finish what fits, and refuse the rest early (rules A1 to A3).
 //!
 //! Every message is let in, since only trying tells what the link can do. The refusals come a tenth of a second
-//! later, if the overload is still there.
+//! later, if the overload is still there. What they spare gets a last look before half its time is gone.
 
 use std::time::Duration;
 
