@@ -45,9 +45,8 @@ fn a_wrong_key_and_a_dead_peer_are_told_apart() {
     let site = Site::new();
     let server = bind(site.builder().keys(Key::generate()));
     assert_says(&site.run(&format!("doctor {}", server.address()), 1), "does not hold our key");
-    server.close();
-    let _silent = std::net::UdpSocket::bind(server.address()).unwrap();
-    assert_says(&site.run(&format!("doctor {}", server.address()), 1), "Nothing answers");
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    assert_says(&site.run(&format!("doctor {}", silent.local_addr().unwrap()), 1), "Nothing answers");
 }
 
 #[test]
