@@ -39,7 +39,7 @@ The lab's allocator settings, which keep large buffers in the heap, probably mak
 | | Over Lanebreak | Over HTTP/2 |
 |---|---|---|
 | Before; all but the first under `perf` | 9.1, 24.8, 3.7, 1.0 ms | 1.27 ms |
-| The thread that makes a short message frees it (`grpc/src/wire/own.rs`); under `perf` | 206 us | |
+| The thread that makes a short message frees it ; under `perf` | 206 us | |
 | The same on later code, where a busy host has two express seats; the second under `perf` | 289, 291 us | |
 | tonic's runtime takes one of those seats, and every peer's polling threads warm their heaps | 151 us | 1.82 ms |
 
@@ -52,5 +52,5 @@ missed. None has the stall at 40 to 80 ms in every wave. HTTP/2 was at its best 
 of our slow calls came from one stall of 9 ms in mid-wave, which was not traced. In the first, three of the four callers
 were slow throughout and mostly after their handlers had run, which points to one of the switch's threads.
 
-Making the express lane hand back whatever it frees would protect every handler, and not only gRPC's. It would also cost
-every short call something, and was not tried.
+Any handler or caller that allocates large buffers could stall the lane so. The cure was therefore moved from gRPC into the library (`lanebreak/src/loans.rs`), for
+requests, responses and a step's mail. It leaves alone a message that is static or that someone else holds.

@@ -11,6 +11,7 @@ use tracing::Span;
 
 use crate::builder::Settings;
 use crate::lane::{self, Command, Lanes, Threads};
+use crate::loans::{Bundle, lend};
 use crate::memory::Lent;
 use crate::names::{Names, Peer, ToPeer};
 use crate::serve::Routes;
@@ -145,7 +146,7 @@ impl Endpoint {
             }
         }
         for (shard, commands) in mail.into_iter().enumerate().filter(|(_, commands)| !commands.is_empty()) {
-            lanes.command(shard, Command::Step(commands));
+            lanes.command(shard, Command::Step(Bundle::new(commands)));
         }
         step
     }
@@ -217,7 +218,7 @@ impl Endpoint {
             peer: lanes.address,
             method,
             preface: Box::default(),
-            body,
+            body: lend(body),
             issued: lanes.clock.now(),
             timeout: self.timeout,
             one_way: false,

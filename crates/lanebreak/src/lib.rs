@@ -28,6 +28,7 @@ pub mod diagnosis;
 mod endpoint;
 mod error;
 mod lane;
+mod loans;
 mod memory;
 mod metrics;
 mod names;

@@ -9,7 +9,6 @@
 //! The data is gRPC's own length-prefixed messages, cut anywhere.
 
 mod headers;
-mod own;
 #[cfg(test)]
 mod tests;
 
@@ -106,7 +105,7 @@ impl Ask {
         }
         turn.into_iter().for_each(|turn| out.put_u64(turn.0));
         chunk.into_iter().for_each(|chunk| chunk.write(&mut out));
-        own::lend(out)
+        out.into()
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<(StreamId, Self), Malformed> {
@@ -138,7 +137,7 @@ impl Chunk {
     pub fn encode(&self) -> Bytes {
         let mut out = Vec::with_capacity(USUAL_OVERHEAD_BYTES + self.data_bytes());
         self.write(&mut out);
-        own::lend(out)
+        out.into()
     }
 
     fn write(&self, out: &mut Vec<u8>) {

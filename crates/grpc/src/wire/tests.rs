@@ -44,18 +44,3 @@ fn no_wrong_byte_makes_the_reader_panic() {
         let _ = Ask::decode(spoilt.into());
     }
 }
-
-#[test]
-fn whoever_sends_a_short_message_never_holds_its_last_reference() {
-    let messages: Vec<_> =
-        (0..50).flat_map(|_| [Ask::Ping.encode(StreamId(7)), Chunk::default().encode()]).collect();
-    assert!(!messages.iter().any(Bytes::is_unique));
-}
-
-#[test]
-fn a_thread_frees_what_a_burst_left_even_behind_a_message_that_is_still_in_use() {
-    let _in_use = Chunk::default().encode();
-    drop((0..100).map(|_| Chunk::default().encode()).collect::<Vec<_>>());
-    (0..200).for_each(|_| drop(Chunk::default().encode()));
-    assert!(own::MADE_HERE.with_borrow(|made| made.len()) <= 3);
-}

@@ -17,6 +17,7 @@ use super::staleness::Staleness;
 use super::warmth::warm;
 use super::wire::Wire;
 use super::{ExpressShard, Lanes};
+use crate::loans::Bundle;
 use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
 use crate::slot::{Ending, Slot};
@@ -34,7 +35,7 @@ pub(crate) enum Command {
     Call(NewCall, Ending),
     Connect(SocketAddr, Ending),
     /// Calls that were made together.
-    Step(Vec<Command>),
+    Step(Bundle),
     Cancel(Arc<Slot>),
     Answer(RequestId, Answer),
     FromBulk(ToExpress),
@@ -201,9 +202,10 @@ impl ExpressLane {
             Command::Connect(peer, ending) => {
                 self.start(ending, |express, ending| express.connect(now, peer, ending))
             }
-            Command::Step(calls) => {
+            Command::Step(bundle) => {
+                let mut calls = bundle.commands();
                 read_ahead(&calls);
-                calls.into_iter().for_each(|call| self.obey(now, call));
+                calls.drain(..).for_each(|call| self.obey(now, call));
             }
             Command::Cancel(slot) => {
                 if let Some(&call) = self.handles.get(&slot.key()) {

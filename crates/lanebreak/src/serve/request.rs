@@ -14,6 +14,7 @@ use lanebreak_proto::{Answer, Method, RequestId, Verdict};
 
 use super::handler::Reply;
 use crate::lane::{Command, Mailbox};
+use crate::loans::lend;
 
 /// Set when the caller no longer wants the answer.
 #[derive(Debug, Default)]
@@ -89,7 +90,7 @@ pub struct Responder {
 impl Responder {
     /// Gives the response, or the handler's error.
     pub fn respond(mut self, reply: Reply) {
-        self.answer(to_answer(reply));
+        self.answer(to_answer(reply.map(lend)));
     }
 
     /// Whether the caller has cancelled or given up.
