@@ -49,3 +49,25 @@ was faster by then too, and no run without the change was made beside them.
 **Left over.** A receiver that has only ever heard unsteady senders has no good rate to take a floor from. A sender that
 pauses for a few milliseconds has its whole window granted again: 3% of the packets of a lone transfer were duplicates, and
 0.6% in an incast.
+
+## A slow path from every sender
+
+Later, only 17 VMs could be had, with three or four hosts on each and the receiver alone. Round trips were 3 ms, and
+`machines-incast` carried 0.57 Gbit/s and refused 146 of its 400 shards, where TCP pulled 1.5. The wait before refusing was not
+the matter: a pull with it and one without both had no errors.
+
+I suspected the budget again. Without the pacing of grants, without the cut for silence, and with three times the tolerated delay,
+the window averaged anything from 290 to 570 KB, and the rate stayed at 0.48 to 0.56. So the queue was real. A bare UDP stream
+between two machines then carried 0.36 Gbit/s, and 0.86 between two others. The bottleneck was each *sender's* tunnel, and a crowd
+was served two senders at a time.
+
+| One sender of a crowd may have | Three waves, Gbit/s | Whole runs: push | pull |
+|---|---|---|---|
+| half of the budget | 0.51 | 0.42, 233 errors | 0.78, 27 errors |
+| a quarter | 0.64 | | |
+| an eighth | 1.13 | 1.00, 1.00, no errors | 1.12, 1.11, no errors |
+| a sixteenth | 0.96 | | |
+| TCP | | 1.58 | 1.63 |
+
+It is an eighth now, on paths of 750 µs or more. The runs had that as a setting that applied to every path, and all of theirs
+were longer. A rule that widens the spread while senders, not the link, are the limit would be better than a threshold, and was not built.

@@ -129,9 +129,10 @@ impl Budget {
     }
 
     /// The most for one of a crowd of senders with long messages. Which of them is first hardly matters, and with
-    /// several at work no one thread, core or path has to keep the link full.
+    /// several at work no one thread, core or path has to keep the link full. A path through software may
+    /// take far less from one sender than the link does, so there the credit is spread wider.
     pub fn crowd_member_bytes(&self) -> usize {
-        self.bytes() / 2
+        self.bytes() / if self.base_rtt >= Some(UNSTEADY_PATH) { 8 } else { 2 }
     }
 
     /// The most for one grant: small enough that several are always under way.
