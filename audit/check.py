@@ -21,9 +21,11 @@ DOCTORINGS = {
     rules.whole_requests: lambda call: setattr(call, "digest", "other"),
     rules.whole_responses: lambda call: with_end(call, digest="other"),
     rules.at_most_once: lambda call: setattr(call, "runs", [call, call]),
+    rules.runs_where_sent: lambda call: setattr(call, "runs", [Event(host=call.peer + 1)]),
     rules.not_executed_is_true: lambda call: setattr(call, "runs", [call]),
     rules.executed_is_true: lambda call: setattr(call, "runs", []),
     rules.calls_end: lambda call: with_end(call, t=call.t + 2.001),
+    rules.timeouts_are_kept: lambda call: with_end(call, t=call.timeout.t + call.timeout.seconds + 0.5),
     rules.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
     rules.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
     rules.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
@@ -34,6 +36,9 @@ DOCTORINGS = {
     rules.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
     rules.objects_are_whole: lambda call: with_end(call, digest="other"),
     rules.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
+    rules.memory_stays_put: lambda look: setattr(look, "changed", True),
+    rules.payloads_are_sealed: lambda relayed: setattr(relayed, "counts", {"plain": 1}),
+    rules.drains_take_nothing_new: lambda call: setattr(call, "runs", [call]),
     rules.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
     rules.drains_end: lambda fault: setattr(fault, "held", fault.began + 2.5),
 }
@@ -85,7 +90,8 @@ def describe(record):
 
 def report(folder):
     """Prints the verdicts, and returns whether every promise was kept."""
-    record, kept = Record(folder), True
+    record = Record(folder)
+    kept = any(call.outcome == "ok" for call in record.calls)  # A run in which nothing happened proves nothing.
     print(folder)
     describe(record)
     for rule in rules.RULES:

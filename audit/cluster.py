@@ -17,8 +17,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 NATIVE, CLI = ROOT / "target/release/lanebreak-audit", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "audit/clients"
-HOSTS = {"rust": 6, "overload": 6, "python": 4, "grpc": 3, "cache": 3}
+HOSTS = {"rust": 6, "overload": 6, "tuned": 6, "tuned-overload": 6, "python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
+NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload"]
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
 WEATHER = {"lose": 0.05, "duplicate": 0.5, "reorder": 0.3, "replay": 0.3, "corrupt": 0.05, "truncate": 0.05}
 BYSTANDER = 99  # The number of a process that no fault is aimed at.
@@ -53,7 +54,7 @@ class Cluster:
         for host in self.hosts:
             self.start(host)
         self.start_clients()
-        if self.layer == "overload":
+        if self.layer.endswith("overload"):
             self.flood(seconds)
         else:
             self.tell_callers("call")
@@ -77,7 +78,7 @@ class Cluster:
         folder.mkdir(exist_ok=True)
         record, log = (self.out / f"{host}-{number}.{suffix}" for suffix in ("jsonl", "log"))
         settings = dict(HOST=host, HOSTS=len(self.hosts), PROCESS=number, SEED=self.seed, RECORD=record)
-        settings |= dict(FOLDER=folder, NETWORK=f"{self.network}.0")
+        settings |= dict(FOLDER=folder, LAYER=self.layer, NETWORK=f"{self.network}.0")
         environment = os.environ | {f"AUDIT_{name}": str(value) for name, value in settings.items()}
         environment["LANEBREAK_KEY_FILE"] = str(self.scratch / "key")
         process = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stderr=log.open("w"), bufsize=0)
@@ -119,7 +120,7 @@ class Cluster:
         new = secrets.token_hex(32)
         for keys in [self.key, new], [new, self.key], [new]:
             time.sleep(2.2)
-            if self.layer == "rust":
+            if self.layer in NATIVE_LAYERS:
                 (self.scratch / "key").write_text("\n".join(keys))
                 self.tell_callers("rekey")
 

@@ -63,6 +63,12 @@ def at_most_once(record):
             yield call, f"ran {len(call.runs)} times" if len(call.runs) > 1 else None
 
 
+def runs_where_sent(record):
+    for call in record.calls:
+        if call.kind in CALLS and call.runs:
+            yield call, None if all(run.host == call.peer for run in call.runs) else "it ran on another host"
+
+
 def not_executed_is_true(record):
     for call in record.calls:
         if call.outcome == "not_executed":
@@ -86,6 +92,15 @@ def calls_end(record):
                 [due] + [pause.t + SLACK for pause in record.outages_of([call.host], due - SLACK, due, ["pause"])]
             )
             yield call, overdue(record, [call.host], due, end_time(record, call), "ended")
+
+
+def timeouts_are_kept(record):
+    for call in record.calls:
+        if call.timeout:
+            due = call.timeout.t + call.timeout.seconds + SLACK
+            pauses = record.outages_of([call.host], call.t, due, ["pause"])
+            due = max([due] + [pause.t + call.timeout.seconds + SLACK for pause in pauses])
+            yield call, overdue(record, [call.host], due, end_time(record, call), "timed out")
 
 
 def silence_is_noticed(record):
@@ -226,6 +241,26 @@ def buffers_are_let_go(record):
             yield call, "its buffer changed after it ended" if call.touched.changed else None
 
 
+def memory_stays_put(record):
+    """A message that was delivered, or a lent buffer that was dropped."""
+    for look in record.events["watched"]:
+        yield look, "it changed" if look.changed else None
+
+
+def payloads_are_sealed(record):
+    for relayed in record.events["relayed"]:
+        if {"plain", "sealed"} & set(relayed.counts):
+            yield relayed, "payload was seen on the wire" if "plain" in relayed.counts else None
+
+
+def drains_take_nothing_new(record):
+    for draining in record.events["draining"]:
+        for drain in record.outages_of([draining.host], draining.t, draining.t, ["drain"]):
+            for call in record.calls:
+                if call.peer == drain.host and draining.t + SLACK < call.t < drain.held and call.kind in CALLS:
+                    yield call, "it ran" if any(run.t < drain.held for run in call.runs) else None
+
+
 def processes_survive_and_drain(record):
     yield record.finish, "a process died by itself" if record.finish.died else None
     for fault in record.outages:
@@ -246,9 +281,11 @@ RULES = [
     whole_requests,
     whole_responses,
     at_most_once,
+    runs_where_sent,
     not_executed_is_true,
     executed_is_true,
     calls_end,
+    timeouts_are_kept,
     silence_is_noticed,
     handlers_are_stopped,
     no_needless_errors,
@@ -259,6 +296,9 @@ RULES = [
     refusals_come_early,
     objects_are_whole,
     buffers_are_let_go,
+    memory_stays_put,
+    payloads_are_sealed,
+    drains_take_nothing_new,
     processes_survive_and_drain,
     drains_end,
 ]

@@ -7,12 +7,12 @@ import sys
 from pathlib import Path
 
 import check
-from cluster import CLI, CLIENTS, LAYERS, PYTHON, ROOT, Cluster
+from cluster import CLI, CLIENTS, LAYERS, NATIVE_LAYERS, PYTHON, ROOT, Cluster
 
 
 def prepare(layers):
     subprocess.run("cargo build --release -p lanebreak-audit -p lanebreak-cli".split(), cwd=ROOT, check=True)
-    if set(layers) - {"rust", "overload"}:
+    if set(layers) - set(NATIVE_LAYERS):
         subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
         subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", ROOT, "grpcio"], check=True)
 

@@ -133,6 +133,34 @@ def copy(rng):
     time.sleep(rng.uniform(0, 2))
 
 
+class Enough(Exception):
+    pass
+
+
+def copy_in_place(rng):
+    """Transfers are often cancelled half way. Then the source is scribbled on, and the destination must stay put."""
+    peer, source, into = pick_peer(rng), bytearray(POOL[rng.randrange(len(POOL)) :]), bytearray(len(POOL))
+    name, length = f"{HOST}-lent-to-{peer}", len(source)
+
+    def give_up(_progress):
+        raise Enough
+
+    for kind, action, buffer in ("push", endpoint.push, source), ("pull", endpoint.pull_into, into):
+        id, impatient = next(IDS), rng.random() < 0.4
+        note("send", id=id, kind=kind, peer=peer, name=name, digest=digest(source), bytes=length, impatient=impatient)
+        try:
+            filled = action(address(peer), name, buffer, progress=give_up if impatient else None)
+            note("end", id=id, t=time.monotonic(), outcome="ok", digest=digest(into[: filled or 0]))
+        except lanebreak.errors.ObjectNotFound:
+            note("end", id=id, outcome="miss")
+        except (lanebreak.TransferError, lanebreak.errors.CallError, Enough) as error:
+            note("end", id=id, outcome="failed", reason=type(error).__name__)
+        memoryview(buffer)[:] = bytes(len(buffer))
+        time.sleep(0.1)
+        note("touched", id=id, changed=buffer.count(0) != len(buffer))
+    time.sleep(rng.uniform(0, 1))
+
+
 async def open_async_endpoint():
     return lanebreak.AsyncEndpoint(address(HOST, 17420))
 
@@ -141,4 +169,5 @@ endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve})
 endpoint.serve_folder(os.environ["AUDIT_FOLDER"])
 loop = asyncio.new_event_loop()
 awaited = loop.run_until_complete(open_async_endpoint())
-obey([call] * 6 + [step, call_with_timeout, call_with_timeout, call_and_cancel, copy], endpoint.drain)
+loops = [call] * 6 + [step, call_with_timeout, call_with_timeout, call_and_cancel, copy, copy_in_place]
+obey(loops, endpoint.drain)

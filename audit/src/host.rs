@@ -5,13 +5,17 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use lanebreak::transfer::Folder;
-use lanebreak::{Bytes, CallError, Endpoint, Handler, HandlerError, Method, Outcome, Request};
+use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, HandlerError, Method, Outcome, Request};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::plan::{Class, Plan, next_id, payload};
 use crate::record::{digest, note, now};
+use crate::tuned::{is_tuned, tune};
+use crate::watch::{Lent, watch};
 use crate::{real_address, relayed_address, setting, transfers};
+
+const SHORT: usize = 8192;
 
 pub static CALLING: AtomicBool = AtomicBool::new(true);
 
@@ -24,10 +28,9 @@ pub fn run() -> anyhow::Result<()> {
 
     let handler =
         if me % 2 == 0 { Handler::tokio(serve_on_tokio) } else { Handler::blocking(serve_blocking) };
-    let endpoint = Endpoint::builder()
-        .handle_others(handler)
-        .serve(Folder::open(setting::<String>("FOLDER"))?)
-        .bind(real_address(me))?;
+    let builder =
+        Endpoint::builder().handle_others(handler).serve(Folder::open(setting::<String>("FOLDER"))?);
+    let endpoint = if is_tuned() { tune(builder, me) } else { builder }.bind(real_address(me))?;
     note("ready", json!({}));
 
     for order in std::io::stdin().lines() {
@@ -41,7 +44,9 @@ pub fn run() -> anyhow::Result<()> {
             "rekey" => endpoint.set_keys(lanebreak::read_keys(std::env::var(lanebreak::KEY_FILE_VARIABLE)?)?),
             _drain => {
                 CALLING.store(false, Relaxed);
-                endpoint.drain().wait();
+                let drain = endpoint.drain();
+                note("draining", json!({}));
+                drain.wait();
                 break;
             }
         }
@@ -84,18 +89,39 @@ async fn call(mut endpoint: Endpoint, peer: u8, class: Class, impatience: Option
         endpoint = endpoint.with_timeout(limit);
         note("timeout", json!({ "id": id, "seconds": limit.as_secs_f64() }));
     }
-    let mut call = endpoint.call(relayed_address(peer), Method(id), request);
+    let (address, rng) = (relayed_address(peer), &mut Rng::with_seed(id));
+    let room = Plan::of(id).response.len();
+    if is_tuned() && room > SHORT && rng.bool() {
+        let call = endpoint.call_into(address, Method(id), request, Lent(id, vec![0; room]));
+        let result = outwait(id, call, impatience).await;
+        end(id, now(), result.map(|(buffer, length)| Bytes::copy_from_slice(&buffer.1[..length])));
+    } else {
+        let call = if is_tuned() && rng.bool() {
+            let longest = request.len().min(1 << rng.u8(..18));
+            let split = rng.usize(..=longest);
+            endpoint.call_with_preface(address, Method(id), &request[..split], request.slice(split..))
+        } else {
+            endpoint.call(address, Method(id), request)
+        };
+        let result = outwait(id, call, impatience).await;
+        end(id, now(), result);
+    }
+}
+
+async fn outwait<T>(id: u64, mut call: Call<T>, impatience: Option<Impatience>) -> Result<T, CallError>
+where
+    Call<T>: Future<Output = Result<T, CallError>> + Unpin,
+{
     if let Some(Impatience::Cancel(after)) = impatience {
         if after.as_millis() > 0
             && let Ok(result) = timeout(after, &mut call).await
         {
-            return end(id, now(), result);
+            return result;
         }
         call.cancel();
         note("cancel", json!({ "id": id }));
     }
-    let result = call.await;
-    end(id, now(), result);
+    call.await
 }
 
 async fn step(endpoint: Endpoint, peers: Vec<u8>) {
@@ -128,7 +154,10 @@ fn begin(kind: &str, peer: u8, class: Class, impatient: bool) -> (u64, Bytes) {
 
 fn end(id: u64, t: f64, result: Result<Bytes, CallError>) {
     let (outcome, detail, value): (_, _, Value) = match result {
-        Ok(response) => ("ok", "digest", digest(&response).into()),
+        Ok(response) => {
+            keep(id, "response", &response);
+            ("ok", "digest", digest(&response).into())
+        }
         Err(error) => {
             let outcome = match error.outcome() {
                 Outcome::NotExecuted => "not_executed",
@@ -141,17 +170,33 @@ fn end(id: u64, t: f64, result: Result<Bytes, CallError>) {
     note("end", json!({ "id": id, "t": t, "outcome": outcome, detail: value }));
 }
 
+/// A long message may be kept, while its endpoint goes on receiving others.
+fn keep(id: u64, what: &'static str, message: &Bytes) {
+    if message.len() > 4 * SHORT && is_tuned() {
+        watch(id, what, message.clone());
+    }
+}
+
 /// One run of a handler, recorded from its first instruction to its last.
-struct Execution(u64, Plan);
+pub struct Execution(u64, Plan);
 
 impl Execution {
-    fn begin(request: &Request) -> Self {
+    pub fn begin(request: &Request) -> Self {
         let Method(id) = request.method();
         note("run", json!({ "id": id, "digest": digest(request.body()) }));
+        keep(id, "request", request.body());
         Self(id, Plan::of(id))
     }
 
-    fn finish(self) -> Result<Bytes, HandlerError> {
+    pub fn service(&self) -> Duration {
+        self.1.service
+    }
+
+    pub fn panics(&self) -> bool {
+        self.1.behaviour == "panic"
+    }
+
+    pub fn finish(self) -> Result<Bytes, HandlerError> {
         match self.1.behaviour {
             "answer" => note("reply", json!({ "id": self.0, "digest": digest(&self.1.response) })),
             "panic" => std::panic::resume_unwind(Box::new("as planned")),

@@ -4,7 +4,10 @@ mod host;
 mod plan;
 mod record;
 mod relay;
+mod stranger;
 mod transfers;
+mod tuned;
+mod watch;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;

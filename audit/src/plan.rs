@@ -12,7 +12,7 @@ use lanebreak::Bytes;
 pub const MB: usize = 1_000_000;
 const POOL_BYTES: usize = 50 * MB;
 
-static POOL: LazyLock<Bytes> = LazyLock::new(|| {
+pub static POOL: LazyLock<Bytes> = LazyLock::new(|| {
     let mut bytes = vec![0; POOL_BYTES];
     Rng::with_seed(crate::setting("SEED")).fill(&mut bytes);
     bytes.into()

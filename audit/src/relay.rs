@@ -13,7 +13,8 @@ use fastrand::Rng;
 use serde_json::json;
 
 use crate::record::{note, now};
-use crate::{real_address, relayed_address, setting};
+use crate::tuned::is_tuned;
+use crate::{real_address, relayed_address, setting, stranger};
 
 const DATA: u8 = 0x12;
 
@@ -40,6 +41,9 @@ struct Packet {
 pub fn run() -> anyhow::Result<()> {
     (0..setting("HOSTS")).for_each(|host| _ = alias(real_address(host)));
     thread::spawn(release_delayed);
+    if is_tuned() {
+        stranger::start_rushes(Rng::with_seed(setting("SEED")));
+    }
     note("ready", json!({}));
     for order in std::io::stdin().lines() {
         let (host, action, chance): (u8, String, f64) = serde_json::from_str(&order?)?;
@@ -77,6 +81,7 @@ fn alias(real: SocketAddr) -> &'static Alias {
 fn carry(to: &'static Alias, lane: u16) {
     let mut rng = Rng::with_seed(setting::<u64>("SEED") << 16 | u64::from(to.host) << 1 | u64::from(lane));
     let (mut buffer, mut last_data) = ([0; 65_536], HashMap::<[u8; 8], f64>::new());
+    let is_overheard = is_tuned();
     loop {
         let (length, source) = to.lanes[usize::from(lane)].recv_from(&mut buffer).unwrap();
         let from = alias((source.ip(), source.port() - lane).into());
@@ -88,6 +93,9 @@ fn carry(to: &'static Alias, lane: u16) {
                 }
                 Some(_) => {}
             }
+        }
+        if is_overheard && let Some(bytes) = stranger::overhear(&buffer[..length], to.real, &mut rng) {
+            Packet { from: to, to: from, lane, bytes }.send();
         }
         Packet { from, to, lane, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
     }
@@ -154,6 +162,6 @@ fn release_delayed() {
     }
 }
 
-fn count(what: &str) {
+pub fn count(what: &str) {
     *COUNTS.lock().unwrap().entry(what.into()).or_default() += 1;
 }

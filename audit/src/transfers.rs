@@ -12,6 +12,8 @@ use tokio::time::sleep;
 use crate::host::{CALLING, pick_peer};
 use crate::plan::{Class, MB, next_id, payload};
 use crate::record::{digest, note, now};
+use crate::tuned::is_tuned;
+use crate::watch::Lent;
 use crate::{relayed_address, setting};
 
 pub async fn keep_copying(endpoint: Endpoint, mut rng: Rng) {
@@ -41,6 +43,23 @@ pub async fn keep_copying(endpoint: Endpoint, mut rng: Rng) {
             if end(id, now(), push.progress(), result) {
                 break;
             }
+        }
+
+        if is_tuned() {
+            let impatient = rng.bool();
+            let id = begin("pull", impatient);
+            let mut pull = endpoint.pull_into(address, &name, Lent(id, vec![0; 48 * MB]));
+            if impatient {
+                sleep(Duration::from_millis(rng.u64(..30))).await;
+                pull.cancel();
+            }
+            let result = (&mut pull).await;
+            end(
+                id,
+                now(),
+                pull.progress(),
+                result.map(|(into, length)| Bytes::copy_from_slice(&into.1[..length])),
+            );
         }
 
         let id = begin("pull", false);

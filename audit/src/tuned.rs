@@ -1,0 +1,56 @@
+//! The hosts of the `tuned` layers, each of which leaves the default settings in its own way.
+
+use std::sync::Mutex;
+use std::time::Instant;
+
+use lanebreak::{Builder, Handler, Lane, Polling, Request, Responder};
+
+use crate::host::Execution;
+use crate::plan::MB;
+
+/// Deferred handlers, and when each is due.
+static WAITING: Mutex<Vec<(Instant, Execution, Responder)>> = Mutex::new(Vec::new());
+
+pub fn is_tuned() -> bool {
+    crate::setting::<String>("LAYER").starts_with("tuned")
+}
+
+/// The reserves are smaller than some messages, or than a few together, so that they run out.
+pub fn tune(builder: Builder, host: u8) -> Builder {
+    let (express, bulk) = [(4, 2), (3, 1), (2, 2), (6, 3), (2, 1), (1, 1)][usize::from(host)];
+    let builder = builder.threads(Lane::Express, express).threads(Lane::Bulk, bulk);
+    match host {
+        0 => finish_by_polling(builder).reserve_bytes(96 * MB),
+        1 => builder.reserve_bytes(16 * MB),
+        2 => builder.mtu(9000).reserve_bytes(64 * MB),
+        3 => builder.mtu(9000),
+        4 => builder.mtu(1280).without_offloads(),
+        _ => finish_by_polling(builder).link_gbps(5.0).reserve_bytes(3 * MB),
+    }
+}
+
+fn finish_by_polling(builder: Builder) -> Builder {
+    builder
+        .handle_others(Handler::deferred(defer))
+        .on_poll(finish_one)
+        .polling(Lane::Express, Polling::Forever)
+}
+
+fn defer(request: Request, responder: Responder) {
+    let execution = Execution::begin(&request);
+    WAITING.lock().unwrap().push((Instant::now() + execution.service(), execution, responder));
+}
+
+/// Any express thread may finish any other's call.
+fn finish_one() {
+    let now = Instant::now();
+    let due = WAITING.try_lock().ok().and_then(|mut waiting| {
+        let place = waiting.iter().position(|(due, _, responder)| *due <= now || responder.is_cancelled())?;
+        Some(waiting.swap_remove(place))
+    });
+    match due {
+        Some((_, execution, _dropped)) if execution.panics() => {}
+        Some((_, execution, responder)) => responder.respond(execution.finish()),
+        None => {}
+    }
+}
