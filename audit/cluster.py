@@ -17,9 +17,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 NATIVE, CLI = ROOT / "target/release/lanebreak-audit", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "audit/clients"
-HOSTS = {"rust": 6, "overload": 6, "tuned": 6, "tuned-overload": 6, "python": 4, "grpc": 3, "cache": 3}
+HOSTS = {"rust": 6, "overload": 6, "tuned": 6, "tuned-overload": 6, "tuned-surge": 6, "python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
-NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload"]
+NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge"]
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
 WEATHER = {"lose": 0.05, "duplicate": 0.5, "reorder": 0.3, "replay": 0.3, "corrupt": 0.05, "truncate": 0.05}
 BYSTANDER = 99  # The number of a process that no fault is aimed at.
@@ -131,6 +131,15 @@ class Cluster:
                 self.tell(self.by_host[host], "flood")
             time.sleep(3)
 
+    def surge(self, until):
+        """The same floods, but in the middle of the other calls and the faults."""
+        while time.monotonic() < until:
+            self.note("surge", began=time.monotonic(), t=time.monotonic() + 2)
+            for host in self.hosts[1:]:
+                with suppress(BrokenPipeError):
+                    self.tell(self.by_host[host], "flood")
+            time.sleep(3)
+
     def storm(self, seconds):
         until = time.monotonic() + seconds
         threads = [
@@ -140,6 +149,8 @@ class Cluster:
             for host in self.hosts
             for harm in (self.outages, self.weather)
         ]
+        if self.layer == "tuned-surge":
+            threads.append(threading.Thread(target=self.surge, args=(until,)))
         for thread in threads:
             thread.start()
         for thread in threads:

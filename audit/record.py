@@ -6,6 +6,8 @@ from types import SimpleNamespace
 
 from cluster import WEATHER
 
+SHARD_BYTES = 32_000_000
+
 
 class Event(SimpleNamespace):
     def __getattr__(self, name):
@@ -32,6 +34,8 @@ class Record:
                 setattr(call, name, by_id.get((name, call.id), [None])[0])
             call.outcome = call.end and call.end.outcome
         self.stray_runs = [run for (name, _), runs in by_id.items() if name == "run" for run in runs]
+        shards = [call for call in self.calls if call.bytes == SHARD_BYTES]
+        self.shards = [(call.t, call.end.t if call.end else call.t + 2) for call in shards]
         self.finish = self.events["finish"][0]
         self.outages = [fault for fault in self.events["fault"] if fault.action not in WEATHER]
         self.weather = [fault for fault in self.events["fault"] if fault.action in WEATHER]
@@ -43,6 +47,9 @@ class Record:
 
     def has_weather(self, hosts, began, ended):
         return bool(_overlapping(self.weather, hosts, began, ended))
+
+    def has_shards(self, began, ended):
+        return any(since <= ended and until >= began for since, until in self.shards)
 
     def lateness(self, hosts, began, ended):
         """How long these hosts were ready to run and kept off the processor, by the kernel's count."""

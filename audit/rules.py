@@ -152,9 +152,16 @@ def is_long_on_a_bad_link(record, call):
     return is_long and record.has_weather([call.host, call.peer], call.t, call.end.t)
 
 
+def is_long_in_a_surge(record, call):
+    """Such a call may be refused for load. A short one, or a transfer, may not."""
+    if call.bytes <= SHORT or call.kind not in CALLS:
+        return False
+    return bool(record.events["surge"]) and record.has_shards(call.t, call.end.t)
+
+
 def should_succeed(record):
     patient = (call for call in record.calls if call.end and not call.impatient and call.behaviour != "hang")
-    return (call for call in patient if not is_excused(record, call))
+    return (call for call in patient if not is_excused(record, call) and not is_long_in_a_surge(record, call))
 
 
 def unplanned_error(call):
