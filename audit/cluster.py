@@ -17,9 +17,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 NATIVE, CLI = ROOT / "target/release/lanebreak-audit", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "audit/clients"
-HOSTS = {"rust": 6, "overload": 6, "tuned": 6, "tuned-overload": 6, "tuned-surge": 6, "python": 4, "grpc": 3, "cache": 3}
-LAYERS = list(HOSTS)
 NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge"]
+HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
+LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
 WEATHER = {"lose": 0.05, "duplicate": 0.5, "reorder": 0.3, "replay": 0.3, "corrupt": 0.05, "truncate": 0.05}
 BYSTANDER = 99  # The number of a process that no fault is aimed at.
