@@ -233,7 +233,8 @@ def refusals_come_early(record):
 def objects_are_whole(record):
     """A read gives a value written under that name. With one writer, that is the last success or a later attempt."""
     possible = defaultdict(set)
-    for call in record.calls:
+    # The cache has several writers, so a load may return what was stored at any time up to its own end.
+    for call in sorted(record.calls, key=lambda call: call.end.t if call.kind == "load" and call.end else call.t):
         if call.kind == "push" and call.outcome == "ok":
             possible[call.name] = {call.digest}
         elif call.kind in ("push", "store"):
