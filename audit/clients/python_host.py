@@ -10,6 +10,7 @@ from common import HOST, IDS, POOL, address, digest, note, obey, payload, pick_p
 import lanebreak
 
 OUTCOMES = {lanebreak.NotExecuted: "not_executed", lanebreak.Executed: "executed", lanebreak.OutcomeUnknown: "unknown"}
+PIECE = 1 << 16
 
 
 def plan(id):
@@ -155,7 +156,9 @@ def copy_in_place(rng):
             note("end", id=id, outcome="miss")
         except (lanebreak.TransferError, lanebreak.errors.CallError, Enough) as error:
             note("end", id=id, outcome="failed", reason=type(error).__name__)
-        memoryview(buffer)[:] = bytes(len(buffer))
+        # In pieces: one copy of fresh megabytes would keep the GIL from the threads whose calls are being timed.
+        for start in range(0, len(buffer), PIECE):
+            memoryview(buffer)[start : start + PIECE] = bytes(min(PIECE, len(buffer) - start))
         time.sleep(0.1)
         note("touched", id=id, changed=buffer.count(0) != len(buffer))
     time.sleep(rng.uniform(0, 1))
