@@ -55,7 +55,7 @@ use std::time::Duration;
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// The longest that a call may run. The promise is two seconds; the rest is slack for a late timer.
-pub const MAX_TIMEOUT: Duration = Duration::from_millis(1_950);
+pub const MAX_TIMEOUT: Duration = Duration::from_millis(1_900);
 
 /// The size of the buffer that `poll_transmit` fills: the most that one UDP send can carry.
 pub const MAX_BATCH_BYTES: usize = 65_507;
