@@ -10,7 +10,7 @@ from collections import defaultdict
 from cluster import BYSTANDER
 
 LIMIT = 2.0
-SLACK = 0.05  # A call gives up this long before the limit.
+SLACK = 0.05  # How late a timer may be.
 DRAIN = 2.2  # "About two seconds", to the exit of the process.
 EARLY = 1.0  # The documents give no figure. A later refusal has used up most of the call's time.
 QUICK_RESTART = 1.4  # "Within about 1.5 s".
