@@ -30,7 +30,7 @@ pub enum Lane {
 /// What a lane's thread does when it has nothing to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Polling {
-    /// Polls for a fraction of a millisecond, then sleeps. An idle endpoint costs nothing.
+    /// Polls for a fraction of a millisecond if more work is likely, then sleeps. An idle endpoint costs nothing.
     #[default]
     Briefly,
     /// Never sleeps. The fastest, for a thread with a core of its own.

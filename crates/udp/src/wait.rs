@@ -63,10 +63,3 @@ pub fn wait(
         doorbell.clear();
     }
 }
-
-/// Makes this thread's timeouts end on time. By default Linux lets them run 50 us over.
-pub fn tighten_timers() {
-    const SLACK_NS: libc::c_ulong = 1;
-    // SAFETY: this option takes no pointer.
-    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, SLACK_NS) };
-}

@@ -86,6 +86,7 @@ impl BulkLane {
             self.wire.publish(now, &shard.stats, || stats(&self.bulk));
             if worked {
                 self.wire.worked(now);
+                self.wire.wakefulness.expect_work_at(now);
             } else {
                 // While the socket is full the pacer's timer is always due, and only the socket can end that.
                 let blocked = self.blocked.is_some();
@@ -138,7 +139,7 @@ impl BulkLane {
                 return sent > 0;
             }
             if transmit.ecn_capable && transmit.packets() >= STREAM_PACKETS {
-                self.wire.expect_work_at(now + STREAM_GAP);
+                self.wire.wakefulness.expect_work_at(now + STREAM_GAP);
             }
         }
         true

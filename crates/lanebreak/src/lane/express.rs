@@ -21,7 +21,7 @@ use crate::loans::Bundle;
 use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
 use crate::slot::{Ending, Slot};
-use crate::{Handler, Lane, Stats};
+use crate::{Handler, Lane, Polling, Stats};
 
 const COMMANDS_PER_TURN: usize = 128;
 const BATCHES_PER_TURN: usize = 16;
@@ -96,6 +96,10 @@ impl ExpressLane {
         let (clock, shard) = (lanes.clock, &lanes.express[self.index]);
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let _warmth = warm(lanes.settings.express_polling, &mut inbox);
+        if lanes.settings.express_polling == Polling::Briefly {
+            // Not for a lane that never sleeps: threads with unlike slices do not take even turns when they yield.
+            lanebreak_udp::shorten_time_slice();
+        }
         let mut due = None;
         while !shard.mailbox.is_closed() {
             self.turn_began = self.listen(shard, &mut inbox, due);
@@ -156,6 +160,9 @@ impl ExpressLane {
         worked |= self.has_more_to_send;
         if worked {
             self.wire.worked(now);
+            if !self.handles.is_empty() || self.express.unfinished_requests() > 0 {
+                self.wire.wakefulness.expect_work_at(now);
+            }
         }
         worked
     }

@@ -9,6 +9,7 @@ mod hellos;
 mod mailbox;
 mod sockets;
 mod staleness;
+mod wakefulness;
 mod warmth;
 mod wire;
 

@@ -9,16 +9,11 @@ use lanebreak_udp::{Ecn, Envelope, Socket};
 
 use super::Mailbox;
 use super::hellos::Hellos;
+use super::wakefulness::Wakefulness;
 use crate::{Polling, Stats};
 
-/// How long a lane polls after its last work before it sleeps: a few round trips, or the gaps in steady traffic.
-const POLL_FOR: Duration = Duration::from_micros(150);
 /// Waking takes about this long, so a nearer timer is polled for.
 const WAKING: Duration = Duration::from_micros(20);
-/// A yield that takes this long gave a whole time slice to another thread. A lane that sleeps is woken much sooner.
-const CROWDED_YIELD: Duration = Duration::from_micros(500);
-/// After such a yield, a lane does without polling for this long.
-const CROWDED_FOR: Duration = Duration::from_millis(100);
 const PUBLISH_EVERY: Duration = Duration::from_millis(1);
 
 pub(super) struct Wire {
@@ -29,8 +24,7 @@ pub(super) struct Wire {
     pub buffer: Box<[u8; MAX_BATCH_BYTES]>,
     dscp: [u8; Priority::COUNT],
     polling: Polling,
-    worked_at: Time,
-    crowded_until: Time,
+    pub wakefulness: Wakefulness,
     /// When the published numbers should next be brought up to date, if they are stale.
     pub publish_at: Option<Time>,
     failed_sends: u64,
@@ -50,8 +44,7 @@ impl Wire {
             buffer,
             dscp,
             polling,
-            worked_at: Time(0),
-            crowded_until: Time(0),
+            wakefulness: Wakefulness::new(),
             publish_at: None,
             failed_sends: 0,
         }
@@ -75,13 +68,8 @@ impl Wire {
     }
 
     pub fn worked(&mut self, now: Time) {
-        self.expect_work_at(now);
+        self.wakefulness.worked(now);
         self.changed(now);
-    }
-
-    /// The lane is not to sleep until a little after `at`.
-    pub fn expect_work_at(&mut self, at: Time) {
-        self.worked_at = self.worked_at.max(at);
     }
 
     /// The lane's numbers may have changed, though there is no reason to expect more work soon.
@@ -114,7 +102,7 @@ impl Wire {
     ) {
         match self.polling {
             Polling::Forever => {}
-            Polling::Briefly if now >= self.worked_at + POLL_FOR || now < self.crowded_until => {
+            Polling::Briefly if !self.wakefulness.should_poll(now) => {
                 let left = due().into_iter().chain(self.publish_at).min().map(|at| at - now);
                 if left.is_none_or(|left| left > WAKING) {
                     mailbox.sleep(&self.socket, self.hellos.as_ref().map(Hellos::socket), blocked, left);
@@ -123,9 +111,7 @@ impl Wire {
             Polling::Briefly => {
                 let began = Instant::now();
                 std::thread::yield_now();
-                if began.elapsed() > CROWDED_YIELD {
-                    self.crowded_until = now + CROWDED_FOR;
-                }
+                self.wakefulness.yielded(now, began.elapsed());
             }
             Polling::Yielding => std::thread::yield_now(),
         }
