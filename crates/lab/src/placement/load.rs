@@ -23,6 +23,8 @@ const CORES_AN_EXPRESS_THREAD: usize = 8;
 const PEERS_AN_EXPRESS_THREAD: usize = 2;
 const MAX_EXPRESS_THREADS: usize = 4;
 const MAX_BULK_THREADS: usize = 4;
+/// A whole step waits for its issuer, twice. So that counts for more than one visit, but less than all of them.
+const ISSUER_VISITS_A_STEP: u64 = 6;
 /// A host that receives this much bulk in all has a reserve of memory.
 const BYTES_TO_RESERVE: u64 = 4_000_000;
 const RESERVE_BYTES_A_CORE: usize = 128 << 20;
@@ -33,6 +35,8 @@ const MAX_RESERVE_BYTES: usize = 384 << 20;
 struct Traffic {
     calls: u64,
     short_calls: u64,
+    /// How often a thread has work. The calls of one step to one host travel together, and are one visit.
+    visits: u64,
     bulk_bytes: u64,
 }
 
@@ -67,10 +71,17 @@ impl Load {
         let mut hosts = vec![Traffic::default(); topology.hosts() as usize];
         let (mut issued, mut short_peers) = (hosts.clone(), vec![BTreeSet::new(); hosts.len()]);
         let mut received_bytes = vec![0; hosts.len()];
+        let (mut last_steps_from, mut last_steps_to) = (vec![None; hosts.len()], vec![None; hosts.len()]);
         for row in &workload.trace {
+            let is_new =
+                |last: &mut Option<_>| std::mem::replace(last, row.step) != row.step || row.step.is_none();
+            let visits = u64::from(is_new(&mut last_steps_to[row.dst.index()]));
+            let issuer_visits = u64::from(is_new(&mut last_steps_from[row.src.index()]))
+                * row.step.map_or(1, |_| ISSUER_VISITS_A_STEP);
             let bulk_bytes = if row.is_short() { 0 } else { row.request_bytes + row.response_bytes };
-            let add = |traffic: &mut Traffic| {
+            let add = |traffic: &mut Traffic, visits| {
                 traffic.calls += 1;
+                traffic.visits += visits;
                 traffic.short_calls += u64::from(row.is_short());
                 traffic.bulk_bytes += u64::from(bulk_bytes);
             };
@@ -81,14 +92,14 @@ impl Load {
                 received_bytes[row.dst.index()] += u64::from(row.request_bytes);
                 received_bytes[row.src.index()] += u64::from(row.response_bytes);
             }
-            add(&mut total);
-            add(&mut issued[row.src.index()]);
-            add(&mut hosts[row.src.index()]);
-            add(&mut hosts[row.dst.index()]);
+            add(&mut total, visits);
+            add(&mut issued[row.src.index()], issuer_visits);
+            add(&mut hosts[row.src.index()], visits);
+            add(&mut hosts[row.dst.index()], visits);
             let (from, to) = (topology.rack_of(row.src), topology.rack_of(row.dst));
-            add(&mut racks[from as usize]);
+            add(&mut racks[from as usize], visits);
             if to != from {
-                add(&mut racks[to as usize]);
+                add(&mut racks[to as usize], visits);
             }
         }
         // A trace lasts until its last row, and at least as long as its busiest link needs.
@@ -126,9 +137,9 @@ impl Load {
         self.issued.clear();
     }
 
-    /// So many calls over the whole trace, as a rate.
-    pub(super) fn per_second(&self, calls: u64) -> f64 {
-        calls as f64 / self.seconds
+    /// So many over the whole trace, as a rate.
+    pub(super) fn per_second(&self, count: u64) -> f64 {
+        count as f64 / self.seconds
     }
 
     fn gbps(&self, traffic: &Traffic) -> f64 {
@@ -184,19 +195,22 @@ impl Load {
 
     /// How many express threads this rack's switch should have.
     pub fn switch_express_threads(&self, rack: usize) -> usize {
-        self.switch_threads(self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD, self.cores / 4)
+        let wanted = self.per_second(self.racks[rack].calls) / CALLS_A_SWITCH_THREAD;
+        self.switch_threads(rack, wanted, |traffic| traffic.calls)
     }
 
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
         let wanted = self.gbps(&self.racks[rack]) / self.gbps_a_switch_thread;
         // Waves make the peak far higher than the mean, so the second thread comes early.
-        self.switch_threads(wanted.max(wanted.round().min(1.0)), self.cores / 4)
+        self.switch_threads(rack, wanted.max(wanted.round().min(1.0)), |traffic| traffic.bulk_bytes)
     }
 
-    /// All racks together have `cores` for this lane.
-    fn switch_threads(&self, wanted: f64, cores: usize) -> usize {
-        (1 + wanted as usize).min(cores / self.racks.len()).clamp(1, lanebreak_switch::Threads::MAX)
+    /// In each lane, all racks together may have a quarter of the cores, divided by their `work`, and one rack half of that.
+    fn switch_threads(&self, rack: usize, wanted: f64, work: fn(&Traffic) -> u64) -> usize {
+        let share = work(&self.racks[rack]) as f64 / self.racks.iter().map(work).sum::<u64>().max(1) as f64;
+        let allowed = (share.min(0.5) * (self.cores / 4) as f64).round() as usize;
+        (1 + wanted as usize).min(allowed).clamp(1, lanebreak_switch::Threads::MAX)
     }
 
     /// The bulk threads that deserve a core, with their Gbit/s, busiest first.
@@ -216,21 +230,21 @@ impl Load {
         threads
     }
 
-    /// The threads that some short call waits for, with the calls that pass through each, busiest first.
+    /// The threads that some short call waits for, with the visits that pass through each, busiest first.
     pub(super) fn express_threads(&self) -> Vec<(Thread, u64)> {
         let mut threads = Vec::new();
-        for (rack, calls) in urgent(&self.racks) {
+        for (rack, visits) in urgent(&self.racks) {
             let count = self.switch_express_threads(rack);
-            // A switch handles each call twice: on its way out, and on its way back.
+            // A switch handles each visit twice: on its way out, and on its way back.
             threads
-                .extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * calls / count as u64)));
+                .extend((0..count).map(|nth| (Thread::SwitchExpress(rack, nth), 2 * visits / count as u64)));
         }
-        for (host, calls) in urgent(&self.hosts) {
+        for (host, visits) in urgent(&self.hosts) {
             let count = self.host_express_threads(host);
-            threads.extend((0..count).map(|nth| (Thread::Express(host, nth), calls / count as u64)));
+            threads.extend((0..count).map(|nth| (Thread::Express(host, nth), visits / count as u64)));
         }
-        threads.extend(urgent(&self.issued).map(|(host, calls)| (Thread::Issuer(host), calls)));
-        threads.sort_by_key(|&(_, calls)| Reverse(calls));
+        threads.extend(urgent(&self.issued).map(|(host, visits)| (Thread::Issuer(host), visits)));
+        threads.sort_by_key(|&(_, visits)| Reverse(visits));
         threads
     }
 }
@@ -239,5 +253,5 @@ fn urgent(all: &[Traffic]) -> impl Iterator<Item = (usize, u64)> {
     all.iter()
         .enumerate()
         .filter(|(_, traffic)| traffic.is_urgent())
-        .map(|(number, traffic)| (number, traffic.calls))
+        .map(|(number, traffic)| (number, traffic.visits))
 }

@@ -2,7 +2,7 @@
 //! whole run, so that lone, quiet and flood phases are measured on the same cores.
 //!
 //! The cores fall into three sets that never overlap:
-//! - *bulk cores*, one for each switch or host that moves much of the bulk;
+//! - *bulk cores*, one for each switch or host that moves much of the bulk, and some that the other switches share;
 //! - *express cores*, for the threads that carry short calls: a busy one polls alone, and light ones take
 //!   turns by yielding. Nothing that works for long at a time runs here;
 //! - the *pool*, where every other thread sleeps until it has work. Bulk threads and checkers each keep to a part.
@@ -21,12 +21,17 @@ use serde::{Deserialize, Serialize};
 pub use load::Load;
 pub use nearness::{Vigil, nearest_first};
 
-/// Beyond this many on each core, yielding threads wait longer for a turn than sleeping ones take to wake.
-const THREADS_A_CORE: usize = 12;
-/// Where there are more than that, a thread still gets a core if it has this many calls a second.
-const CALLS_TO_KEEP_A_CORE: f64 = 1_000.0;
-/// A thread with this many calls a second cannot share a core and be timed fairly.
+/// Beyond this many on each core, yielding threads wait too long for a turn. Sleeping is quicker on average from
+/// about a third of it, but its tail is milliseconds.
+const THREADS_A_CORE: usize = 32;
+/// Where there are more than that, a thread still polls if it has this many visits a second.
+const VISITS_TO_KEEP_POLLING: f64 = 1_000.0;
+/// A thread with this many calls a second, each a visit of its own, cannot share a core and be timed fairly.
 const BUSY_CALLS: f64 = 20_000.0;
+/// The switches of racks with less than this share of all bulk, and this rate, take turns on a core for each so much of it.
+const LIGHT_SWITCH_SHARE: f64 = 0.2;
+const LIGHT_SWITCH_GBPS: f64 = 1.5;
+const LIGHT_SWITCHES_SHARE_A_CORE: f64 = 0.4;
 /// One core in so many stays in the pool. Another program that wakes and finds no idle core takes milliseconds from
 /// a polling thread.
 const POOL_EVERY: usize = 6;
@@ -111,27 +116,54 @@ impl Placement {
         // Seats are taken from the pool's end, so the cores that it is sure to keep go first.
         placement.pool.cores.reverse();
         placement.pool.cores.sort_by_key(|core| !occupied.contains(core));
-        let mut pooled_gbps = load.hosts_bulk_gbps();
-        for (thread, gbps) in load.bulk_threads().into_iter().take(cores.len() / 3) {
-            placement.give_core(&[thread]);
-            pooled_gbps -= if matches!(thread, Thread::Bulk(..)) { gbps } else { 0.0 };
-        }
-        let left = placement.pool.cores.len();
-        let bulk_needs = 2 + (pooled_gbps / POOL_GBPS_A_CORE).ceil() as usize;
-        let express_cores = left - bulk_needs.min(left / 2).max(cores.len().div_ceil(POOL_EVERY));
+        placement.seat_bulk_threads(load, cores.len() / 3);
 
-        let mut express_threads = load.express_threads();
-        if express_threads.len() > express_cores * THREADS_A_CORE {
-            // Most must sleep, so the pool needs the cores more than any but the busy threads do.
-            express_threads.retain(|&(_, calls)| load.per_second(calls) >= CALLS_TO_KEEP_A_CORE);
-            express_threads.truncate(express_cores / 2);
-        }
-        for sharers in sharing::share(&express_threads, express_cores) {
-            placement.give_core(&sharers);
-        }
+        let left = placement.pool.cores.len();
+        let bulk_needs = 2 + (placement.pooled_gbps(load) / POOL_GBPS_A_CORE).ceil() as usize;
+        let pool_cores = bulk_needs.min(left / 2).max(cores.len().div_ceil(POOL_EVERY));
+        placement.seat_express_threads(load, left - pool_cores);
+
         placement.pool.cores.sort_unstable();
         placement.divide_pool(load);
         placement
+    }
+
+    fn seat_bulk_threads(&mut self, load: &Load, cores: usize) {
+        let all_gbps = load.hosts_bulk_gbps() / 2.0;
+        let is_light = |&(thread, gbps): &(Thread, f64)| {
+            matches!(thread, Thread::SwitchBulk(..))
+                && gbps < (LIGHT_SWITCH_SHARE * all_gbps).min(LIGHT_SWITCH_GBPS)
+        };
+        let (light, heavy): (Vec<_>, Vec<_>) = load.bulk_threads().into_iter().partition(is_light);
+        heavy.iter().take(cores).for_each(|&(thread, _)| self.give_core(&[thread]));
+
+        let light_share = light.iter().map(|(_, gbps)| gbps / all_gbps).sum::<f64>();
+        let wanted = (light_share / LIGHT_SWITCHES_SHARE_A_CORE).ceil() as usize;
+        let weighed: Vec<_> = light.iter().map(|&(thread, gbps)| (thread, (gbps * 1e9) as u64)).collect();
+        self.share_cores(&weighed, wanted.min(cores.saturating_sub(heavy.len())));
+    }
+
+    /// What the hosts' bulk threads that have no core of their own send and receive.
+    fn pooled_gbps(&self, load: &Load) -> f64 {
+        let is_seated =
+            |thread: &Thread| matches!(thread, Thread::Bulk(..)) && self.seats.contains_key(thread);
+        let seated = load.bulk_threads().into_iter().filter(|(thread, _)| is_seated(thread));
+        load.hosts_bulk_gbps() - seated.map(|(_, gbps)| gbps).sum::<f64>()
+    }
+
+    fn seat_express_threads(&mut self, load: &Load, mut cores: usize) {
+        let mut threads = load.express_threads();
+        if threads.len() > cores * THREADS_A_CORE {
+            // Most must sleep, so the pool needs more of the cores.
+            cores = cores * 2 / 3;
+            threads.retain(|&(_, visits)| load.per_second(visits) >= VISITS_TO_KEEP_POLLING);
+            threads.truncate(cores * THREADS_A_CORE);
+        }
+        self.share_cores(&threads, cores);
+    }
+
+    fn share_cores(&mut self, threads: &[(Thread, u64)], cores: usize) {
+        sharing::share(threads, cores).iter().for_each(|sharers| self.give_core(sharers));
     }
 
     fn give_core(&mut self, threads: &[Thread]) {
@@ -181,7 +213,7 @@ impl Placement {
     /// How many busy threads had to go without a core of their own.
     pub fn crowded_threads(&self, load: &Load) -> usize {
         let busy =
-            load.express_threads().into_iter().filter(|&(_, calls)| load.per_second(calls) >= BUSY_CALLS);
+            load.express_threads().into_iter().filter(|&(_, visits)| load.per_second(visits) >= BUSY_CALLS);
         busy.filter(|&(thread, _)| self.seat(thread).waiting != Waiting::Polls).count()
     }
 

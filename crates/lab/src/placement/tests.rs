@@ -55,8 +55,13 @@ fn seats_keep_within_the_mask_and_bulk_keeps_off_express_cores() {
             assert!(!placement.pool.cores.is_empty());
             for (&thread, seat) in &placement.seats {
                 assert!(cores.contains(&seat.cores[0]) && !placement.pool.cores.contains(&seat.cores[0]));
-                let is_bulk = matches!(thread, Thread::Bulk(..) | Thread::SwitchBulk(..));
-                assert!(!is_bulk || sharers(&placement, thread) == 1);
+                let mut others = placement
+                    .seats
+                    .iter()
+                    .filter(|(other, its)| **other != thread && its.cores == seat.cores);
+                let relays_bulk = |thread| matches!(thread, Thread::SwitchBulk(..));
+                assert!(others.all(|(&other, _)| !matches!(other, Thread::Bulk(..))
+                    && relays_bulk(other) == relays_bulk(thread)));
             }
         }
     }
@@ -109,4 +114,24 @@ fn nothing_polls_on_a_core_that_another_program_is_using() {
 fn thousands_of_idle_hosts_sleep_and_have_the_whole_machine_to_do_it_on() {
     let cores = Vec::from_iter(0..32);
     assert_eq!(place(&ring(60), &cores).pool().cores, cores);
+}
+
+#[test]
+fn among_many_racks_the_callers_switch_gets_the_most_and_every_switch_polls() {
+    let mut workload = built_in("steps");
+    workload.topology.racks = 8;
+    workload.trace.iter_mut().for_each(|row| row.dst = Host(row.dst.0 % 8 * 40 + row.dst.0 / 8));
+    let (placement, load) = (place(&workload, &Vec::from_iter(0..32)), Load::of(&workload, 32));
+    assert_eq!((load.switch_express_threads(0), load.switch_express_threads(7)), (4, 1));
+    assert_eq!(sharers(&placement, Thread::SwitchBulk(0, 0)), 1);
+    let far = [Thread::SwitchExpress, Thread::SwitchBulk].map(|lane| (1..8).map(move |rack| lane(rack, 0)));
+    assert!(far.into_iter().flatten().all(|thread| placement.seat(thread).waiting != Waiting::Sleeps));
+}
+
+#[test]
+fn the_calls_of_a_step_to_one_server_weigh_as_one() {
+    let call = |dst| Row { step: Some(7), ..Row::new(0, Host(0), Host(dst), 100, 100) };
+    let workload = Workload { trace: [1, 2, 1, 1].map(call).into(), ..ring(1) };
+    let threads = Load::of(&workload, 8).express_threads();
+    assert!(threads.contains(&(Thread::Express(1, 0), 1)) && threads.contains(&(Thread::Express(0, 0), 2)));
 }
