@@ -65,6 +65,18 @@ fn a_restart_ends_the_calls_it_cut_off_as_unknown_and_the_next_succeeds() {
 }
 
 #[test]
+fn a_server_that_closes_in_good_order_costs_its_successor_no_call() {
+    let (server, client) = (bind(echo_builder()), bind(echo_builder()));
+    let address = server.address();
+    client.call(address, "echo", "").wait().unwrap();
+    drop(server);
+    let _successor = echo_builder().bind(address).unwrap();
+    // By the end of this, the client has read all that the old server sent.
+    client.call(client.address(), "echo", "").wait().unwrap();
+    assert_eq!(client.call(address, "echo", "again").wait().unwrap(), "again");
+}
+
+#[test]
 fn a_draining_server_finishes_what_it_has_begun() {
     let ((server, responders), client) = (holding_server(), bind(builder()));
     let begun = client.call(server.address(), "hold", "");

@@ -212,9 +212,10 @@ impl<T> Express<T> {
         self.server.drain();
     }
 
-    /// Ends every call of our own at once.
+    /// Ends every call of our own at once, and tells our callers that we are going.
     pub fn close(&mut self, now: Time) {
         self.caller.close(now, &mut self.shared);
+        self.server.close(now, &mut self.shared);
     }
 
     /// Takes one UDP payload.

@@ -36,6 +36,38 @@ fn a_long_silent_session_is_checked_so_that_a_restart_costs_no_call() {
     assert_eq!((counters.sessions_lost, counters.sessions_confirmed), (1, 1));
 }
 
+/// Rules S3 and S5.
+#[test]
+fn a_call_just_after_a_restart_is_lost_unless_the_server_closed_in_good_order() {
+    for (closes, outcome) in [(false, Err(Failure::Unknown(Doubt::SessionLost))), (true, Ok(payload(10)))] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        if closes {
+            network.hosts[1].express.close(network.now);
+        }
+        network.run(MS);
+        network.restart(1);
+        let call = network.call(0, 1, ECHO, payload(10));
+        assert_eq!(network.finish(call), outcome);
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rules S3 and S6.
+#[test]
+fn a_server_that_closes_leaves_an_open_call_unknown_and_a_later_one_not_executed() {
+    let mut network = Network::new(2);
+    let open = network.call(0, 1, HOLD, payload(10));
+    network.run(MS);
+    network.hosts[1].express.close(network.now);
+    network.run(Duration::ZERO);
+    network.hosts[1].frozen = true;
+    network.run(MS);
+    let later = network.call(0, 1, ECHO, payload(10));
+    assert_eq!(network.finish(open), Err(Failure::Unknown(Doubt::TimedOut)));
+    assert_eq!(network.finish(later), Err(Failure::NotExecuted(Refusal::Unreachable)));
+}
+
 /// Rules K6, S2 and S4.
 #[test]
 fn a_whole_conversation_replayed_at_any_time_runs_nothing_and_harms_nothing() {

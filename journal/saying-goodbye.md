@@ -1,0 +1,24 @@
+# An endpoint that closes says so
+
+## The problem
+
+One soak of three had a whole step end "outcome unknown: the peer restarted". Its peers close and bind ten times a second, on
+ports that the kernel picks, and a caller trusts a session for 750 ms after its last answer (rule S5). So the guess was a new peer
+on the port of one that had just gone. A test that closes a server, binds another there and calls it failed in that way five times of five.
+The soak's own ports were not recorded, so this shows that the cause is enough, not that it was the one.
+
+No promise was broken, but every quick restart of a drained server did the same to its busy callers.
+
+## Options, by reasoning; only the last was built
+
+- Send the lost calls again in the new session. The caller cannot know that the old server never ran them.
+- Trust a session for less time. Every caller that pauses would pay a round trip more often, and a window would remain.
+- An authenticated goodbye that lists what was run. It could settle calls under way too, but is a new frame and a new proof.
+- Send the RESET that exists already. It is only a hint: the caller greets before it trusts the session with another call.
+  No outcome rests on it, so forging or losing it does no harm that was not possible before, and the wire is unchanged.
+
+## What it gives
+
+That test passes, and a call begun just after a close with no successor ends "not executed" where it was "unknown". A call that
+crosses the RESET still ends unknown, as does one just after a crash. The RESET is sent once, and only to the confirmed
+sessions heard from in the past two seconds, 16,384 at most for each express thread.
