@@ -9,13 +9,11 @@ use lanebreak_lab::{Child, HostPlan, Part, Transport};
 use crate::transport::{TransportName, WithTransport};
 
 #[derive(clap::Args)]
-pub struct Arguments {
-    plan: String,
-}
+pub struct Arguments {}
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let never = match Child::enter(&self.plan)? {
+        let never = match Child::enter()? {
             Part::Switch(switch) => switch.run()?,
             Part::Host(host) => {
                 TransportName::from_str(&host.transport, false).map_err(anyhow::Error::msg)?.dispatch(host)?

@@ -1,4 +1,4 @@
-//! How the lab starts a host or a switch: as its own program again, with a plan as the argument and the file
+//! How the lab starts a host or a switch: as its own program again, with a plan in the environment and the file
 //! that the two share as standard input.
 
 use std::convert::Infallible;
@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::{Process, abort_on_panic, die_with_parent};
 use crate::{HostPlan, Seat};
+
+/// A host's plan has the run's secret. Any user can read a process's arguments, but only its own its environment.
+const PLAN_VARIABLE: &str = "LANEBREAK_LAB_PLAN";
 
 /// What one of the lab's processes is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,19 +32,20 @@ pub enum Part {
 }
 
 impl Child {
-    /// The program must pass the argument of this subcommand to [`Child::enter`], and play the part.
+    /// Given this subcommand, the program must call [`Child::enter`], and play the part.
     pub const SUBCOMMAND: &str = "lab-child";
 
     pub(crate) fn spawn(part: Part, shared: &File, environment: &[(&str, &str)]) -> io::Result<Process> {
         let plan = serde_json::to_string(&Self { lab_pid: process::id(), part })?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args([Self::SUBCOMMAND, &plan]).envs(environment.iter().copied());
+        command.arg(Self::SUBCOMMAND).env(PLAN_VARIABLE, plan).envs(environment.iter().copied());
         Process::spawn(command.stdin(shared.try_clone()?))
     }
 
     /// Ties this process's life to the lab's, and returns its part.
-    pub fn enter(plan: &str) -> io::Result<Part> {
-        let Self { lab_pid, part } = serde_json::from_str(plan)?;
+    pub fn enter() -> io::Result<Part> {
+        let plan = std::env::var(PLAN_VARIABLE).map_err(|_| io::Error::other("only the lab starts this"))?;
+        let Self { lab_pid, part } = serde_json::from_str(&plan)?;
         die_with_parent(lab_pid)?;
         abort_on_panic();
         Ok(part)

@@ -1,4 +1,4 @@
-//! No process outlives the lab.
+//! No process outlives the lab, or gives its secret away.
 
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
@@ -48,6 +48,18 @@ fn lab_during_pause(pause_ns: u64, row: Row) -> (Folders, Child, Vec<u32>) {
     let children = children(&lab);
     assert_eq!(children.len(), 6);
     (folders, lab, children)
+}
+
+#[test]
+fn the_command_lines_that_any_user_can_read_hold_no_secret() {
+    let (_folders, mut lab, children) = running_lab();
+    let lines: Vec<_> =
+        children.iter().map(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline"))).collect();
+    signal(lab.id(), Signal::INT);
+    lab.wait().unwrap();
+    for line in lines {
+        assert_eq!(line.unwrap().split_once('\0').unwrap().1, "lab-child\0");
+    }
 }
 
 #[test]
