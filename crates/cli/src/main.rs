@@ -71,6 +71,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    exit_quietly_on_a_broken_pipe();
     log_if_asked();
     let result = match Command::parse() {
         Command::Lab(arguments) => arguments.run(),
@@ -94,6 +95,20 @@ fn main() -> ExitCode {
         eprintln!("lanebreak: {error:#}");
         exit_code(&error)
     })
+}
+
+/// Printing panics once its reader has gone, as in `lanebreak bench | head`. Letting SIGPIPE end the process instead
+/// would also end a proxy whose client hangs up.
+fn exit_quietly_on_a_broken_pipe() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let message = panic.payload().downcast_ref::<String>().map_or("", String::as_str);
+        if message.starts_with("failed printing to") && message.contains("Broken pipe") {
+            // As a shell reports a death by SIGPIPE.
+            std::process::exit(141);
+        }
+        report(panic);
+    }));
 }
 
 /// `LANEBREAK_LOG=lanebreak=debug` prints each call and handler as it ends.

@@ -6,6 +6,7 @@ mod documents;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;
+mod pipes;
 mod rack;
 mod relay;
 mod service;
