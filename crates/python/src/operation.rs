@@ -49,18 +49,17 @@ impl State {
         self.loans.poll_returned(context)
     }
 
-    /// Whether it ended within `limit`.
-    fn wait(&mut self, limit: Duration) -> bool {
+    /// Until it has ended, or for `limit`.
+    fn wait(&mut self, limit: Duration) {
         let sleeper = Arc::new(Sleeper { thread: thread::current(), woken: AtomicBool::new(true) });
         let (waker, began) = (Waker::from(sleeper.clone()), Instant::now());
         while !(sleeper.woken.swap(false, SeqCst) && self.poll(&waker).is_ready()) {
             match began.elapsed() {
-                waited if waited >= limit => return false,
+                waited if waited >= limit => return,
                 waited if waited >= POLL_FOR => thread::park_timeout(limit - waited),
                 _ => thread::yield_now(),
             }
         }
-        true
     }
 }
 
@@ -89,12 +88,15 @@ impl Operation {
     /// Blocks for about `seconds` at most, and says whether it has ended. Ctrl-C abandons it.
     fn wait(&self, py: Python<'_>, seconds: f64) -> PyResult<bool> {
         let (state, began) = (self.0.get()?, Instant::now());
-        let mut has_ended = lock(state).poll(Waker::noop()).is_ready();
-        while !has_ended && began.elapsed().as_secs_f64() < seconds {
-            has_ended = py.detach(|| lock(state).wait(CHECK_SIGNALS_EVERY));
+        // It may have ended while we waited for the GIL. To give that up unasked would mean waiting for it twice.
+        while lock(state).poll(Waker::noop()).is_pending() {
+            if began.elapsed().as_secs_f64() >= seconds {
+                return Ok(false);
+            }
+            py.detach(|| lock(state).wait(CHECK_SIGNALS_EVERY));
             py.check_signals().or_else(|interrupt| self.abandon(py).and(Err(interrupt)))?;
         }
-        Ok(has_ended)
+        Ok(true)
     }
 
     /// Blocks until it has ended, and gives its result.
