@@ -37,8 +37,12 @@ export runs its owner's `__del__`. Four programs that exit with a daemon thread 
 Moving each call up into Python would have left the last, so the exit now waits instead (`src/exit.rs`): for threads
 that are in such a place, and for two seconds at most. Those that come later sleep for ever, as Python 3.14 has them do.
 An ordinary `atexit` handler would be too early, since handlers that run after it may still need the daemon threads. So
-it is done when `atexit` drops its handlers. Still unshielded, by reasoning: on 3.11, the garbage collector can start
-while PyO3 builds a tuple or an exception for us, and run somebody's `__del__` there.
+it is done when `atexit` drops its handlers.
+
+One case was left, at first only by reasoning: on 3.11, the garbage collector can start while PyO3 builds a tuple or an exception
+for us, and run somebody's `__del__` there. A program that makes a collection slow did crash at exit, in 4 or 5 of 14 settings. PyO3 makes
+exceptions after our code has returned, so shielding each place was not possible. The exit now stops automatic collections and waits
+for one that is under way (`_exit.py`), and all 14 pass.
 
 ## Transfers
 

@@ -3,6 +3,7 @@
 //! A thread that is killed with native frames on its stack takes the process down. PyO3 makes its own waits for the
 //! GIL safe, but not the Python code that we call: a tensor's methods, an owner's `__del__`. So that code runs in
 //! [`shielded`]. The exit waits for the threads that are in there, and those that come later stay outside for ever.
+//! The garbage collector can start almost anywhere, so `_exit.py` sees to that.
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;

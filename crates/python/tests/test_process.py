@@ -166,6 +166,45 @@ def test_the_interpreter_exits_cleanly_while_native_code_has_called_python_in_a_
     run_python(program)
 
 
+@pytest.mark.parametrize("threshold", range(1, 8))
+@pytest.mark.parametrize("collecting_in", ["_serve_all", "call"], ids=["taking a request", "raising"])
+def test_the_interpreter_exits_cleanly_while_a_daemon_thread_collects_garbage(collecting_in, threshold):
+    # The threshold decides which allocation sets the collector off. With some, it is one of native code's.
+    program = f"""
+        import gc, sys, threading, time, lanebreak
+        inside, hoard = threading.Event(), []
+
+        def dawdle(*_):
+            frame = sys._getframe().f_back
+            if frame and frame.f_code.co_name == "{collecting_in}" and not inside.is_set():
+                inside.set()
+                for _ in range(100):
+                    time.sleep(0.001)
+
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.05)
+
+        def use_up_spare_tuples(request):
+            hoard.extend((request, number, number) for number in range(2_500))
+
+        def work():
+            while True:
+                try:
+                    endpoint.call(endpoint.address, "sink", timeout={5 if collecting_in == "call" else 2})
+                except ValueError as error:
+                    hoard.append(error)
+
+        sys.modules["slow exit"] = SlowExit()
+        endpoint = lanebreak.Endpoint("127.0.0.1:0", dict(sink=use_up_spare_tuples))
+        gc.callbacks.append(dawdle)
+        gc.set_threshold({threshold})
+        threading.Thread(target=work, daemon=True).start()
+        inside.wait(0.5)
+    """
+    run_python(program)
+
+
 def test_an_exit_handler_can_still_be_served_by_daemon_threads():
     program = """
         import atexit
