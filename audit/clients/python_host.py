@@ -5,12 +5,12 @@ import os
 import random
 import time
 
+from buffers import is_wiped, joined, wipe, zeros
 from common import HOST, IDS, POOL, address, digest, note, obey, payload, pick_peer
 
 import lanebreak
 
 OUTCOMES = {lanebreak.NotExecuted: "not_executed", lanebreak.Executed: "executed", lanebreak.OutcomeUnknown: "unknown"}
-PIECE = 1 << 16
 
 
 def plan(id):
@@ -36,7 +36,7 @@ def serve(request):
 def begin(kind, rng, impatient=False):
     id, peer = next(IDS), pick_peer(rng)
     behaviour, body, response = plan(id)
-    request = bytearray(id.to_bytes(8)) + body
+    request = joined(id.to_bytes(8), body)
     size = max(len(request), len(response))
     note(
         "send",
@@ -82,7 +82,7 @@ def step(rng):
 def lend_buffers(id, request, into, make_call):
     """Once a call is over, its request is scribbled on, which no handler may see, and its response must stay put."""
     make_call()
-    request[8:] = bytes(len(request) - 8)
+    wipe(memoryview(request)[8:])
     before = digest(into)
     time.sleep(0.02)
     note("touched", id=id, changed=digest(into) != before)
@@ -90,7 +90,7 @@ def lend_buffers(id, request, into, make_call):
 
 def call_with_timeout(rng):
     id, arguments = begin("call", rng, impatient=True)
-    into = bytearray(len(plan(id)[2]))
+    into = zeros(len(plan(id)[2]))
 
     def make_call():
         timeout = 2 ** rng.uniform(-12, -3)
@@ -103,7 +103,7 @@ def call_with_timeout(rng):
 
 def call_and_cancel(rng):
     id, arguments = begin("call", rng, impatient=True)
-    into = bytearray(len(plan(id)[2]))
+    into = zeros(len(plan(id)[2]))
 
     async def make_call():
         try:
@@ -140,7 +140,7 @@ class Enough(Exception):
 
 def copy_in_place(rng):
     """Transfers are often cancelled half way. Then the source is scribbled on, and the destination must stay put."""
-    peer, source, into = pick_peer(rng), bytearray(POOL[rng.randrange(len(POOL)) :]), bytearray(len(POOL))
+    peer, source, into = pick_peer(rng), joined(POOL[rng.randrange(len(POOL)) :]), zeros(len(POOL))
     name, length = f"{HOST}-lent-to-{peer}", len(source)
 
     def give_up(_progress):
@@ -151,16 +151,14 @@ def copy_in_place(rng):
         note("send", id=id, kind=kind, peer=peer, name=name, digest=digest(source), bytes=length, impatient=impatient)
         try:
             filled = action(address(peer), name, buffer, progress=give_up if impatient else None)
-            note("end", id=id, t=time.monotonic(), outcome="ok", digest=digest(into[: filled or 0]))
+            note("end", id=id, t=time.monotonic(), outcome="ok", digest=digest(memoryview(into)[: filled or 0]))
         except lanebreak.errors.ObjectNotFound:
             note("end", id=id, outcome="miss")
         except (lanebreak.TransferError, lanebreak.errors.CallError, Enough) as error:
             note("end", id=id, outcome="failed", reason=type(error).__name__)
-        # In pieces: one copy of fresh megabytes would keep the GIL from the threads whose calls are being timed.
-        for start in range(0, len(buffer), PIECE):
-            memoryview(buffer)[start : start + PIECE] = bytes(min(PIECE, len(buffer) - start))
+        wipe(buffer)
         time.sleep(0.1)
-        note("touched", id=id, changed=buffer.count(0) != len(buffer))
+        note("touched", id=id, changed=not is_wiped(buffer))
     time.sleep(rng.uniform(0, 1))
 
 
