@@ -131,9 +131,8 @@ impl Memory for Pool {
             let shelves = self.0.shelves.clone();
             self.0.workers.run(move || shelves.make_spare(bytes));
         }
-        let is_cold = ready.is_none() && bytes >= LARGE_BYTES;
         let room = ready.unwrap_or_else(|| Room::Block(new_block(bytes.next_power_of_two())));
-        Box::new(Pooled { room, is_cold, length: bytes, home: Arc::downgrade(&self.0) })
+        Box::new(Pooled { room, length: bytes, home: Arc::downgrade(&self.0) })
     }
 
     fn release(&mut self, message: Bytes) {
@@ -146,7 +145,6 @@ impl Memory for Pool {
 /// A buffer that goes home when it is dropped.
 struct Pooled {
     room: Room,
-    is_cold: bool,
     length: usize,
     home: Weak<Stock>,
 }
@@ -161,10 +159,6 @@ impl Buffer for Pooled {
             Room::Reserved(piece) => &mut piece[range],
             Room::Block(block) => &mut block[range],
         }
-    }
-
-    fn is_cold(&self) -> bool {
-        self.is_cold
     }
 
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {

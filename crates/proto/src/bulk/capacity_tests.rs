@@ -3,20 +3,15 @@ use crate::bulk::plan::PLAN_EVERY;
 
 /// Rule A3.
 #[test]
-fn the_dependable_rate_follows_a_lasting_dip_but_not_a_short_one_or_cold_memory() {
-    let (mut capacity, mut now, mut total) = (Capacity::default(), Time(0), 0);
-    let mut carry = |capacity: &mut Capacity, samples, bytes| {
-        for _ in 0..samples {
-            (now, total) = (now + PLAN_EVERY, total + bytes);
-            capacity.sample(now, total);
-        }
-        capacity.dependable()
+fn the_further_a_link_is_below_its_stated_rate_the_less_of_it_is_depended_on() {
+    let mut capacity = Capacity::default();
+    for count in 0..100 {
+        capacity.sample(Time(0) + PLAN_EVERY * count, 6_000 * u64::from(count));
+    }
+    let dependable_bytes = |stated_bytes: Option<usize>| {
+        let stated = stated_bytes.map(|bytes| Rate::of(bytes, PLAN_EVERY));
+        capacity.dependable(stated).unwrap().bytes_in(PLAN_EVERY).next_multiple_of(10)
     };
-    let [fast, slow] = [9_000, 3_000].map(|bytes| Some(Rate::of(bytes, PLAN_EVERY)));
-    assert_eq!(carry(&mut capacity, 100, 9_000), fast);
-    assert_eq!(carry(&mut capacity, 10, 3_000), fast);
-    assert_eq!(carry(&mut capacity, 10, 3_000), slow);
-    capacity.on_cold_memory();
-    assert_eq!(carry(&mut capacity, 10, 9_000), None);
-    assert_eq!(carry(&mut capacity, 20, 9_000), fast);
+    let stated = [Some(5_000), Some(6_000), Some(7_200), Some(60_000), None];
+    assert_eq!(stated.map(dependable_bytes), [6_000, 6_000, 5_000, 3_000, 3_000]);
 }

@@ -13,11 +13,6 @@ pub trait Buffer: Send {
     /// Some of the room, to write into.
     fn window(&mut self, range: Range<usize>) -> &mut [u8];
 
-    /// Whether its pages have yet to be faulted in, which may be slower than the link.
-    fn is_cold(&self) -> bool {
-        false
-    }
-
     /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
     fn finish(self: Box<Self>, length: usize) -> Bytes;
 }

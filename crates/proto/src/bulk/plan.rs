@@ -23,9 +23,9 @@ const CRITICAL_BELOW: f64 = 0.1;
 const BENEFIT_OF_DOUBT: f64 = 1.05;
 
 /// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
-const CAUTION: f64 = 0.92;
+const CAUTION: f64 = 0.88;
 /// In this part of its allowed time a message that has met an overload is looked at for the last time.
-const LAST_LOOK: Range<f64> = 0.375..0.45;
+const LAST_LOOK: Range<f64> = 0.43..0.48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
@@ -120,27 +120,31 @@ impl<K: Copy + Ord> Plan<K> {
         })
     }
 
+    pub fn fits(&self, rate: Rate) -> bool {
+        self.left_out(rate, 1.0).next().is_none()
+    }
+
     /// The messages to refuse if the link can give no more than `rate`. None, if all of them fit.
     pub fn misfits(&self, rate: Rate) -> Vec<K> {
-        self.misfits_among(rate, |_| true)
+        if self.fits(rate) {
+            Vec::new()
+        } else {
+            self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
+        }
     }
 
-    /// The same, of those that began before `overloaded_at`, and that could not be refused early for much longer.
-    pub fn last_misfits(&self, overloaded_at: Time, rate: impl FnOnce() -> Option<Rate>) -> Vec<K> {
-        let is_due = |claim: &Claim<K>| {
-            claim.began < overloaded_at
+    /// Those due by `contested_until` that do not fit at `rate`, and could not be refused early for much longer.
+    pub fn last_misfits(&self, rate: Rate, contested_until: Time) -> Vec<K> {
+        let is_due = |claim: &&Claim<K>| {
+            claim.deadline <= contested_until
                 && LAST_LOOK.contains(&(self.now - claim.began).div_duration_f64(claim.allowed()))
         };
-        let rate = self.claims.iter().any(is_due).then(rate).flatten();
-        rate.map(|rate| self.misfits_among(rate, is_due)).unwrap_or_default()
+        self.left_out(rate, 1.0).filter(is_due).map(|claim| claim.key).collect()
     }
 
-    fn misfits_among(&self, rate: Rate, is_eligible: impl Fn(&Claim<K>) -> bool) -> Vec<K> {
-        let at = |caution| {
-            let spare = self.claims.iter().zip(self.spare_times(rate, caution));
-            spare.filter(|(claim, spare)| spare.is_none() && is_eligible(claim)).map(|(claim, _)| claim.key)
-        };
-        if at(1.0).next().is_none() { Vec::new() } else { at(CAUTION).collect() }
+    fn left_out(&self, rate: Rate, caution: f64) -> impl Iterator<Item = &Claim<K>> {
+        let spare = self.claims.iter().zip(self.spare_times(rate, caution));
+        spare.filter_map(|(claim, spare)| spare.is_none().then_some(claim))
     }
 
     /// The bytes that are due by some deadline, times the square of how near it is, at the deadline where that

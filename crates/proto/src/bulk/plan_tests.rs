@@ -56,11 +56,11 @@ fn a_message_that_cannot_fit_goes_last_and_presses_nobody() {
 /// Rule A3.
 #[test]
 fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_gone() {
-    let refused = |now_ms, overloaded_at| {
-        plan(now_ms, &[(700, 2_000), (700, 2_000)]).last_misfits(overloaded_at, || Some(rate()))
+    let refused = |now_ms, contested_ms| {
+        plan(now_ms, &[(700, 2_000), (700, 2_000)]).last_misfits(rate(), Time(0) + MS * contested_ms)
     };
-    assert_eq!(refused(800, Time(1)), [1]);
-    assert!([refused(700, Time(1)), refused(950, Time(1)), refused(800, Time(0))].iter().all(Vec::is_empty));
+    assert_eq!(refused(900, 2_000), [1]);
+    assert!([refused(800, 2_000), refused(990, 2_000), refused(900, 1_999)].iter().all(Vec::is_empty));
 }
 
 proptest! {

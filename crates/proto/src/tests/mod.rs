@@ -6,6 +6,7 @@ mod long_messages;
 mod members;
 mod network;
 mod one_packet;
+mod overload;
 mod sessions;
 #[cfg(test)]
 mod wire;

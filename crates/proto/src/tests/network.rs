@@ -1,4 +1,4 @@
-//! A few endpoints, each behind a 10 Gbit/s FIFO, with a script that decides each packet's fate.
+//! A few endpoints, each behind a FIFO of 10 Gbit/s unless a test changes it, with a script that decides each packet's fate.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -41,6 +41,8 @@ pub struct Network {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub script: Box<dyn FnMut(&mut Packet) -> Fate>,
+    /// What every port really carries, whatever the endpoints were told.
+    pub port_rate: Rate,
     /// Every packet that has been sent.
     pub sent: Vec<Packet>,
     /// Every request that has been dispatched, with its host.
@@ -80,6 +82,7 @@ impl Network {
             now: Time(1_000_000_000),
             hosts: Vec::new(),
             script: Box::new(|_| on_time()),
+            port_rate: Rate::from_gbps(10.0),
             sent: Vec::new(),
             executed: Vec::new(),
             cancelled: Vec::new(),
@@ -245,8 +248,7 @@ impl Network {
                 Packet { from, to: transmit.to, priority: transmit.priority, bytes: bytes.to_vec() };
             self.sent.push(packet.clone());
             let Some(host) = self.hosts.get_mut(host_at(packet.to)) else { continue };
-            host.port_idle_at =
-                host.port_idle_at.max(self.now) + Rate::from_gbps(10.0).time_for(bytes.len() + 66);
+            host.port_idle_at = host.port_idle_at.max(self.now) + self.port_rate.time_for(bytes.len() + 66);
             let at = host.port_idle_at + ONE_WAY_DELAY;
             for lateness in (self.script)(&mut packet) {
                 self.inject(packet.clone(), at + lateness);

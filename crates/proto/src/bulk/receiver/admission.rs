@@ -1,7 +1,8 @@
 //! Admission by deadline: finish what fits, and refuse the rest early (rules A1 to A3).
 //!
 //! Every message is let in, since only trying tells what the link can do. The refusals come a tenth of a second
-//! later, if the overload is still there. What they spare gets a last look before half its time is gone.
+//! later, if the overload is still there. What they spare gets a last look before half its time is gone,
+//! and stays only if it would still finish on a slower link.
 
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub(super) struct Admission {
     planned_at: Time,
     overloaded_for: Duration,
     refusing_until: Time,
+    /// Messages that are due by then have met an overload: one that was due about as late, or later, was refused.
+    contested_until: Time,
 }
 
 impl Admission {
@@ -56,21 +59,23 @@ impl Admission {
         self.capacity.spoil();
     }
 
-    /// Takes what a plan has found, after a full sample of the link or not. Returns whether to refuse what does not fit.
-    fn judge(&mut self, now: Time, overloaded: bool, sampled: bool, learning: Duration) -> bool {
+    /// Takes whether a plan is late at the recent rate, after a full sample of the link or not.
+    /// Returns whether that has lasted long enough for a better rate to have shown.
+    fn is_proved(&mut self, now: Time, late: bool, sampled: bool, learning: Duration) -> bool {
         let since_last = now - std::mem::replace(&mut self.planned_at, now);
-        self.overloaded_for = match (overloaded, sampled) {
+        self.overloaded_for = match (late, sampled) {
             (false, _) => Duration::ZERO,
             (true, false) => self.overloaded_for,
             // A plan that came late saw a pause, not a link.
             (true, true) => self.overloaded_for + since_last.min(OVERLOADED_FOR / 4),
         };
-        let proof = learning.clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR);
-        let refuse = overloaded && (self.overloaded_for >= proof || now < self.refusing_until);
-        if refuse {
-            (self.overloaded_for, self.refusing_until) = (Duration::ZERO, now + OVERLOAD_LINGERS);
-        }
-        refuse
+        self.overloaded_for >= learning.clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR) || now < self.refusing_until
+    }
+
+    /// Notes that an overload has cost a message with this deadline.
+    fn on_overload(&mut self, now: Time, deadline: Time) {
+        (self.overloaded_for, self.refusing_until) = (Duration::ZERO, now + OVERLOAD_LINGERS);
+        self.contested_until = self.contested_until.max(deadline + OVERLOAD_LINGERS);
     }
 }
 
@@ -94,13 +99,6 @@ impl Receiver {
         let sampled = admission
             .capacity
             .sample(now, shared.counters.bulk_bytes_received + shared.siblings.received_bytes);
-        if self
-            .messages
-            .values()
-            .any(|message| message.storage.is_cold() && now < message.progress_at + PLAN_EVERY)
-        {
-            admission.capacity.on_cold_memory();
-        }
         let stated = shared.config.goodput();
         self.pressure = admission.capacity.best(stated).map_or(0, |rate| plan.pressure(rate));
         let share =
@@ -109,16 +107,17 @@ impl Receiver {
             admission.capacity.recent().or(stated).map(|rate| rate.times(share)).or(self.budget.rate());
         let best = admission.capacity.best(stated).map(|rate| rate.times(share));
 
-        let misfits = best.map(|rate| plan.misfits(rate)).unwrap_or_default();
         let base_rtt = self.budget.base_rtt().unwrap_or_default();
         let learning = (base_rtt * OVERLOADED_ROUNDS).max(self.delays.queueing() * OVERLOADED_ANSWERS);
-        let refuse = admission.judge(now, !misfits.is_empty(), sampled, learning);
-        let dependable = || Some(admission.capacity.dependable()?.times(share));
-        let misfits = if refuse {
-            misfits
-        } else {
-            plan.last_misfits(admission.refusing_until - OVERLOAD_LINGERS, dependable)
-        };
+        let proved = admission.is_proved(now, recent.is_some_and(|rate| !plan.fits(rate)), sampled, learning);
+        let mut misfits = best.filter(|_| proved).map(|rate| plan.misfits(rate)).unwrap_or_default();
+        if let Some(deadline) = misfits.iter().map(|&key| self.messages[key].identity.deadline).max() {
+            admission.on_overload(now, deadline);
+        } else if now < admission.contested_until
+            && let Some(rate) = admission.capacity.dependable(stated)
+        {
+            misfits = plan.last_misfits(rate.times(share), admission.contested_until);
+        }
         if let Some(rate) = best.filter(|_| !misfits.is_empty()) {
             let retry_after = plan.retry_after(rate);
             for message in

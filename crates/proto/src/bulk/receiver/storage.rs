@@ -27,10 +27,6 @@ impl Storage {
         matches!(self, Self::Staged(_))
     }
 
-    pub fn is_cold(&self) -> bool {
-        matches!(self, Self::Reserved(buffer, _) if buffer.is_cold())
-    }
-
     /// How much of the lane's memory it takes.
     pub fn held_bytes(&self) -> usize {
         match self {
