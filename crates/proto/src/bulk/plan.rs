@@ -124,13 +124,9 @@ impl<K: Copy + Ord> Plan<K> {
         self.left_out(rate, 1.0).next().is_none()
     }
 
-    /// The messages to refuse if the link can give no more than `rate`. None, if all of them fit.
+    /// The messages to refuse in an overload, if the link can give no more than `rate`.
     pub fn misfits(&self, rate: Rate) -> Vec<K> {
-        if self.fits(rate) {
-            Vec::new()
-        } else {
-            self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
-        }
+        self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
     }
 
     /// Those due by `contested_until` that do not fit at `rate`, and could not be refused early for much longer.

@@ -66,7 +66,7 @@ fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_g
 proptest! {
     /// Rule A3.
     #[test]
-    fn nothing_is_refused_if_all_fit_and_otherwise_the_rest_do(
+    fn a_plan_knows_whether_all_fit_and_what_it_spares_does(
         messages in prop::collection::vec((1..150_usize, 1..1_950_u32), 0..30),
     ) {
         // Even sizes and odd deadlines, so that nothing hangs on rounding.
@@ -75,8 +75,8 @@ proptest! {
             let due_by = |by| messages.iter().filter(|&&(_, deadline)| deadline <= by).map(|&(size, _)| size).sum::<usize>();
             messages.iter().all(|&(_, deadline)| due_by(deadline) < deadline as usize)
         };
+        prop_assert_eq!(plan(0, &messages).fits(rate()), all_fit(&messages));
         let misfits = plan(0, &messages).misfits(rate());
-        prop_assert_eq!(misfits.is_empty(), all_fit(&messages));
         let kept: Vec<_> = (0..messages.len()).filter(|key| !misfits.contains(key)).map(|key| messages[key]).collect();
         prop_assert!(all_fit(&kept));
     }

@@ -14,7 +14,7 @@ use crate::bulk::capacity::Capacity;
 use crate::bulk::load::Demand;
 use crate::bulk::plan::{Claim, PLAN_EVERY, Plan, Urgency};
 use crate::handoff::Report;
-use crate::units::Time;
+use crate::units::{Rate, Time};
 
 /// For how long the link must be seen full, and still too slow, before anything is refused.
 const OVERLOADED_FOR: Duration = Duration::from_millis(100);
@@ -23,7 +23,7 @@ const OVERLOADED_ROUNDS: u32 = 250;
 const MAX_OVERLOADED_FOR: Duration = Duration::from_millis(500);
 /// And for this many of the round trips that grants really take, which a queue of our own sending may lengthen.
 const OVERLOADED_ANSWERS: u32 = 64;
-/// An overload that comes back within this time of a refusal has never ended, and needs no new proof.
+/// For this long after a refusal the overload is taken to go on, and needs no new proof.
 const OVERLOAD_LINGERS: Duration = Duration::from_millis(100);
 
 /// In a lasting overload every message would finish at its last moment, and its call just too late. So each then has
@@ -69,7 +69,7 @@ impl Admission {
             // A plan that came late saw a pause, not a link.
             (true, true) => self.overloaded_for + since_last.min(OVERLOADED_FOR / 4),
         };
-        self.overloaded_for >= learning.clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR) || now < self.refusing_until
+        self.overloaded_for >= learning.clamp(OVERLOADED_FOR, MAX_OVERLOADED_FOR)
     }
 
     /// Notes that an overload has cost a message with this deadline.
@@ -83,7 +83,8 @@ impl Receiver {
     pub(super) fn plan(&mut self, now: Time, shared: &mut Shared) {
         // A message whose sender is silent or busy is no load on the link, and not ours to refuse.
         let claims = self.messages.iter().filter(|(_, message)| message.strikes < 2 && !message.parked);
-        let margin = if now < self.admission.refusing_until { OVERLOAD_MARGIN } else { Duration::ZERO };
+        let refusing = now < self.admission.refusing_until;
+        let margin = if refusing { OVERLOAD_MARGIN } else { Duration::ZERO };
         let plan = Plan::new(
             now,
             claims.map(|(key, message)| Claim {
@@ -110,7 +111,9 @@ impl Receiver {
         let base_rtt = self.budget.base_rtt().unwrap_or_default();
         let learning = (base_rtt * OVERLOADED_ROUNDS).max(self.delays.queueing() * OVERLOADED_ANSWERS);
         let proved = admission.is_proved(now, recent.is_some_and(|rate| !plan.fits(rate)), sampled, learning);
-        let mut misfits = best.filter(|_| proved).map(|rate| plan.misfits(rate)).unwrap_or_default();
+        // While it is refusing, a lane must not fill the slack that a sibling's refusals have made.
+        let overloaded = |rate: &Rate| refusing || proved && !plan.fits(*rate);
+        let mut misfits = best.filter(overloaded).map(|rate| plan.misfits(rate)).unwrap_or_default();
         if let Some(deadline) = misfits.iter().map(|&key| self.messages[key].identity.deadline).max() {
             admission.on_overload(now, deadline);
         } else if now < admission.contested_until

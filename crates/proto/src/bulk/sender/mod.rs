@@ -270,12 +270,12 @@ impl Sender {
         self.pressure = shared.config.goodput().map_or(0, |rate| plan.pressure(rate));
         let share = self.demand().expected_share(shared.siblings.outbound);
         let stated = shared.config.goodput().map(|rate| rate.times(share));
-        let misfits = stated.map(|rate| plan.misfits(rate)).unwrap_or_default();
-        self.overloaded_plans = if misfits.is_empty() { 0 } else { self.overloaded_plans + 1 };
+        let overloaded = stated.is_some_and(|rate| !plan.fits(rate));
+        self.overloaded_plans = if overloaded { self.overloaded_plans + 1 } else { 0 };
         if let Some(rate) = stated.filter(|_| self.overloaded_plans >= OVERLOADED_PLANS) {
             self.overloaded_plans = 0;
             let retry_after = plan.retry_after(rate);
-            for key in misfits {
+            for key in plan.misfits(rate) {
                 shared.counters.messages_shed += 1;
                 self.remove(key, Some(Report::Withdrawn { retry_after }), shared);
             }
