@@ -45,25 +45,25 @@ impl Capacity {
     }
 
     pub fn recent(&self) -> Option<Rate> {
-        self.mean_of_latest(RECENT_SAMPLES)
+        let recent = self.samples.iter().rev().take(RECENT_SAMPLES).copied();
+        recent.reduce(|sum, next| (sum.0 + next.0, sum.1 + next.1)).map(|(bytes, span)| Rate::of(bytes, span))
     }
 
     /// A rate that the link is unlikely to fall below. A wire keeps its rate. A link that gives less than its wire
     /// could is held back by something shared, and may lose as large a part again. One with no stated rate may too.
     pub fn dependable(&self, stated: Option<Rate>) -> Option<Rate> {
-        let mean = self.mean_of_latest(DEPENDABLE_SAMPLES)?;
-        let part_of_stated = stated.map_or(0.0, |stated| mean.gbps() / stated.gbps());
-        Some(mean.times(part_of_stated.clamp(LEAST_DEPENDABLE_PART, 1.0)))
+        let latest = self.samples.iter().rev().take(DEPENDABLE_SAMPLES);
+        let mut rates: Vec<_> = latest.map(|&(bytes, span)| Rate::of(bytes, span)).collect();
+        rates.sort_unstable_by(|one, other| one.gbps().total_cmp(&other.gbps()));
+        // The median, since a hiccup that is over has already been paid for in time.
+        let usual = *rates.get(rates.len() / 2)?;
+        let part_of_stated = stated.map_or(0.0, |stated| usual.gbps() / stated.gbps());
+        Some(usual.times(part_of_stated.clamp(LEAST_DEPENDABLE_PART, 1.0)))
     }
 
     pub fn best(&self, stated: Option<Rate>) -> Option<Rate> {
         let stated = stated.filter(|_| self.samples.len() < SAMPLES).map(|rate| rate.times(STATED_PART));
         self.samples.iter().map(|&(bytes, span)| Rate::of(bytes, span)).chain(stated).reduce(Rate::max)
-    }
-
-    fn mean_of_latest(&self, count: usize) -> Option<Rate> {
-        let latest = self.samples.iter().rev().take(count).copied();
-        latest.reduce(|sum, next| (sum.0 + next.0, sum.1 + next.1)).map(|(bytes, span)| Rate::of(bytes, span))
     }
 }
 

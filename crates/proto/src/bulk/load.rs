@@ -7,6 +7,7 @@
 use std::iter::Sum;
 
 use crate::MAX_MESSAGE_BYTES;
+use crate::units::Time;
 
 /// However little a lane has to do, it may use this part of the link.
 const MIN_SHARE: f64 = 0.125;
@@ -19,6 +20,8 @@ pub struct Load {
     pub(super) inbound: Demand,
     pub(super) outbound: Demand,
     pub(super) received_bytes: u64,
+    /// Messages that are due by then have met an overload, whichever lane has them (rule A3).
+    pub(super) contested_until: Time,
 }
 
 /// What a lane wants of the link in one direction.
@@ -89,11 +92,11 @@ fn part(own: u64, others: u64) -> f64 {
 
 impl Load {
     /// How many numbers a load is. Threads can pass it as that many atomics: it need not be read all at once.
-    pub const WORDS: usize = 7;
+    pub const WORDS: usize = 8;
 
     /// The load as plain numbers.
     pub fn to_words(self) -> [u64; Self::WORDS] {
-        let Self { inbound, outbound, received_bytes } = self;
+        let Self { inbound, outbound, received_bytes, contested_until } = self;
         [
             inbound.bytes,
             inbound.pressure,
@@ -102,6 +105,7 @@ impl Load {
             outbound.pressure,
             outbound.leading_bytes,
             received_bytes,
+            contested_until.0,
         ]
     }
 
@@ -109,7 +113,12 @@ impl Load {
     pub fn from_words(words: [u64; Self::WORDS]) -> Self {
         let demand =
             |at: usize| Demand { bytes: words[at], pressure: words[at + 1], leading_bytes: words[at + 2] };
-        Self { inbound: demand(0), outbound: demand(3), received_bytes: words[6] }
+        Self {
+            inbound: demand(0),
+            outbound: demand(3),
+            received_bytes: words[6],
+            contested_until: Time(words[7]),
+        }
     }
 }
 
@@ -119,6 +128,7 @@ impl Sum for Load {
             inbound: sum.inbound.and(load.inbound),
             outbound: sum.outbound.and(load.outbound),
             received_bytes: sum.received_bytes + load.received_bytes,
+            contested_until: sum.contested_until.max(load.contested_until),
         })
     }
 }

@@ -235,6 +235,7 @@ impl Bulk {
             inbound: self.receiver.demand(),
             outbound: self.sender.demand(),
             received_bytes: self.shared.counters.bulk_bytes_received,
+            contested_until: self.receiver.contested_until(),
         }
     }
 

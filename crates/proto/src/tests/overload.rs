@@ -67,6 +67,13 @@ fn a_link_at_its_stated_rate_refuses_once_and_may_then_lose_a_sixth() {
 }
 
 #[test]
+fn a_hiccup_that_the_slack_covers_brings_no_second_refusal() {
+    let hiccup = |ms| if (600..700).contains(&ms) { 0.1 } else { 1.0 };
+    let (finished, last_refusal) = send(&mut network(Some(GBPS)), FLOOD, hiccup);
+    assert!(finished >= 38 && last_refusal < 250 * MS);
+}
+
+#[test]
 fn any_other_link_may_lose_half_after_the_last_look() {
     for (stated_gbps, at_ms) in [(None, 830), (None, 1_200), (Some(10.0 * GBPS), 830)] {
         let (finished, last_refusal) = send(&mut network(stated_gbps), FLOOD, falling(at_ms, 0.5));
@@ -79,6 +86,15 @@ fn a_rate_that_the_link_gave_before_is_not_believed_for_too_long() {
     let mut network = network(None);
     assert_eq!(send(&mut network, 100, |_| 4.0).0, 100);
     let (finished, last_refusal) = send(&mut network, FLOOD, |_| 1.0);
+    assert!(finished >= 28 && last_refusal < EARLY);
+}
+
+#[test]
+fn a_lane_leaves_slack_even_if_its_sibling_did_all_the_refusing() {
+    let (mut sibling, mut network) = (network(None), network(None));
+    send(&mut sibling, FLOOD, |_| 1.0);
+    network.hosts[0].bulk.handle_siblings(sibling.hosts[0].bulk.load());
+    let (finished, last_refusal) = send(&mut network, 40, falling(830, 0.5));
     assert!(finished >= 28 && last_refusal < EARLY);
 }
 

@@ -80,6 +80,10 @@ impl Admission {
 }
 
 impl Receiver {
+    pub fn contested_until(&self) -> Time {
+        self.admission.contested_until
+    }
+
     pub(super) fn plan(&mut self, now: Time, shared: &mut Shared) {
         // A message whose sender is silent or busy is no load on the link, and not ours to refuse.
         let claims = self.messages.iter().filter(|(_, message)| message.strikes < 2 && !message.parked);
@@ -114,12 +118,13 @@ impl Receiver {
         // While it is refusing, a lane must not fill the slack that a sibling's refusals have made.
         let overloaded = |rate: &Rate| refusing || proved && !plan.fits(*rate);
         let mut misfits = best.filter(overloaded).map(|rate| plan.misfits(rate)).unwrap_or_default();
+        let contested_until = admission.contested_until.max(shared.siblings.contested_until);
         if let Some(deadline) = misfits.iter().map(|&key| self.messages[key].identity.deadline).max() {
             admission.on_overload(now, deadline);
-        } else if now < admission.contested_until
+        } else if now < contested_until
             && let Some(rate) = admission.capacity.dependable(stated)
         {
-            misfits = plan.last_misfits(rate.times(share), admission.contested_until);
+            misfits = plan.last_misfits(rate.times(share), contested_until);
         }
         if let Some(rate) = best.filter(|_| !misfits.is_empty()) {
             let retry_after = plan.retry_after(rate);
