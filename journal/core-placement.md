@@ -57,3 +57,24 @@ when a compiler shared them, so the scale there is now 2.5%.
 **Starting a host** took 30 ms of CPU, all of it aws-lc gathering entropy for its first random bytes. That was added
 to every restart, and 320 hosts starting on two cores starved a test running beside them until its calls ended late.
 Keys now come straight from the kernel, and a restarted host makes its first call within 2 ms.
+
+## Other shapes of the same job
+
+`scripts/vary-steps` writes `steps` with more callers, more racks and wider steps. The seats had been tuned on one shape, and did badly on those:
+
+- **Calls were the wrong weight.** A step's calls to one server arrive together, and its issuer makes all 36 in one go. With four callers, four issuers had a core each while 72 servers shared four. Threads are now weighed by *visits*.
+- **Racks got equal shares.** With eight, the caller's switch had one express thread, and seven switches with an eighth of the bulk each had a core apiece for it. Threads now go where the work is, and light switches take turns.
+- **Sleeping began too early.** At 320 hosts, servers that slept gave a median step of 290 us and a P99 of 2.7 to 6 ms. Thirty to a core, yielding, gave 460 and 860 us. They now sleep only beyond 32 a core.
+
+Flood P99 in microseconds on the EPYC, cf2cb82 against 81d17e5 in turn. In the first run of the one and the last of the other, the VM waited for its host's cores 3% and 1.4% of the time.
+
+| `lanebreak lab DIR/...` | Before | After |
+|---|---|---|
+| `one-caller` | 1539, 599, 615 | 769, 681, 553 |
+| `wide` | 2406, 1430, 1459 | 1380, 1986, 1632 |
+| `four-callers` | 6186, 1332, 819 | 894, 902, 765 |
+| `sixteen-callers` | 31,300, 1465, 1143 | 1203, 1329, 1308 |
+| `four-racks` | 5956, 1146, 1314 | 751, 1926, 4409 |
+| `eight-racks` | 627,700, 27,300, 38,900 | 2745, 2251, 23,200 |
+
+Only the last row is a clear gain there. On the Xeon, in single runs, four callers went from 988 to 676, and four racks from 1244 to 477. This is the instrument getting better, not the transport.
