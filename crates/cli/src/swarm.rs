@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use indicatif::ProgressBar;
 use lanebreak_sim::swarm;
 
-const FAILURES_SHOWN: usize = 30;
+const SEEDS_SHOWN: usize = 30;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,7 +28,13 @@ impl Arguments {
 
         println!("Seeds in which each counter moved:");
         tally.reached.iter().for_each(|(counter, seeds)| println!("{seeds:>10}  {counter}"));
-        tally.failures.iter().take(FAILURES_SHOWN).for_each(|(seed, what)| println!("Seed {seed}: {what}"));
+        let mut near_misses = Vec::from_iter(tally.near_misses.iter().map(|(seed, call)| (call, seed)));
+        near_misses.sort_unstable();
+        for ((ns, row), seed) in near_misses.iter().rev().take(SEEDS_SHOWN) {
+            println!("Slow in seed {seed}: row {row} took {} ms", ns / 1_000_000);
+        }
+        println!("In {} seeds a call that had to succeed took over a second", near_misses.len());
+        tally.failures.iter().take(SEEDS_SHOWN).for_each(|(seed, what)| println!("Seed {seed}: {what}"));
         println!("{} of {count} seeds failed", tally.failures.len());
         if let Some(dir) = self.out {
             let trial = swarm::try_seed(tally.failures.keys().copied().next().unwrap_or(self.seeds.start));

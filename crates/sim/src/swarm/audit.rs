@@ -28,13 +28,26 @@ pub(super) fn breaches(universe: &Universe, history: &History) -> Vec<String> {
 
     let calls = universe.workload.trace.iter().zip(&history.calls).enumerate();
     let mut wrong = calls.filter(|&(number, (row, call))| {
-        let is_owed = || number >= universe.first_fresh_row || is_light && is_easy(row, universe);
-        !is_possible(universe.quirks.get(&number), call, is_owed)
+        !is_possible(universe.quirks.get(&number), call, || is_owed(number, row, universe, is_light))
     });
     breaches.extend(
         wrong.next().map(|(number, (_, call))| format!("row {number} may not be {}", call.outcome.name())),
     );
     breaches
+}
+
+/// The row that took longest of those that had to succeed, and how long. It shows how near a seed came to failing.
+pub(super) fn slowest_owed(universe: &Universe, history: &History) -> Option<(u64, usize)> {
+    let is_light = is_light(universe);
+    let calls = universe.workload.trace.iter().zip(&history.calls).enumerate();
+    let owed = calls.filter(|&(number, (row, _))| {
+        !universe.quirks.contains_key(&number) && is_owed(number, row, universe, is_light)
+    });
+    owed.filter_map(|(number, (row, call))| Some((call.ended_ns?.saturating_sub(row.start_ns), number))).max()
+}
+
+fn is_owed(number: usize, row: &Row, universe: &Universe, is_light: bool) -> bool {
+    number >= universe.first_fresh_row || is_light && is_easy(row, universe)
 }
 
 fn is_possible(quirk: Option<&Quirk>, call: &CallRecord, is_owed: impl Fn() -> bool) -> bool {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::panic;
 
 use bytes::Bytes;
-use lanebreak_workload::{History, Payloads, Workload};
+use lanebreak_workload::{History, Payloads, SECOND, Workload};
 use rayon::prelude::*;
 
 use self::universe::Universe;
@@ -29,6 +29,8 @@ pub struct Trial {
     pub history: History,
     /// Everything that went wrong.
     pub breaches: Vec<String>,
+    /// The nanoseconds and the row of the slowest call that had to succeed.
+    pub slowest: Option<(u64, usize)>,
 }
 
 /// Runs one seed. A broken invariant inside the protocol panics.
@@ -52,7 +54,8 @@ pub fn try_seed(seed: u64) -> Trial {
     }
     breaches.extend(audit::breaches(&universe, &history));
     history.setup.notes.extend(universe.notes());
-    Trial { workload: universe.workload.clone(), history, breaches }
+    let slowest = audit::slowest_owed(&universe, &history);
+    Trial { workload: universe.workload.clone(), history, breaches, slowest }
 }
 
 /// What many seeds came to.
@@ -60,6 +63,8 @@ pub fn try_seed(seed: u64) -> Trial {
 pub struct Tally {
     /// What went wrong, by seed.
     pub failures: BTreeMap<u64, String>,
+    /// The seeds in which a call that had to succeed took over a second, with its nanoseconds and its row.
+    pub near_misses: BTreeMap<u64, (u64, usize)>,
     /// For each of the protocol's counters, in how many seeds it moved: the proof that rare paths were reached.
     pub reached: BTreeMap<String, u64>,
 }
@@ -71,9 +76,9 @@ pub fn run(seeds: Range<u64>, on_seed: impl Fn() + Sync) -> Tally {
 
 impl Tally {
     fn of(seed: u64) -> Self {
-        let (breaches, counters) = match panic::catch_unwind(|| try_seed(seed)) {
-            Ok(trial) => (trial.breaches, trial.history.counters),
-            Err(_) => (vec!["panicked".to_owned()], Default::default()),
+        let (breaches, slowest, counters) = match panic::catch_unwind(|| try_seed(seed)) {
+            Ok(trial) => (trial.breaches, trial.slowest, trial.history.counters),
+            Err(_) => (vec!["panicked".to_owned()], None, Default::default()),
         };
         let drops = [
             ("switch_drops".to_owned(), counters.switch_drops),
@@ -81,6 +86,11 @@ impl Tally {
         ];
         Self {
             failures: (!breaches.is_empty()).then(|| (seed, breaches.join("; "))).into_iter().collect(),
+            near_misses: slowest
+                .filter(|&(ns, _)| ns > SECOND)
+                .map(|call| (seed, call))
+                .into_iter()
+                .collect(),
             reached: counters
                 .details
                 .into_iter()
@@ -92,6 +102,7 @@ impl Tally {
 
     fn merge(mut self, mut other: Self) -> Self {
         self.failures.append(&mut other.failures);
+        self.near_misses.append(&mut other.near_misses);
         other.reached.into_iter().for_each(|(name, seeds)| *self.reached.entry(name).or_default() += seeds);
         self
     }
