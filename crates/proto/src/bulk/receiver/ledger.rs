@@ -8,7 +8,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::ranges::Ranges;
+use crate::rtt::MAX_RTT;
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Time};
+
+/// How many grants are remembered after they were given up unanswered, and for how long at least.
+const MAX_GIVEN_UP: usize = 32;
+const GIVEN_UP_FOR: Duration = MAX_RTT;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OpenGrant {
@@ -43,8 +48,9 @@ pub(super) struct Ledger {
     open: VecDeque<OpenGrant>,
     lost: Ranges,
     next_number: GrantNumber,
-    /// The oldest grant given up unanswered, so that a late answer can still teach us to wait longer.
-    given_up: Option<(GrantNumber, Time)>,
+    /// Grants given up unanswered, so that a late answer can still teach us to wait longer. One would
+    /// not do: its answer may be lost, or a copy, and then every later grant is given up just as early.
+    given_up: Vec<OpenGrant>,
     missing: usize,
     in_open_grants: usize,
 }
@@ -57,7 +63,7 @@ impl Ledger {
             open: VecDeque::new(),
             lost: Ranges::default(),
             next_number: GrantNumber(0),
-            given_up: None,
+            given_up: Vec::new(),
             missing: end.0 as usize,
             in_open_grants: 0,
         }
@@ -169,7 +175,12 @@ impl Ledger {
     }
 
     fn late(&mut self, number: GrantNumber) -> Arrival {
-        Arrival::Late(self.given_up.take_if(|(given_up, _)| *given_up == number).map(|(_, issued)| issued))
+        let grant = self.given_up.iter().find(|grant| grant.number == number).copied();
+        if let Some(grant) = grant {
+            // Those that were given up together would all teach the same. But a nudge passes the others' queue.
+            self.given_up.retain(|other| other.nudge != grant.nudge);
+        }
+        Arrival::Late(grant.map(|grant| grant.issued))
     }
 
     fn holder(&self, number: GrantNumber, chunk: Chunk) -> Option<usize> {
@@ -201,10 +212,9 @@ impl Ledger {
                 self.lost.insert(chunk.into()..u64::from(chunk) + 1);
             }
             self.in_open_grants -= grant.chunks.len();
-            if !grant.answered
-                && self.given_up.is_none_or(|(_, issued)| issued + Duration::from_millis(50) < grant.issued)
-            {
-                self.given_up = Some((grant.number, grant.issued));
+            self.given_up.retain(|old| old.issued + GIVEN_UP_FOR >= grant.issued);
+            if !grant.answered && self.given_up.len() < MAX_GIVEN_UP {
+                self.given_up.push(*grant);
             }
         }
         self.open.retain(|grant| !doomed(grant));

@@ -87,3 +87,15 @@ fn a_nudge_is_outside_the_budget() {
     ledger.grant(Time(0), 1, Priority::TOP, true);
     assert_eq!((ledger.credit(), ledger.ungranted()), (0, 99));
 }
+
+/// Rule G7.
+#[test]
+fn a_late_answer_is_timed_even_if_the_grants_given_up_before_it_are_never_answered() {
+    let mut ledger = Ledger::new(Chunk(100));
+    for number in 0..3 {
+        ledger.grant(Time(number), 4, Priority::TOP_SCHEDULED, false);
+        ledger.void_from(GrantNumber(0));
+    }
+    assert_eq!(ledger.arrive(Time(9), GrantNumber(1), Chunk(0)), Arrival::Late(Some(Time(1))));
+    assert_eq!(ledger.arrive(Time(9), GrantNumber(2), Chunk(1)), Arrival::Late(None));
+}
