@@ -4,7 +4,11 @@ use std::ops::{AddAssign, SubAssign};
 
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
-use crate::units::{Method, Seq, Time};
+use crate::units::{Method, Round, Seq, Time};
+use crate::wire::frame::Gap;
+
+/// A call's first probes may be early, and the response only queued. They bring a copy of no more than this.
+const MAX_EARLY_COPY_BYTES: usize = 2_048;
 
 pub(super) struct Served {
     pub seq: Seq,
@@ -52,6 +56,13 @@ pub(in crate::express) struct Tally {
 }
 
 impl Stage {
+    /// Whether there is a response, but a probe for `gap` of it is only to be told so (rule R3).
+    pub fn withholds_copy(&self, gap: Gap, round: Round) -> bool {
+        let Self::Responded { response, .. } = self else { return false };
+        let is_early = round == Round::default();
+        gap == Gap::NONE || is_early && gap.within(response.bytes()).len() > MAX_EARLY_COPY_BYTES
+    }
+
     pub fn tally(&self) -> Tally {
         /// Roughly what the bulk lane keeps for a message that is waiting its turn.
         const IN_BULK_BYTES: usize = 4_096;

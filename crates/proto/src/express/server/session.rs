@@ -28,8 +28,6 @@ const MAX_HELD_BYTES: usize = 1 << 30;
 const MAX_SESSION_BYTES: usize = MAX_HELD_BYTES / 4;
 /// Probes that waited in the socket together get one copy of the response between them.
 const RESEND_GAP: Duration = Duration::from_micros(50);
-/// Copies also keep this part of the response's age apart, so that on a slow path they cannot pile up without end.
-const RESEND_SLOWING: u32 = 4;
 /// How long after a slow call's answer its caller is told that there has been one (rule R4).
 const NOTICE_AFTER: Duration = Duration::from_micros(150);
 
@@ -133,7 +131,7 @@ impl Session {
         else {
             if piece.offset == 0 {
                 turn.shared.counters.requests_repeated += u64::from(piece.again);
-                self.tell(seq, Gap::ALL, turn);
+                self.answer_probe(seq, Gap::ALL, Round::default(), turn);
             }
             return Ok(());
         };
@@ -251,10 +249,10 @@ impl Session {
 
     /// The two answers that can lead to a copy of a head repeat the probe's round (rule R3).
     fn answer_probe<T>(&mut self, seq: Seq, gap: Gap, round: Round, turn: &mut Turn<'_, T>) {
-        let has_responded = |at: usize| matches!(self.calls[at].stage, Stage::Responded { .. });
+        let only_asks = |at: usize| self.calls[at].stage.withholds_copy(gap, round);
         if self.lacks(seq).is_some() {
             turn.common.invitations.wait(self.request_id(seq), round);
-        } else if gap == Gap::NONE && self.position(seq).is_some_and(has_responded) {
+        } else if self.position(seq).is_some_and(only_asks) {
             turn.shared.outbox.say(&self.channel, seq, Says::Answered(round));
         } else {
             self.tell(seq, gap, turn);
@@ -270,9 +268,8 @@ impl Session {
                 self.calls[at].told_working = true;
                 Says::Working
             }
-            Some((at, Stage::Responded { response, sent_at, .. })) => {
-                let pause = RESEND_GAP.max((*sent_at - response.ready_at()) / RESEND_SLOWING);
-                if turn.now >= *sent_at + pause {
+            Some((at, Stage::Responded { sent_at, .. })) => {
+                if turn.now >= *sent_at + RESEND_GAP {
                     self.send_response(at, Some(gap), turn);
                 }
                 return;

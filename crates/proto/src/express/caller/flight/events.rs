@@ -57,7 +57,9 @@ impl<T> Caller<T> {
             flight.was_lost = true;
             session.on_loss(seq);
         }
-        session.news.hear(now, seq, flight.was_lost);
+        // Only a response tells whether it answers the first copy or a probe.
+        let may_answer_probe = flight.asked && !matches!(says, Says::Response { .. });
+        session.news.hear(now, seq, flight.was_lost || may_answer_probe);
         let ending = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);

@@ -147,7 +147,7 @@ impl Flight {
         self.probes += 1;
         self.asked = true;
         shared.counters.probes_sent += 1;
-        let (round, may_copy) = self.inquiry.ask();
+        let (round, may_copy) = self.inquiry.ask(now);
         let says = match &self.reply {
             _ if self.cancelled.is_some() => Says::Cancel,
             _ if !may_copy => Says::Probe(Gap::NONE, round),
@@ -178,7 +178,7 @@ impl Flight {
     ) -> Option<Ending> {
         match (says, &self.reply) {
             (Says::Missing(gap, round), Reply::Silence)
-                if self.cancelled.is_none() && self.inquiry.heed(round) =>
+                if self.cancelled.is_none() && self.inquiry.heed(now, round, &mut session.rtt) =>
             {
                 self.send_request(now, Some(gap), session, shared);
             }
@@ -193,7 +193,7 @@ impl Flight {
                 self.probe(now, session, shared);
             }
             (Says::Answered(round), Reply::Silence | Reply::Overdue | Reply::Arriving(_))
-                if self.inquiry.heed(round) =>
+                if self.inquiry.heed(now, round, &mut session.rtt) =>
             {
                 if let Reply::Silence = self.reply {
                     self.advance(Reply::Overdue, session);
