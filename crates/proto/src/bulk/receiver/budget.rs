@@ -32,8 +32,9 @@ const UNSTEADY_PATH: Duration = Duration::from_micros(750);
 const LONG_PATH: Duration = Duration::from_millis(2);
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
-/// Loss alone does not slow a lane below this, or a bad link with a long round trip would carry next to nothing.
-const LOSS_FLOOR_GBPS: f64 = 0.1;
+/// Marks and loss alone do not slow a lane below this. Else a long path would carry next to nothing if it had a bad
+/// link, or a port that marks any two packets in a row.
+const FLOOR_GBPS: f64 = 0.1;
 /// Fewer marks or losses than this are no evidence of a queue.
 const NEGLIGIBLE_PART: f64 = 0.01;
 /// The weight of each round in the averages of marks and loss.
@@ -54,6 +55,8 @@ struct Round {
     received: usize,
     marked: usize,
     lost: usize,
+    /// For how long each lost chunk held its credit after it was overtaken.
+    loss_wait: Duration,
     /// The least is the queue that stands. The rest is jitter, which calls for more credit, not less.
     least_delay: Option<Duration>,
     /// More would have been granted if it could.
@@ -187,7 +190,8 @@ impl Budget {
         self.measuring.1 += bytes;
     }
 
-    pub fn on_loss(&mut self, bytes: usize) {
+    pub fn on_loss(&mut self, bytes: usize, waited: Duration) {
+        self.round.loss_wait = waited;
         self.round.lost += bytes;
     }
 
@@ -222,12 +226,15 @@ impl Budget {
         let (delay, target) =
             (round.least_delay.unwrap_or_default(), base.clamp(TARGET_DELAY, MAX_TARGET_DELAY));
 
-        let by_marks = if round.marked > 0 { 1.0 - self.marked_part / 2.0 } else { 1.0 };
+        let by_marks = if round.marked > 0 && self.window > floor_bytes(base) {
+            1.0 - self.marked_part / 2.0
+        } else {
+            1.0
+        };
         let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
         let is_burst = round.lost > 2 * self.packet_bytes && round.lost as f64 > TOLERATED_LOSS * total;
         let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
-        let by_loss =
-            if is_lossy && self.window > Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(base) { 0.7 } else { 1.0 };
+        let by_loss = if is_lossy && self.window > floor_bytes(base + round.loss_wait) { 0.7 } else { 1.0 };
         let floor = self.delay_floor();
         // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
         let is_vain =
@@ -285,6 +292,11 @@ impl Budget {
         let headroom = ((HEADROOM_BYTES + for_jitter) as f64 * self.share) as usize;
         (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
     }
+}
+
+/// The window that marks and loss leave alone, if credit comes back in `cycle`.
+pub(super) fn floor_bytes(cycle: Duration) -> usize {
+    Rate::from_gbps(FLOOR_GBPS).bytes_in(cycle)
 }
 
 #[cfg(test)]

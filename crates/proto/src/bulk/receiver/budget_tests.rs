@@ -97,3 +97,29 @@ fn a_deadline_in_danger_outweighs_delay_but_not_marks() {
     assert!(driver.rounds(3, false, delay) >= 250_000);
     assert!(driver.rounds(100, true, delay) < 20_000);
 }
+
+/// What is left of the budget after many rounds of `base`, in each of which `harm` is done.
+fn harmed(base: Duration, harm: impl Fn(&mut Budget)) -> usize {
+    let (mut budget, mut now) = (Budget::new(&Config::default()), Time(0));
+    for _ in 0..200 {
+        let issued = now;
+        now = issued + base;
+        budget.on_limited();
+        harm(&mut budget);
+        budget.on_answer(now, issued, base, Duration::ZERO);
+    }
+    budget.bytes()
+}
+
+/// Rule B2.
+#[test]
+fn marks_alone_leave_more_than_a_trickle_on_a_long_path() {
+    assert!(harmed(Duration::from_millis(8), |budget| budget.on_data(budget.bytes(), true)) >= 50_000);
+}
+
+/// Rule B2.
+#[test]
+fn loss_leaves_more_of_the_budget_when_it_takes_long_to_find() {
+    let after = |wait| harmed(RTT, |budget| budget.on_loss(budget.bytes() / 5, wait));
+    assert!(after(RTT) < 20_000 && after(Duration::from_millis(10)) >= 80_000);
+}

@@ -44,6 +44,10 @@ use crate::units::{GrantNumber, Priority, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
 use crate::wire::{Dropped, kind};
 
+/// After so many waits in vain, a chunk of an old grant shows only that the rest are queued behind it. Granting them
+/// again would double that queue, so the sender still has to answer a nudge first.
+const STALE_STRIKES: u32 = 6;
+
 slotmap::new_key_type! {
     struct InboundKey;
 }
@@ -230,10 +234,11 @@ impl Receiver {
             path.on_nudge_answered();
         }
         message.nudge_at = path.next_nudge(now);
-        if header.priority() < Priority::TOP {
+        let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
+        if header.priority() < Priority::TOP && !is_stale {
             (path.heard_at, message.strikes) = (now, 0);
         } else if message.strikes > 0 {
-            // The sender lives, but the scheduled levels may still be shut. The next nudge tries them.
+            // The sender lives, but the scheduled levels may still be shut or full. The next nudge tries them.
             message.strikes |= 1;
             message.nudge_at = now + self.delays.silence(path.base_rtt, message.strikes);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::InboundKey;
+use super::budget::floor_bytes;
 use super::inbound::NUDGE_AFTER;
 use crate::bulk::plan::Rank;
 use crate::units::{Grid, Time};
@@ -63,7 +64,7 @@ impl Path {
 
     /// How much credit it may hold, when a sender with a clear path may hold `full_bytes`.
     pub fn window(&self, full_bytes: usize) -> usize {
-        (full_bytes as f64 * self.share) as usize
+        ((full_bytes as f64 * self.share) as usize).max(self.base_rtt.map_or(0, floor_bytes).min(full_bytes))
     }
 
     /// When to nudge one of its messages, if that gets no new byte until then.

@@ -57,7 +57,7 @@ impl Receiver {
         let lost = message.ledger.lose_overtaken(now, self.delays.reorder());
         if lost > 0 {
             shared.counters.chunks_lost += lost as u64;
-            self.budget.on_loss(lost * message.identity.layout.chunk_bytes);
+            self.budget.on_loss(lost * message.identity.layout.chunk_bytes, self.delays.reorder());
             self.delays.on_loss();
         }
         if let Some((since, wait)) =
