@@ -1,0 +1,96 @@
+//! How soon calls recover from a loss, and what they send again when nothing was lost.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::network::*;
+use crate::wire::kind;
+
+fn warm() -> Network {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 1);
+    network.executed.clear();
+    network
+}
+
+/// Loses every packet that `is_lost` picks, for `span`.
+fn lose_for(network: &mut Network, span: Duration, is_lost: fn(&Packet) -> bool) {
+    network.script = Box::new(move |packet| if is_lost(packet) { Vec::new() } else { on_time() });
+    network.run(span);
+    network.script = Box::new(|_| on_time());
+}
+
+fn carries_a_response(packet: &Packet) -> bool {
+    packet.bytes[0] == kind::FROM_SERVER && packet.bytes.len() > 500
+}
+
+/// Rule R3.
+#[test]
+fn a_response_that_was_lost_for_a_second_is_fetched_as_soon_as_any() {
+    for lost_for in [900, 950, 1_000, 1_050] {
+        let mut network = warm();
+        let call = network.call(0, 1, ECHO, payload(1_000));
+        lose_for(&mut network, lost_for * MS, carries_a_response);
+        network.run(60 * MS);
+        assert!(network.has_ended(call) && network.finish(call).is_ok());
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule R3.
+#[test]
+fn a_large_response_that_is_only_queued_is_not_copied() {
+    let mut network = warm();
+    network.script =
+        Box::new(|packet| vec![if packet.from == address(1) { 30 * MS } else { Duration::ZERO }]);
+    network.echo(0, 1, 8_000);
+    assert!(network.hosts[0].express.counters().probes_sent > 0);
+    assert_eq!(network.hosts[1].express.counters().heads_resent, 0);
+    network.assert_nothing_is_left();
+}
+
+/// Rule R5.
+#[test]
+fn a_round_trip_that_was_measured_across_a_pause_does_not_slow_probes_for_good() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|_| vec![100 * MS]);
+    network.echo(0, 1, 1);
+    network.call(0, 1, ECHO, payload(1_000));
+    lose_for(&mut network, 1_000 * MS, carries_a_response);
+    let copies = network.hosts[1].express.counters().heads_resent;
+    assert!(copies >= 15, "{copies}");
+    network.assert_nothing_is_left();
+}
+
+/// Rule R6.
+#[test]
+fn slow_handlers_do_not_hold_up_the_calls_that_were_lost_with_theirs() {
+    for lost_for in (100..200).step_by(10) {
+        let mut network = warm();
+        let calls: Vec<_> = (0..400).map(|n| network.call(0, 1, [ECHO, HOLD][n % 2], Bytes::new())).collect();
+        lose_for(&mut network, lost_for * MS, |packet| packet.from == address(1));
+        network.run(60 * MS);
+        assert!(calls.iter().step_by(2).all(|&call| network.has_ended(call)));
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule G7.
+#[test]
+fn chunks_that_come_out_of_a_long_queue_are_not_granted_again_behind_themselves() {
+    let mut network = warm();
+    let (mut chunks, began) = (0, network.now);
+    network.script = Box::new(move |packet| {
+        chunks += u32::from(packet.bytes[0] == kind::DATA);
+        vec![if packet.bytes[0] == kind::DATA { 200 * MS + chunks * 100 * US } else { Duration::ZERO }]
+    });
+    network.call(0, 1, HOLD, payload(1_000_000));
+    network.run(190 * MS);
+    let sent_before = network.sent.len();
+    network.run_until(began + 204 * MS, |_| false);
+    assert!(network.hosts[1].bulk.counters().chunks_late > 20);
+    let more = network.sent[sent_before..].iter().filter(|packet| packet.bytes[0] == kind::DATA).count();
+    assert!(more <= 2, "{more}");
+    network.assert_nothing_is_left();
+}
