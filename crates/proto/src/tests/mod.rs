@@ -6,11 +6,8 @@ mod long_messages;
 mod members;
 mod network;
 mod one_packet;
-<<<<<<< HEAD
 mod overload;
-=======
 mod recovery;
->>>>>>> 82de3d5 (Test and describe how calls recover after a pause or a long queue)
 mod sessions;
 #[cfg(test)]
 mod wire;
