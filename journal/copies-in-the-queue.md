@@ -34,6 +34,7 @@ answered every knock and sent no chunk, which a test caught. Now it asks for a c
 Seed 10185488, among the first 300,000 fresh ones, failed because of the knocks. They were paced as full packets, which with jumbo frames and no stated rate is one in 94 ms.
 
 The margin on such links is still finite. About one slow seed in 5,000 queues over two seconds, where one in 1,500 did: each head may be copied once, and responses have no window of their own.
+[Later](near-misses.md), large responses lost that one copy too.
 
 ## The other three
 
