@@ -65,7 +65,7 @@ impl Urgency {
 }
 
 /// Moves a message within a list ordered by rank, or onto or off it.
-pub(super) fn relist<K: Ord>(list: &mut BTreeSet<(Rank, K)>, old: Option<(Rank, K)>, new: Option<(Rank, K)>) {
+pub(super) fn relist<T: Ord>(list: &mut BTreeSet<T>, old: Option<T>, new: Option<T>) {
     if old != new {
         old.map(|entry| list.remove(&entry));
         list.extend(new);

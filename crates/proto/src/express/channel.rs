@@ -75,6 +75,10 @@ impl Channel {
         self.least_round_trip = self.least_round_trip.min(time);
     }
 
+    pub fn least_round_trip(&self) -> Duration {
+        self.least_round_trip
+    }
+
     /// Fills in the header and trailer of `packet`, and seals what lies between.
     pub fn seal(&mut self, packet: &mut [u8]) {
         let (number, epoch) = (self.next_number, self.next_number >> EPOCH_BITS);

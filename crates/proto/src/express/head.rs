@@ -18,6 +18,9 @@ use crate::wire::{Dropped, Terms};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
+/// A copy rides the top level only once the first try is this old (rule M3). Copies that passed first tries which are
+/// merely queued would hold those up, until every head was sent twice.
+const STARVED_AFTER: Duration = Duration::from_millis(10);
 
 /// A head that is kept until the other end is known to have it.
 #[derive(Debug)]
@@ -26,11 +29,13 @@ pub(super) struct Outgoing {
     /// Of the whole message.
     length: usize,
     ready_at: Time,
+    left_at: Time,
 }
 
 impl Outgoing {
     /// Keeps the head of `message`. If there is more, the bulk lane is told to send it.
     pub fn new<T>(
+        now: Time,
         message: Parts,
         (seq, leg): (Seq, Leg),
         (ready_at, deadline): (Time, Time),
@@ -39,12 +44,12 @@ impl Outgoing {
     ) -> Self {
         let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
         if head_bytes == length {
-            return Self { data: message.joined(), length, ready_at };
+            return Self { data: message.joined(), length, ready_at, left_at: now };
         }
         // A copy, so that this lane never holds the last reference to something large.
         let data = shared.pool.copy(&message.get(0..head_bytes));
         shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
-        Self { data, length, ready_at }
+        Self { data, length, ready_at, left_at: now }
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,8 +82,8 @@ impl Outgoing {
             age: now - self.ready_at,
             again: lacking.is_some(),
         };
-        // The first try may have been starved by higher levels rather than lost.
-        let priority = if piece.again { Priority::TOP } else { channel.theirs.priority(self.length) };
+        let may_be_starved = piece.again && now >= self.left_at + STARVED_AFTER;
+        let priority = if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.length) };
         shared.counters.heads_resent += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }

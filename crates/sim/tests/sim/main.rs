@@ -2,4 +2,5 @@
 
 mod model;
 mod scenarios;
+mod stalls;
 mod swarm;

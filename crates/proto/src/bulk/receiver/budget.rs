@@ -147,14 +147,15 @@ impl Budget {
         self.base_rtt
     }
 
-    /// The best delivery rate of late, or the stated one if that is more.
+    /// The best delivery rate of late.
+    pub fn measured_rate(&self) -> Option<Rate> {
+        self.rates.iter().flatten().copied().reduce(Rate::max)
+    }
+
+    /// That, or the stated one if it is more.
     pub fn rate(&self) -> Option<Rate> {
-        self.rates
-            .iter()
-            .flatten()
-            .copied()
-            .chain(self.stated_rate.map(|rate| rate.times(self.share)))
-            .reduce(Rate::max)
+        let stated = self.stated_rate.map(|rate| rate.times(self.share));
+        self.measured_rate().into_iter().chain(stated).reduce(Rate::max)
     }
 
     /// The rate at which to hand out a budget too large for the port to take in one lump.

@@ -1,7 +1,4 @@
-//! Handing out credit: to the best message whose sender has room, within the budget (rules G3 to G5).
-//!
-//! Nudges go beside that. They are single chunks, outside the budget and at a capped rate, that keep a waiting
-//! message moving and find out whether a silent sender is back.
+//! Handing out credit: to the best message whose sender has room, within the budget (rules G3 and G4).
 
 use std::time::Duration;
 
@@ -10,27 +7,10 @@ use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
 
 use crate::bulk::plan::Urgency;
-use crate::units::{Priority, Rate, Time};
+use crate::units::{Priority, Time};
 
 /// The most by which shorter messages may exceed the budget, while longer ones hold it.
 const MAX_OVERDRAFT_BYTES: usize = 96_000;
-/// Nudges take at most this part of the link, unless more are needed to reach every message within `NUDGE_CYCLE`.
-const NUDGE_PART: f64 = 0.125;
-/// Nor are there more than this in a second. Each costs the threads on its way as much as a third of a full batch.
-const MAX_NUDGES_A_SECOND: usize = 30_000;
-pub(super) const NUDGE_CYCLE: Duration = Duration::from_millis(250);
-/// A link that has carried only nudges measures as slow as they are, which must not slow them further.
-const MIN_CYCLE_BYTES: usize = 24_000;
-const NUDGE_BURST_PACKETS: u32 = 16;
-/// What a knock counts for against that rate. Only one in a row can bring a chunk.
-const KNOCK_BYTES: usize = 512;
-/// Once the pacer holds nudges back, it saves up for a burst of them, which can share sends. But not for longer than this.
-const MAX_NUDGE_GATHERING: Duration = Duration::from_micros(500);
-/// With no scheduled data for this long, short calls may be filling the link.
-const SHUT_AFTER: Duration = Duration::from_millis(10);
-/// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
-const TRY_SHUT_EVERY: Duration = Duration::from_millis(4);
-
 /// So many senders are a crowd, if their messages are shards.
 const CROWD: usize = 8;
 
@@ -153,59 +133,8 @@ impl Receiver {
         }
     }
 
-    fn send_nudges(&mut self, now: Time, shared: &mut Shared) {
-        while let Some(&key) = self.nudges.front() {
-            if now < self.nudges_resume_at {
-                self.paced_until = self.nudges_resume_at;
-                return;
-            }
-            let needed =
-                Rate::of((self.messages.len() * shared.config.mtu).max(MIN_CYCLE_BYTES), NUDGE_CYCLE);
-            let most = Rate::of(MAX_NUDGES_A_SECOND * shared.config.mtu, Duration::from_secs(1));
-            let rate = self.budget.rate().map_or(needed, |rate| rate.times(NUDGE_PART).min(most).max(needed));
-            let packet = rate.time_for(shared.config.mtu);
-            // Nudges that were charged while the rate seemed far lower must not hold up these.
-            self.nudge_pacer.forgive_beyond(now + packet * (NUDGE_BURST_PACKETS + 1));
-            let ready_at = self.nudge_pacer.ready_at(packet * NUDGE_BURST_PACKETS);
-            if ready_at > now {
-                self.nudges_resume_at =
-                    ready_at + (packet * (NUDGE_BURST_PACKETS - 1)).min(MAX_NUDGE_GATHERING);
-                continue;
-            }
-            self.nudges.pop_front();
-            // It may have been granted to in earnest while it was queued.
-            if self.messages.get(key).is_some_and(|message| message.nudge_at == Time::NEVER) {
-                let bytes = self.nudge(now, key, shared);
-                self.nudge_pacer.charge(now, bytes, rate);
-            }
-        }
-    }
-
-    fn nudge(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> usize {
-        let patience = self.patience(key);
-        let message = &mut self.messages[key];
-        let path = self.paths.get_mut(&message.identity.peer).filter(|_| message.ledger.oldest().is_none());
-        let allowed = path.map_or(Err(now), |path| path.take_nudge(now, now - message.progress_at));
-        message.nudge_at = allowed.err().unwrap_or(now);
-        let mut bytes = 0;
-        if allowed.is_ok() {
-            let seem_open = now < self.delays.served_at(Priority::TOP_SCHEDULED) + SHUT_AFTER;
-            let may_try = seem_open || now >= self.tried_scheduled_at + TRY_SHUT_EVERY;
-            let scheduled = may_try && (message.strikes == 0 || message.strikes % 2 == 1);
-            if scheduled && !seem_open {
-                self.tried_scheduled_at = now;
-            }
-            let priority = if scheduled { Priority::TOP_SCHEDULED } else { Priority::TOP };
-            bytes = message.grant(now, Ask { count: 1, priority, nudge: true, patience }, shared);
-            bytes = if message.knocks.is_knocking() { KNOCK_BYTES } else { bytes };
-            shared.counters.nudges_sent += 1;
-        }
-        self.settle(key);
-        bytes
-    }
-
     /// Well short of what we would wait, so that credit comes back before it has to be taken.
-    fn patience(&self, key: InboundKey) -> Duration {
+    pub(super) fn patience(&self, key: InboundKey) -> Duration {
         self.delays.silence(self.base_rtt(&self.messages[key]), 0) / 3
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct Inbound {
     /// Waits that have passed with no answer at a scheduled level. While there are any, it gets only nudges.
     pub strikes: u32,
     pub knocks: Knocks,
+    /// Its sender has answered at the top level, and its next nudge is to try a scheduled one.
+    pub tries_scheduled: bool,
     /// Its sender has better things to send, and will say when that changes. Meanwhile it gets only nudges.
     pub parked: bool,
     /// The sender has said so for every grant below this, so news that it was busy then is stale.
@@ -63,6 +65,7 @@ impl Inbound {
             let_past: false,
             strikes: 0,
             knocks: Knocks::default(),
+            tries_scheduled: false,
             parked: false,
             ready_below: GrantNumber(0),
             short_of_memory: false,

@@ -26,6 +26,11 @@ impl Knocks {
         self.is_knocking()
     }
 
+    /// Whether the latest nudge has brought nothing.
+    pub fn is_in_vain(&self) -> bool {
+        self.unanswered_nudges > 0
+    }
+
     pub fn is_knocking(&self) -> bool {
         self.first.is_some()
     }

@@ -1,7 +1,8 @@
 //! The receiving half of the bulk lane: the messages, and the books that are kept over them.
 //!
 //! Whatever changes a message ends by calling [`Receiver::settle`], which alone touches the totals, the lists and
-//! the timer. `grants` hands out credit, `recovery` takes it back, and `admission` plans by deadline.
+//! the timer. `grants` hands out credit, `recovery` takes it back, `nudges` keeps those without any moving, and
+//! `admission` plans by deadline.
 
 mod admission;
 mod budget;
@@ -11,12 +12,13 @@ mod inbound;
 mod knocks;
 mod ledger;
 mod leeway;
+mod nudges;
 mod path;
 mod recovery;
 mod slack;
 mod storage;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,7 +28,7 @@ use slotmap::SlotMap;
 use self::admission::Admission;
 use self::budget::Budget;
 use self::delays::Delays;
-use self::inbound::{Booked, Inbound};
+use self::inbound::{Booked, Inbound, NUDGE_AFTER};
 use self::ledger::Arrival;
 use self::path::Path;
 use self::storage::Storage;
@@ -61,7 +63,8 @@ pub(super) struct Receiver {
     candidates: BTreeSet<(Rank, InboundKey)>,
     /// The message that the latest packets were for. It is settled once for the whole batch.
     unsettled: Option<InboundKey>,
-    nudges: VecDeque<InboundKey>,
+    /// The senders that have messages due a nudge, longest due first.
+    nudge_turns: BTreeSet<(Time, SocketAddr)>,
     /// The best message that has been a candidate, for as long as it is moving.
     leader: Option<InboundKey>,
     short_of_memory: Vec<InboundKey>,
@@ -85,7 +88,6 @@ pub(super) struct Receiver {
     admission: Admission,
     grant_pacer: Pacer,
     nudge_pacer: Pacer,
-    nudges_resume_at: Time,
     /// When one of those pacers will let more go.
     paced_until: Time,
     timers: Timers<InboundKey>,
@@ -100,7 +102,7 @@ impl Receiver {
             paths: FxHashMap::default(),
             candidates: BTreeSet::new(),
             unsettled: None,
-            nudges: VecDeque::new(),
+            nudge_turns: BTreeSet::new(),
             short_of_memory: Vec::new(),
             total: Booked::default(),
             credit_by_level: [0; Priority::COUNT],
@@ -115,7 +117,6 @@ impl Receiver {
             admission: Admission::default(),
             grant_pacer: Pacer::default(),
             nudge_pacer: Pacer::default(),
-            nudges_resume_at: Time(0),
             paced_until: Time::NEVER,
             timers: Timers::default(),
         }
@@ -134,11 +135,16 @@ impl Receiver {
         }
         self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = ((identity.peer, identity.id), identity.tag);
+        let lead = self.nudge_lead(shared.config.mtu);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now, tag.0));
         path.messages += 1;
         path.heard_at = now;
-        let key =
-            self.messages.insert(Inbound::new(now, identity, Storage::new(head, into), path.next_nudge(now)));
+        let key = self.messages.insert(Inbound::new(
+            now,
+            identity,
+            Storage::new(head, into),
+            path.next_nudge(now + NUDGE_AFTER - lead),
+        ));
         self.by_tag.insert(tag, key);
         self.by_id.insert(id, key);
         self.messages[key].let_past = self.admission.leeway.take(self.messages[key].identity.layout.length);
@@ -230,17 +236,15 @@ impl Receiver {
             false if header.is_nudge() => message.unpark(header.grant()),
             false => {}
         }
-        if header.is_nudge() {
-            path.on_nudge_answered();
-        }
-        message.nudge_at = path.next_nudge(now);
+        message.nudge_at = path.next_nudge(now + NUDGE_AFTER);
         let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
         if header.priority() < Priority::TOP && !is_stale {
             (path.heard_at, message.strikes) = (now, 0);
         } else if message.strikes > 0 {
-            // The sender lives, but the scheduled levels may still be shut or full. The next nudge tries them.
-            message.strikes |= 1;
-            message.nudge_at = now + self.delays.silence(path.base_rtt, message.strikes);
+            self.try_scheduled_soon(now, key);
+        }
+        if header.is_nudge() {
+            self.on_nudge_answered(now, self.messages[key].identity.peer);
         }
     }
 
@@ -260,9 +264,9 @@ impl Receiver {
             let Some(path) = self.paths.get_mut(&message.identity.peer) else { return Ok(()) };
             path.heard_at = now;
             if message.knocks.on_ready(number) {
-                path.on_nudge_answered();
                 message.ledger.void_from(GrantNumber(0));
                 message.nudge_at = message.nudge_at.min(now);
+                self.on_nudge_answered(now, self.messages[key].identity.peer);
             }
         } else if number >= message.ready_below && message.ledger.void_from(number) > 0 {
             message.park(number);
@@ -324,6 +328,7 @@ impl Receiver {
         let path = self.paths.get_mut(&peer)?;
         path.messages -= 1;
         if path.messages == 0 {
+            path.nudge_turn.map(|at| self.nudge_turns.remove(&(at, peer)));
             self.paths.remove(&peer);
         }
         shared.stalls.extend(Stall::worth_telling(peer, now - message.progress_at));

@@ -1,11 +1,10 @@
 //! One sender, for as long as it has messages on their way to us.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::InboundKey;
 use super::budget::floor_bytes;
-use super::inbound::NUDGE_AFTER;
 use crate::bulk::plan::Rank;
 use crate::units::{Grid, Time};
 
@@ -14,9 +13,11 @@ const MIN_SHARE: f64 = 1.0 / 16.0;
 
 /// A sender's waiting messages are nudged together, this often, so that they share sends both ways.
 const NUDGE_GRID: Duration = Duration::from_millis(14);
+/// The most that go in one run.
+pub(super) const NUDGE_RUN: usize = 32;
 /// So many nudges may be unanswered. Beyond that, one goes for each answer, or in each `NUDGE_FORGIVEN_AFTER`.
 /// A sender or a network that has fallen behind is so never given more than it works off.
-const UNANSWERED_NUDGES: u32 = 32;
+const UNANSWERED_NUDGES: usize = 2 * NUDGE_RUN;
 const NUDGE_FORGIVEN_AFTER: Duration = Duration::from_millis(2);
 
 pub(super) struct Path {
@@ -25,6 +26,10 @@ pub(super) struct Path {
     pub wanting: BTreeSet<(Rank, InboundKey)>,
     /// The entry that stands for this path among the receiver's candidates.
     pub listed: Option<(Rank, InboundKey)>,
+    /// Its messages that are due a nudge, and since when. Some may have been granted to meanwhile, or be gone.
+    pub due_nudges: VecDeque<(Time, InboundKey)>,
+    /// Its place among the senders that wait for a run of nudges.
+    pub nudge_turn: Option<Time>,
     pub credit_bytes: usize,
     pub held_bytes: usize,
     pub buffers: usize,
@@ -48,6 +53,8 @@ impl Path {
             messages: 0,
             wanting: BTreeSet::new(),
             listed: None,
+            due_nudges: VecDeque::new(),
+            nudge_turn: None,
             credit_bytes: 0,
             held_bytes: 0,
             buffers: 0,
@@ -67,19 +74,27 @@ impl Path {
         ((full_bytes as f64 * self.share) as usize).max(self.base_rtt.map_or(0, floor_bytes).min(full_bytes))
     }
 
-    /// When to nudge one of its messages, if that gets no new byte until then.
-    pub fn next_nudge(&self, now: Time) -> Time {
-        self.grid.at_or_before(now + NUDGE_AFTER)
+    /// When to nudge one of its messages, if that is to be no later than `latest`.
+    pub fn next_nudge(&self, latest: Time) -> Time {
+        self.grid.at_or_before(latest)
     }
 
-    /// Counts a nudge as sent, or says when to ask again: the sooner, the longer its message has `waited`.
-    pub fn take_nudge(&mut self, now: Time, waited: Duration) -> Result<(), Time> {
-        if self.nudges_clear_at > now + NUDGE_FORGIVEN_AFTER * UNANSWERED_NUDGES {
-            return Err(self.grid.at_or_before(now + NUDGE_GRID + NUDGE_GRID / 8)
-                - (waited / 4_096).min(NUDGE_GRID / 16));
-        }
+    /// How many more nudges may be unanswered.
+    pub fn nudge_room(&self, now: Time) -> usize {
+        let unanswered = (self.nudges_clear_at - now).div_duration_f32(NUDGE_FORGIVEN_AFTER);
+        UNANSWERED_NUDGES.saturating_sub(unanswered as usize)
+    }
+
+    /// Since when its next run of nudges has been due. One that has no room yet waits for answers or for the grid,
+    /// since a run that was split would come back split, and stay so.
+    pub fn next_nudge_turn(&self, now: Time) -> Option<Time> {
+        let &(since, _) = self.due_nudges.front()?;
+        let has_room = self.nudge_room(now) >= self.due_nudges.len().min(NUDGE_RUN);
+        Some(if has_room { since } else { self.grid.at_or_before(now + NUDGE_GRID) })
+    }
+
+    pub fn on_nudge(&mut self, now: Time) {
         self.nudges_clear_at = self.nudges_clear_at.max(now) + NUDGE_FORGIVEN_AFTER;
-        Ok(())
     }
 
     pub fn on_nudge_answered(&mut self) {

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use super::delays::MAX_SILENCE;
-use super::grants::NUDGE_CYCLE;
 use super::inbound::Inbound;
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
@@ -16,9 +15,10 @@ use crate::units::{GrantNumber, Priority, Time};
 const CLOGGED_AFTER: Duration = Duration::from_millis(5);
 /// Nor does a younger message's silence show that: all of its first grants may be lost in the rush of a wave's start.
 const FIRST_TRIES: Duration = Duration::from_millis(15);
-/// The queue for nudges can take a quarter of a second. So a message whose turn brought nothing, though its sender
-/// has been heard from, keeps its place for this many tries.
+/// The queue for nudges can take a quarter of a second. So a message whose turn brought nothing keeps its place for
+/// this many tries, or for only the second many if its sender has not been heard from.
 const PROMPT_RETRIES: u32 = 12;
+const UNHEARD_RETRIES: u32 = 2;
 
 impl Receiver {
     pub fn handle_timeout(&mut self, now: Time, shared: &mut Shared) {
@@ -81,17 +81,12 @@ impl Receiver {
             self.lower_levels_clogged |= was_passed && is_shut;
             self.reclaim(now, key, since, shared);
         }
-        let message = &mut self.messages[key];
+        let message = &self.messages[key];
         if message.ledger.oldest().is_none() && now >= message.nudge_at {
-            message.nudge_at = Time::NEVER;
             let path = self.paths.get(&message.identity.peer);
             let sender_lives = path.is_some_and(|path| path.heard_at > message.progress_at);
-            match message.strikes {
-                1..=PROMPT_RETRIES if sender_lives => self.nudges.push_front(key),
-                // It has been through the queue once, and found too many of its sender's nudges unanswered.
-                0 if now >= message.progress_at + NUDGE_CYCLE / 2 => self.nudges.push_front(key),
-                _ => self.nudges.push_back(key),
-            }
+            let tries = if sender_lives { PROMPT_RETRIES } else { UNHEARD_RETRIES };
+            self.queue_nudge(now, key, (1..=tries).contains(&message.strikes));
         }
         self.settle(key);
     }

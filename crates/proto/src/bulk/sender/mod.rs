@@ -187,7 +187,8 @@ impl Sender {
                 self.nudges.push_front((key, held));
                 break;
             }
-            let busy = message.grants.is_empty() && self.has_better_than(message.rank());
+            // To park a message for a nudge would only cost a `READY` later.
+            let busy = message.parked && self.has_better_than(message.rank());
             let message = &mut self.messages[key];
             message.parked = busy;
             let answer =

@@ -13,6 +13,7 @@ mod news;
 mod news_tests;
 mod patience;
 mod session;
+mod window;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -139,7 +140,7 @@ impl<T> Caller<T> {
             let Some(session) = session.filter(|session| session.is_trusted(now, &shared.keys)) else {
                 return self.greet(now, address, shared);
             };
-            if !session.has_room() {
+            if !session.window.has_room() {
                 return;
             }
             peer.waiting.pop_front();

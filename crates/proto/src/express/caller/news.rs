@@ -47,11 +47,13 @@ impl News {
         self.held_back.pop_first()
     }
 
+    /// Whether the calls before `seq` were still being answered within the past `wait`.
+    pub fn is_queued(&self, now: Time, seq: Seq, wait: Duration) -> bool {
+        self.unheard > Seq(0) && seq >= self.unheard && now < self.advanced_at + wait
+    }
+
     /// Whether call `seq`, which has just spent `wait` in vain, may probe. If so, it is taken to.
     pub fn allow_probe(&mut self, now: Time, seq: Seq, wait: Duration) -> bool {
-        if self.unheard > Seq(0) && seq >= self.unheard && now < self.advanced_at + wait {
-            return false;
-        }
         if self.unanswered >= MAX_UNANSWERED && now < self.probed_at + wait {
             self.held_back.insert(seq);
             return false;

@@ -9,8 +9,8 @@ const WAIT: Duration = Duration::from_nanos(100);
 fn a_call_waits_while_those_before_it_are_answered_but_not_once_it_is_overtaken() {
     let mut news = News::default();
     news.hear(Time(1_000), Seq(3), false);
-    assert!(!news.allow_probe(Time(1_050), Seq(9), WAIT));
-    assert!(news.allow_probe(Time(1_050), Seq(2), WAIT));
+    assert!(news.is_queued(Time(1_050), Seq(9), WAIT));
+    assert!(!news.is_queued(Time(1_050), Seq(2), WAIT));
 }
 
 #[test]
@@ -18,7 +18,7 @@ fn talk_of_old_calls_does_not_keep_the_last_one_waiting() {
     let mut news = News::default();
     news.hear(Time(1_000), Seq(3), false);
     news.hear(Time(1_090), Seq(3), false);
-    assert!(news.allow_probe(Time(1_100), Seq(9), WAIT));
+    assert!(!news.is_queued(Time(1_100), Seq(9), WAIT));
 }
 
 #[test]
@@ -40,5 +40,5 @@ fn calls_that_were_held_back_are_released_oldest_first_unless_they_have_had_news
 fn news_of_a_call_that_was_lost_is_no_sign_of_a_moving_queue() {
     let mut news = News::default();
     news.hear(Time(1_000), Seq(3), true);
-    assert!(news.allow_probe(Time(1_050), Seq(9), WAIT));
+    assert!(!news.is_queued(Time(1_050), Seq(9), WAIT));
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::news::News;
+use super::window::Window;
 use super::{CallHandle, Timer};
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
@@ -19,18 +20,6 @@ const TRUSTED_FOR: Duration = Duration::from_millis(750);
 const REST_AFTER: Duration = Duration::from_secs(2);
 /// And is forgotten after this long, well before its server forgets it.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
-/// The most of our heads that the server may have yet to read, so that a burst cannot overrun its socket.
-const WINDOW_BYTES: usize = 256 << 10;
-/// On a slow link it is only what that carries in this time and two round trips. More would wait in the host's queue.
-const WINDOW_TIME: Duration = Duration::from_millis(10);
-/// Losses shrink that, down to this, so that callers that fill a link wait at home and not in its port.
-const MIN_WINDOW_BYTES: usize = 16 << 10;
-/// It then grows by about this much each time that all of it has been read.
-const WINDOW_STEP_BYTES: usize = 2 << 10;
-/// What a call costs that window beyond its head.
-const CALL_OVERHEAD_BYTES: usize = 256;
-/// It also costs as much as the latest response, up to this, since responses can fill a port too.
-const MAX_RESPONSE_CHARGE_BYTES: usize = 2_048;
 /// When this many calls have ended above an open one, the server is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
 /// The most ranges in one such telling.
@@ -41,14 +30,7 @@ pub(super) struct Session {
     pub rtt: Rtt,
     pub news: News,
     pub due: Time,
-    /// The length of the latest response.
-    pub response_bytes: usize,
-    /// Charged for calls that the server has not shown it has.
-    unread_bytes: usize,
-    window_bytes: usize,
-    full_window_bytes: usize,
-    /// The first call to leave since the window last shrank.
-    shrunk_at: Seq,
+    pub window: Window,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
     used_at: Time,
@@ -64,19 +46,12 @@ impl Session {
     pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time, link: Option<Rate>) -> Self {
         let round_trip = now - hello_sent_at;
         channel.on_round_trip(round_trip);
-        let full_window_bytes = link.map_or(WINDOW_BYTES, |link| {
-            link.bytes_in(WINDOW_TIME + round_trip * 2).clamp(MIN_WINDOW_BYTES, WINDOW_BYTES)
-        });
         Self {
             channel,
             rtt: Rtt::new(round_trip),
             news: News::default(),
             due: Time::NEVER,
-            response_bytes: 0,
-            unread_bytes: 0,
-            window_bytes: full_window_bytes,
-            full_window_bytes,
-            shrunk_at: Seq(0),
+            window: Window::new(link, round_trip),
             proven_at: Some(hello_sent_at),
             used_at: now,
             next: Seq(0),
@@ -93,32 +68,6 @@ impl Session {
     /// The server has answered something that we sent at `sent_at`.
     pub fn prove(&mut self, sent_at: Time) {
         self.proven_at = self.proven_at.max(Some(sent_at));
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.unread_bytes < self.window_bytes
-    }
-
-    /// Takes room in the window for a call with so long a head. Returns how much.
-    pub fn charge(&mut self, head_bytes: usize) -> usize {
-        let bytes = head_bytes + CALL_OVERHEAD_BYTES + self.response_bytes.min(MAX_RESPONSE_CHARGE_BYTES);
-        self.unread_bytes += bytes;
-        bytes
-    }
-
-    /// The server has shown that it has a call, or the call no longer matters.
-    pub fn refund(&mut self, bytes: usize) {
-        self.unread_bytes -= bytes;
-        self.window_bytes =
-            self.full_window_bytes.min(self.window_bytes + WINDOW_STEP_BYTES * bytes / self.window_bytes);
-    }
-
-    /// Something of call `seq` had to be sent again. Calls that were under way together count once (rule R8).
-    pub fn on_loss(&mut self, seq: Seq) {
-        if seq >= self.shrunk_at {
-            self.shrunk_at = self.next;
-            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes - self.window_bytes / 3);
-        }
     }
 
     pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {

@@ -198,7 +198,8 @@ impl Session {
             (answer, _) => return Some(answer),
         };
         let times = (turn.now, self.calls[at].deadline);
-        let response = Outgoing::new(message.into(), (seq, Leg::Response), times, &self.channel, turn.shared);
+        let response =
+            Outgoing::new(turn.now, message.into(), (seq, Leg::Response), times, &self.channel, turn.shared);
         let stage = Stage::Responded { sending: response.is_long(), response, failed, sent_at: turn.now };
         self.conclude(at, stage, turn);
         self.send_response(at, None, turn);

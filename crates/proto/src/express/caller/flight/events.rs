@@ -55,7 +55,7 @@ impl<T> Caller<T> {
         session.prove(flight.sent_at);
         if matches!(says, Says::Missing(..) | Says::Response { piece: Piece { again: true, .. }, .. }) {
             flight.was_lost = true;
-            session.on_loss(seq);
+            session.window.on_loss(seq, session.channel.least_round_trip());
         }
         // Only a response tells whether it answers the first copy or a probe.
         let may_answer_probe = flight.asked && !matches!(says, Says::Response { .. });
@@ -65,7 +65,7 @@ impl<T> Caller<T> {
                 self.patience.learn(lesson);
             }
             flight.probes = 0;
-            session.response_bytes = piece.length;
+            session.window.response_bytes = piece.length;
             flight.add_response(now, (piece, data, failed), session, shared)?
         } else {
             flight.hear(now, says, session, shared)
@@ -137,7 +137,12 @@ impl<T> Caller<T> {
             }
             let is_first_cancel = flight.cancelled.is_some() && flight.probes == 0;
             let waited = self.patience.before_probe(session.rtt, flight.probes);
-            if is_first_cancel || flight.is_patient() || session.news.allow_probe(now, flight.seq, waited) {
+            let is_due = is_first_cancel || flight.is_patient();
+            if !is_due && session.news.is_queued(now, flight.seq, waited) {
+                // Nothing has been tried in vain, so the wait does not go on growing.
+                flight.probes = flight.probes.max(1);
+                shared.counters.probes_spared += 1;
+            } else if is_due || session.news.allow_probe(now, flight.seq, waited) {
                 flight.probe(now, session, shared);
             } else {
                 flight.probes += 1;

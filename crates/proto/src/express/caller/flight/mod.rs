@@ -83,7 +83,7 @@ impl Flight {
         let seq = session.number(handle);
         let parts = Parts { preface: call.preface, body: call.body };
         let request =
-            Outgoing::new(parts, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
+            Outgoing::new(now, parts, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
         let flight = Self {
             session: session.channel.id,
             seq,
@@ -92,7 +92,7 @@ impl Flight {
             fan_out: call.fan_out,
             deadline,
             sent_at: now,
-            charge_bytes: session.charge(request.bytes()),
+            charge_bytes: session.window.charge(seq, request.bytes(), now - call.issued),
             sending: request.is_long(),
             request,
             reply: Reply::Silence,
@@ -164,7 +164,7 @@ impl Flight {
     /// Moves on from what the server had said before.
     fn advance(&mut self, reply: Reply, session: &mut Session) {
         if let Reply::Silence = std::mem::replace(&mut self.reply, reply) {
-            session.refund(self.charge_bytes);
+            session.window.refund(self.charge_bytes);
         }
     }
 
@@ -226,6 +226,8 @@ impl Flight {
         let round_trip = (now - self.sent_at).saturating_sub(held);
         session.rtt.sample(round_trip);
         session.channel.on_round_trip(round_trip + drift_over(held));
+        let standing = round_trip.min(session.rtt.smoothed());
+        session.window.on_round_trip(self.seq, standing, session.channel.least_round_trip());
         match self.probes {
             0 => Some(Lesson::NoProbe),
             // Waiting longer would not have spared a slow handler its probe.
