@@ -16,6 +16,10 @@ def with_end(call, **fields):
     call.outcome = call.end.outcome
 
 
+def lose_two_in_three(flood):
+    flood.calls = [call if n % 3 == 2 else Event() for n, call in enumerate(sorted(flood.calls, key=reason))]
+
+
 # How to spoil a subject that a rule found in order.
 DOCTORINGS = {
     rules.whole_requests: lambda call: setattr(call, "digest", "other"),
@@ -32,6 +36,9 @@ DOCTORINGS = {
     rules.no_needless_misses: lambda call: with_end(call, outcome="miss"),
     rules.restarts_are_ridden_out: lambda call: with_end(call, outcome="failed"),
     rules.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
+    rules.messages_start: lambda message: setattr(message, "first", message.first + 0.7),
+    rules.messages_move_to_the_end: lambda call: with_end(call, t=call.t + 2.7),
+    rules.most_of_what_fits_finishes: lose_two_in_three,
     rules.overload_is_refused: lambda call: with_end(call, outcome="unknown"),
     rules.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
     rules.objects_are_whole: lambda call: with_end(call, digest="other"),
@@ -39,6 +46,8 @@ DOCTORINGS = {
     rules.memory_stays_put: lambda look: setattr(look, "changed", True),
     rules.payloads_are_sealed: lambda relayed: setattr(relayed, "counts", {"plain": 1}),
     rules.drains_take_nothing_new: lambda call: setattr(call, "runs", [call]),
+    rules.closes_are_announced: lambda call: with_end(call, outcome="unknown"),
+    rules.successors_take_over: lambda call: with_end(call, outcome="not_executed"),
     rules.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
     rules.drains_end: lambda fault: setattr(fault, "held", fault.began + 2.5),
 }
@@ -86,6 +95,8 @@ def describe(record):
         "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
     }
     print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
+    if shares := [round(rules.share_finished(flood), 2) for flood in record.floods if flood.messages]:
+        print("  finished, of what fitted in each flood:", shares)
 
 
 def report(folder):

@@ -17,7 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 NATIVE, CLI = ROOT / "target/release/lanebreak-audit", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "audit/clients"
-NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge"]
+NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge", "tuned-rolling"]
 HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
@@ -142,12 +142,13 @@ class Cluster:
 
     def storm(self, seconds):
         until = time.monotonic() + seconds
+        harms = [self.restarts] if self.layer == "tuned-rolling" else [self.outages, self.weather]
         threads = [
             threading.Thread(
                 target=harm, args=(host, random.Random(f"{self.seed} {self.layer} {host} {harm.__name__}"), until)
             )
             for host in self.hosts
-            for harm in (self.outages, self.weather)
+            for harm in harms
         ]
         if self.layer == "tuned-surge":
             threads.append(threading.Thread(target=self.surge, args=(until,)))
@@ -163,6 +164,11 @@ class Cluster:
             action, length = next(actions), rng.choice([0.01, 0.1, 0.6, 1.3, 2.6])
             harm = {"kill": self.stopped, "drain": self.stopped, "pause": self.paused}.get(action, self.mistreated)
             self.inflict(harm, host, action, length, 0.5 if action == "hold" else 1)
+
+    def restarts(self, host, rng, until):
+        while time.monotonic() + (rest := rng.uniform(2, 10)) < until:
+            time.sleep(rest)
+            self.inflict(self.stopped, host, "drain", rng.choice([0, 0.1, 0.6, 2.6]), 1)
 
     def weather(self, host, rng, until):
         while time.monotonic() + (rest := rng.uniform(0, 3)) < until:
@@ -197,7 +203,7 @@ class Cluster:
         if fault["action"] == "kill":
             process.kill()
         elif self.own_hosts:
-            self.tell(process, "drain")
+            self.tell(process, "close" if self.layer == "tuned-rolling" else "drain")
         else:
             process.terminate()
         with suppress(subprocess.TimeoutExpired):

@@ -39,6 +39,13 @@ class Record:
         self.finish = self.events["finish"][0]
         self.outages = [fault for fault in self.events["fault"] if fault.action not in WEATHER]
         self.weather = [fault for fault in self.events["fault"] if fault.action in WEATHER]
+        self.floods = [self._flood(fault) for fault in self.outages if fault.action == "flood"]
+
+    def _flood(self, fault):
+        """Its calls, and the long messages that the relay saw until the next flood."""
+        calls = [call for call in self.calls if fault.began <= call.t < fault.t]
+        messages = [message for message in self.events["message"] if 0 <= message.first - fault.began < 3]
+        return Event(began=fault.began, calls=calls, messages=messages)
 
     def outages_of(self, hosts, began, ended, actions=None):
         """A host of None stands for any."""

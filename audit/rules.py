@@ -8,11 +8,15 @@ import signal
 from collections import defaultdict
 
 from cluster import BYSTANDER
+from record import SHARD_BYTES
 
 LIMIT = 2.0
 SLACK = 0.05  # How late a timer may be.
 DRAIN = 2.2  # "About two seconds", to the exit of the process.
 EARLY = 1.0  # The documents give no figure. A later refusal has used up most of the call's time.
+STALL = 0.5
+TIMER = 1.9  # When a call gives up.
+MOST = 0.5  # Of what fits. A steady link of no stated rate is promised about 70%, and the relay is not steady.
 QUICK_RESTART = 1.4  # "Within about 1.5 s".
 SHORT = 8192
 CALLS = ("call", "step", "one-way")
@@ -202,7 +206,7 @@ def messages_move(record):
         hosts = gap.hosts = [getattr(gap, "from"), gap.to]
         outages = [fault for fault in record.outages_of(hosts, gap.began, gap.t) if fault.action != "flood"]
         for since, until in stretches_between(outages, gap.began, gap.t):
-            yield gap, overdue(record, [*hosts, BYSTANDER], since + 0.5, until, "its next byte was")
+            yield gap, overdue(record, [*hosts, BYSTANDER], since + STALL, until, "its next byte was")
 
 
 def stretches_between(outages, since, until):
@@ -212,6 +216,38 @@ def stretches_between(outages, since, until):
         since = max(since, fault.t)
     if since < until:
         yield since, until
+
+
+def messages_start(record):
+    for flood in record.floods:
+        for message in flood.messages:
+            sent = max(call.t for call in flood.calls if call.host == message.host)
+            hosts = [message.host, 0, BYSTANDER]
+            yield message, overdue(record, hosts, sent + STALL, message.first, "its first byte was")
+
+
+def messages_move_to_the_end(record):
+    """The relay cannot tell whose message is whose, so a host's calls are paired with them in order of ending."""
+    for flood in record.floods:
+        for host in {call.host for call in flood.calls}:
+            calls = sorted((call for call in flood.calls if call.host == host), key=lambda call: end_time(record, call))
+            lasts = sorted(message.last for message in flood.messages if message.host == host)
+            for call in reversed(calls):
+                due = max(call.t, lasts.pop() if lasts else 0) + STALL
+                yield call, overdue(record, [host, 0, BYSTANDER], due, end_time(record, call), "stood still and ended")
+
+
+def share_finished(flood):
+    """Of the calls that the relay could have carried in time, at its mean rate in this flood."""
+    seconds = max(message.last for message in flood.messages) - flood.began
+    fitting = sum(message.bytes for message in flood.messages) / seconds * TIMER // SHARD_BYTES
+    return sum(call.outcome == "ok" for call in flood.calls) / max(1, min(fitting, len(flood.calls)))
+
+
+def most_of_what_fits_finishes(record):
+    for flood in record.floods:
+        if flood.messages:
+            yield flood, None if share_finished(flood) >= MOST else f"only {share_finished(flood):.0%} did"
 
 
 def overload_is_refused(record):
@@ -269,6 +305,31 @@ def drains_take_nothing_new(record):
                     yield call, "it ran" if any(run.t < drain.held for run in call.runs) else None
 
 
+def calls_after_a_close(record):
+    """Those of its first second, with the drain before it, unless something else went wrong at either end."""
+    for drain in (fault for fault in record.outages if fault.action == "drain"):
+        closes = [event.t for event in record.events["closed"] if event.host == drain.host]
+        closed = next((t for t in closes if drain.began < t < drain.held), None)
+        for call in record.calls:
+            since = drain.held if call.kind == "grpc" else closed  # A proxy closes as it exits.
+            if since and call.peer == drain.host and SLACK < call.t - since < 1 and call.kind in HANDLED:
+                span = [call.host, call.peer], since - SLACK, end_time(record, call)
+                is_alone = record.outages_of(*span) == [drain] and not record.has_weather(*span)
+                if is_alone and call.end and not call.impatient and call.behaviour != "hang":
+                    yield call, drain
+
+
+def closes_are_announced(record):
+    for call, _ in calls_after_a_close(record):
+        yield call, None if call.outcome == "not_executed" else unplanned_error(call)
+
+
+def successors_take_over(record):
+    for call, drain in calls_after_a_close(record):
+        if drain.t < call.t + 1 and call.kind in CALLS:
+            yield call, unplanned_error(call)
+
+
 def processes_survive_and_drain(record):
     yield record.finish, "a process died by itself" if record.finish.died else None
     for fault in record.outages:
@@ -300,6 +361,9 @@ RULES = [
     no_needless_misses,
     restarts_are_ridden_out,
     messages_move,
+    messages_start,
+    messages_move_to_the_end,
+    most_of_what_fits_finishes,
     overload_is_refused,
     refusals_come_early,
     objects_are_whole,
@@ -307,6 +371,8 @@ RULES = [
     memory_stays_put,
     payloads_are_sealed,
     drains_take_nothing_new,
+    closes_are_announced,
+    successors_take_over,
     processes_survive_and_drain,
     drains_end,
 ]

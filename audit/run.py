@@ -28,8 +28,9 @@ def main():
 
     if not arguments.no_build:
         prepare(arguments.layers)
-    kept = "python" not in arguments.layers or subprocess.run([PYTHON, CLIENTS / "edges.py"]).returncode == 0
-    kept &= "grpc" not in arguments.layers or subprocess.run([PYTHON, CLIENTS / "grpc_edges.py", CLI]).returncode == 0
+    kept = True
+    for layer, script in ("python", "edges.py"), ("python", "probes.py"), ("grpc", "grpc_edges.py"):
+        kept &= layer not in arguments.layers or subprocess.run([PYTHON, CLIENTS / script, CLI]).returncode == 0
     for layer in arguments.layers:
         out = arguments.out / f"{layer}-{arguments.seed}"
         with Cluster(layer, arguments.seed, out) as cluster:

@@ -42,11 +42,15 @@ pub fn run() -> anyhow::Result<()> {
             "rest" => CALLING.store(false, Relaxed),
             "flood" => (0..8).for_each(|_| _ = tokio::spawn(call(endpoint.clone(), 0, Class::Shard, None))),
             "rekey" => endpoint.set_keys(lanebreak::read_keys(std::env::var(lanebreak::KEY_FILE_VARIABLE)?)?),
-            _drain => {
+            drain_or_close => {
                 CALLING.store(false, Relaxed);
                 let drain = endpoint.drain();
                 note("draining", json!({}));
                 drain.wait();
+                if drain_or_close == "close" {
+                    endpoint.close();
+                    note("closed", json!({}));
+                }
                 break;
             }
         }

@@ -28,6 +28,15 @@ struct Alias {
     host: u8,
     real: SocketAddr,
     lanes: [UdpSocket; 2],
+    arriving: Mutex<HashMap<[u8; 8], Message>>,
+}
+
+/// What has been seen of one long message.
+struct Message {
+    from: u8,
+    first: f64,
+    last: f64,
+    bytes: usize,
 }
 
 #[derive(Clone)]
@@ -51,6 +60,7 @@ pub fn run() -> anyhow::Result<()> {
         weather.retain(|old| (old.0, &old.1) != (host, &action));
         weather.extend((chance > 0.0).then_some((host, action, chance)));
     }
+    ALIASES.lock().unwrap().iter().for_each(|alias| alias.note_messages());
     note("relayed", json!({ "counts": *COUNTS.lock().unwrap() }));
     Ok(())
 }
@@ -72,7 +82,7 @@ fn alias(real: SocketAddr) -> &'static Alias {
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20).unwrap();
         socket
     });
-    let alias = &*Box::leak(Box::new(Alias { host, real, lanes }));
+    let alias = &*Box::leak(Box::new(Alias { host, real, lanes, arriving: Mutex::default() }));
     aliases.push(alias);
     (0..2).for_each(|lane| _ = thread::spawn(move || carry(alias, lane)));
     alias
@@ -80,24 +90,39 @@ fn alias(real: SocketAddr) -> &'static Alias {
 
 fn carry(to: &'static Alias, lane: u16) {
     let mut rng = Rng::with_seed(setting::<u64>("SEED") << 16 | u64::from(to.host) << 1 | u64::from(lane));
-    let (mut buffer, mut last_data) = ([0; 65_536], HashMap::<[u8; 8], f64>::new());
+    let mut buffer = [0; 65_536];
     let is_overheard = is_tuned();
     loop {
         let (length, source) = to.lanes[usize::from(lane)].recv_from(&mut buffer).unwrap();
         let from = alias((source.ip(), source.port() - lane).into());
         if lane == 1 && buffer[0] == DATA {
-            match last_data.insert(buffer[2..10].try_into().unwrap(), now()) {
-                None => count("long messages"),
-                Some(began) if now() - began > 0.04 => {
-                    note("gap", json!({ "began": began, "from": from.host, "to": to.host }));
-                }
-                Some(_) => {}
-            }
+            to.watch(from.host, &buffer[..length]);
         }
         if is_overheard && let Some(bytes) = stranger::overhear(&buffer[..length], to.real, &mut rng) {
             Packet { from: to, to: from, lane, bytes }.send();
         }
         Packet { from, to, lane, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
+    }
+}
+
+impl Alias {
+    fn watch(&self, from: u8, data: &[u8]) {
+        let (mut arriving, t) = (self.arriving.lock().unwrap(), now());
+        let message = arriving.entry(data[2..10].try_into().unwrap()).or_insert_with(|| {
+            count("long messages");
+            Message { from, first: t, last: t, bytes: 0 }
+        });
+        if t - message.last > 0.04 {
+            note("gap", json!({ "began": message.last, "from": from, "to": self.host }));
+        }
+        message.last = t;
+        message.bytes += data.len();
+    }
+
+    fn note_messages(&self) {
+        for Message { from, first, last, bytes } in self.arriving.lock().unwrap().values() {
+            note("message", json!({ "host": from, "first": first, "last": last, "bytes": bytes }));
+        }
     }
 }
 
