@@ -1,5 +1,7 @@
 # A last look at an overload
 
+The rate that it goes by has [changed since](room-to-slow-down.md).
+
 ## The problem
 
 The audit floods one host with 40 calls of 32 MB through a relay, whose rate wanders by tens of percent. Of 184 refusals, 20 came after more than a second.
