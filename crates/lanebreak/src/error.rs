@@ -1,15 +1,17 @@
 //! What can go wrong. Each error says what happened, to which peer, and what to do.
+//!
+//! `Debug` says the same, since that is what `unwrap` and a `main` that returns an error print.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::{fmt, io};
 
 use lanebreak_proto::{ConfigError, Failure, Outcome};
 
 use crate::KEY_FILE_VARIABLE;
 
 /// A call that has no response. Lanebreak never sends it again: that is the caller's choice.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, PartialEq, Eq, thiserror::Error)]
 #[error("call{}: {failure}", peer.map(|peer| format!(" to {peer}")).unwrap_or_default())]
 pub struct CallError {
     /// Whom it was for. `None` if its name could not be resolved.
@@ -25,11 +27,17 @@ impl CallError {
     }
 }
 
+impl fmt::Debug for CallError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
 /// A handler's own error. The caller gets its first 1,024 bytes of text, as [`Fault::Handler`](crate::Fault).
 pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
 
 /// An endpoint that could not be made.
-#[derive(Debug, thiserror::Error)]
+#[derive(thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum BindError {
@@ -49,6 +57,12 @@ pub enum BindError {
     Setting(String),
     #[error("cannot start the endpoint's threads: {0}")]
     Threads(io::Error),
+}
+
+impl fmt::Debug for BindError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
 }
 
 impl From<ConfigError> for BindError {

@@ -103,3 +103,13 @@ fn a_wrong_key_is_named_in_the_error() {
         .unwrap_err();
     assert_eq!(error.failure, Failure::NotExecuted(Refusal::KeyMismatch));
 }
+
+#[test]
+fn an_error_that_ends_a_program_says_how_to_mend_it() {
+    let error = builder().bind("no port").unwrap_err();
+    assert!(format!("{error:?}").contains("give HOST:PORT"), "{error:?}");
+
+    let endpoint = bind(builder());
+    let error = endpoint.call(endpoint.address(), "absent", "").wait().unwrap_err();
+    assert_eq!(format!("{error:?}"), error.to_string());
+}
