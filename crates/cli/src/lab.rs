@@ -15,7 +15,7 @@ pub struct Arguments {
     /// What carries the calls
     #[arg(long, value_name = "T", value_enum, default_value_t)]
     transport: TransportName,
-    /// Put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Urn`
+    /// Put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Ur`
     #[arg(long)]
     tun: bool,
     /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more

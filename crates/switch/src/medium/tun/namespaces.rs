@@ -52,7 +52,7 @@ pub(crate) fn enter(namespace: &Path) -> io::Result<()> {
 /// Leaves the calling thread in the new namespace.
 fn create_one(plan: &AddressPlan, host: usize) -> io::Result<File> {
     unshare(CloneFlags::CLONE_NEWNET).map_err(|error| {
-        let message = format!("TUN ports need root, or a user namespace (`unshare -Urn`): {error}");
+        let message = format!("TUN ports need root, or a user namespace (`unshare -Ur`): {error}");
         io::Error::new(io::Error::from(error).kind(), message)
     })?;
     thread::scope(|scope| scope.spawn(|| configure(plan, host)).join().expect("configuring does not panic"))?;
@@ -106,8 +106,14 @@ fn routing(plan: &AddressPlan, host: usize) -> String {
 }
 
 fn run_batch(program: &str, commands: &str) -> io::Result<()> {
-    let spawned =
-        Command::new(program).args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    // Debian keeps `tc` off an ordinary user's path.
+    let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").as_deref().unwrap_or("/usr/bin:/bin"));
+    let spawned = Command::new(program)
+        .env("PATH", path)
+        .args(["-batch", "-"])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn();
     let mut child = spawned.map_err(|error| {
         io::Error::new(error.kind(), format!("TUN ports need `{program}`, from iproute2: {error}"))
     })?;
