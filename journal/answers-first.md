@@ -20,4 +20,11 @@ too busy for two runs to be compared.
 Cold, `fleet` was still at 5,092 µs, because welcomes went after everything else. They now count as answers: in `fleet-600` without
 bulk, that took 445 µs to 319, and `fleet` came down to 714.
 
-What was left was a step that waits behind its own host's wider one. [That came next](narrow-steps-first.md).
+What was left was a step that waits behind its own host's wider one.
+
+## Narrow steps first
+
+A host's own requests now leave in order of when they are due, which is 3 µs later for each call of their step, and 2 ms at most.
+So a narrow step passes a wide one, equal steps keep their order, and nothing starves. A lane that others are calling also
+reads its socket between its own calls. The two came together, in c045a29. In `fleet --warm` they took the P99 of steps of 8 and 36 from
+10.1 and 5.3 times the unloaded median to 2.5 and 2.4, and that of steps of 300 from 2.0 up to 2.9.

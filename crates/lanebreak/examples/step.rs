@@ -4,7 +4,8 @@ use lanebreak::{Endpoint, Handler, Key};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    // Across machines, leave `keys` out and name a file from `lanebreak keygen` in LANEBREAK_KEY_FILE.
+    // Across processes, leave `keys` out and name a file from `lanebreak keygen` in LANEBREAK_KEY_FILE.
+    // Across machines, also bind both ends to 0.0.0.0, and call a server as "HOST:PORT".
     let key = Key::generate();
     let shout = Handler::tokio(|request| async move { Ok(request.body().to_ascii_uppercase().into()) });
     let serve = || Endpoint::builder().keys(key.clone()).handle("shout", shout.clone()).bind("127.0.0.1:0");
