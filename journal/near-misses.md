@@ -49,6 +49,11 @@ nearly two seconds of copies when the fresh calls began. Counting what entered i
 Seed 24998037 came from running only the 8,915 seeds of 24,000,000 to 26,999,999 that have such an uplink and a large buffer. Of their 40 slowest, none now takes a second.
 The table of scenarios moved little: the short calls' figure went from 646 to 514 µs in `shuffle`, from 408 to 425 µs in `incast-loss` and from 135 to 145 ms in `backlog`.
 
+## A stall of 357 ms, of the 500 allowed
+
+In seed 23345911 a queue on 32 Mbit/s had made a session's wait 150 ms. A call that held its probe for that queue then slept for another whole wait, though
+the queue had stopped moving. It now looks again within 40 ms, which costs no packet. The stall became 208 ms.
+
 ## What is still near
 
 - A receiver with memory for one message gives it to a sender that is losing half its packets. A healthy call then waits for up to about a second, until rule A5

@@ -6,7 +6,7 @@ use super::{Reply, conclude};
 use crate::express::Shared;
 use crate::express::caller::news::PROBES_PER_ANSWER;
 use crate::express::caller::patience::Patience;
-use crate::express::caller::{CallHandle, Caller, Stage, Timer};
+use crate::express::caller::{CallHandle, Caller, MAX_BACKOFF, Stage, Timer};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{MessageId, Report};
 use crate::units::{SessionId, Time};
@@ -142,6 +142,13 @@ impl<T> Caller<T> {
                 // Nothing has been tried in vain, so the wait does not go on growing.
                 flight.probes = flight.probes.max(1);
                 shared.counters.probes_spared += 1;
+                self.await_news(now, handle);
+                // Looking costs no packet, so a long wait need not pass twice after the queue has stopped.
+                return self.timers.advance(
+                    Timer::Call(handle),
+                    &mut self.calls[handle].due,
+                    now + MAX_BACKOFF,
+                );
             } else if is_due || session.news.allow_probe(now, flight.seq, waited) {
                 flight.probe(now, session, shared);
             } else {
