@@ -22,7 +22,9 @@ const USUAL_A_SECOND: usize = 30_000;
 const SWEEP: Duration = Duration::from_millis(48);
 /// That may be this part of what really arrives, which a slow host keeps below the link's rate.
 const MAX_PART: f64 = 1.0 / 3.0;
-/// And more, if the sweep would otherwise take longer than this.
+/// Nor are there then more than this many a second, since the thread may be what the backlog waits for.
+const MAX_A_SECOND: usize = 70_000;
+/// But more of both, if the sweep would otherwise take longer than this.
 const LONGEST_SWEEP: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
 const MIN_SWEEP_BYTES: usize = 24_000;
@@ -41,8 +43,9 @@ impl Receiver {
         let bytes = self.messages.len() * mtu;
         let least = Rate::of(bytes.max(MIN_SWEEP_BYTES), LONGEST_SWEEP);
         let Some(link) = self.budget.rate() else { return least };
-        let usual = link.times(USUAL_PART).min(Rate::of(USUAL_A_SECOND * mtu, Duration::from_secs(1)));
-        let most = self.budget.measured_rate().unwrap_or(link).times(MAX_PART);
+        let a_second = |packets| Rate::of(packets * mtu, Duration::from_secs(1));
+        let usual = link.times(USUAL_PART).min(a_second(USUAL_A_SECOND));
+        let most = self.budget.measured_rate().unwrap_or(link).times(MAX_PART).min(a_second(MAX_A_SECOND));
         Rate::of(bytes, SWEEP).min(most).max(usual).max(least)
     }
 
