@@ -54,8 +54,13 @@ The table of scenarios moved little: the short calls' figure went from 646 to 51
 In seed 23345911 a queue on 32 Mbit/s had made a session's wait 150 ms. A call that held its probe for that queue then slept for another whole wait, though
 the queue had stopped moving. It now looks again within 40 ms, which costs no packet. The stall became 208 ms.
 
+## One message in each 56 ms
+
+The near misses also caught a fault of the same hour. With nudges in runs, many messages answer at once after a cut, and only one may try the scheduled levels.
+Nothing told the others that it had got through, so they resumed one in each round of nudges. Seed 22202861 had gone from 75 to 1,097 ms. They now follow that try, and it takes 95 ms.
+
 ## What is still near
 
-- A receiver with memory for one message gives it to a sender that is losing half its packets. A healthy call then waits for up to about a second, until rule A5
-  takes the buffer back. This is most of what is left. Counting a holder's silences together would be quicker, but would also refuse messages that only wait in a busy port.
+- A receiver with memory for one message gives it to a sender that is losing half its packets. A healthy call then waits for up to 1.3 s, until rule A5
+  takes the buffer back. It was the cause in most of the remaining near misses that I traced. Counting a holder's silences together would be quicker, but would also refuse messages that only wait in a busy port.
 - With jumbo frames on 15 Mbit/s, a receiver that gives up too early fetches each chunk several times (22021955, 842 ms).

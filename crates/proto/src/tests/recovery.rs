@@ -94,3 +94,16 @@ fn chunks_that_come_out_of_a_long_queue_are_not_granted_again_behind_themselves(
     assert!(more <= 2, "{more}");
     network.assert_nothing_is_left();
 }
+
+/// Rule G7.
+#[test]
+fn messages_that_were_cut_off_together_resume_together() {
+    for lost_for in (20..100).step_by(10) {
+        let mut network = warm();
+        let calls: Vec<_> = (0..30).map(|_| network.call(0, 1, ECHO, payload(30_000))).collect();
+        lose_for(&mut network, lost_for * MS, |packet| packet.bytes[0] == kind::DATA);
+        network.run(150 * MS);
+        assert!(calls.iter().all(|&call| network.has_ended(call)), "after {lost_for} ms");
+        network.assert_nothing_is_left();
+    }
+}

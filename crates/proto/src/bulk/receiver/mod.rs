@@ -78,6 +78,8 @@ pub(super) struct Receiver {
     doubt_at: Time,
     /// When a nudge last tried the scheduled levels while they seemed shut.
     tried_scheduled_at: Time,
+    /// A message whose sender is back has had to leave that try to another.
+    some_await_a_try: bool,
     /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
     /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
     lower_levels_clogged: bool,
@@ -110,6 +112,7 @@ impl Receiver {
             leader: None,
             doubt_at: Time(0),
             tried_scheduled_at: Time(0),
+            some_await_a_try: false,
             lower_levels_clogged: false,
             pressure: 0,
             budget: Budget::new(config),
@@ -240,6 +243,9 @@ impl Receiver {
         let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
         if header.priority() < Priority::TOP && !is_stale {
             (path.heard_at, message.strikes) = (now, 0);
+            if self.some_await_a_try {
+                self.follow_a_try(now);
+            }
         } else if message.strikes > 0 {
             self.try_scheduled_soon(now, key);
         }

@@ -151,6 +151,21 @@ impl Receiver {
             let message = &self.messages[key];
             let wait = self.delays.silence(self.base_rtt(message), message.strikes).min(NUDGE_AFTER / 8);
             (self.messages[key].tries_scheduled, self.messages[key].nudge_at) = (true, now + wait);
+        } else {
+            self.some_await_a_try = true;
+        }
+    }
+
+    /// Another message's try has got through, so those that had to wait for it need not wait for their next turns.
+    #[cold]
+    pub(super) fn follow_a_try(&mut self, now: Time) {
+        self.some_await_a_try = false;
+        let waiting = self.messages.iter().filter(|(_, message)| {
+            message.strikes > 0 && !message.knocks.is_in_vain() && message.nudge_at != Time::NEVER
+        });
+        for key in waiting.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.try_scheduled_soon(now, key);
+            self.settle(key);
         }
     }
 
