@@ -57,8 +57,20 @@ wait and the receiver's thread has no time to spare. The machine was noisy, and 
 | 70,000 | 1,899, 2,271, 2,632 | 295 to 370 |
 | no cap | 2,772 to 7,012 in 5 runs | 162 to 300 |
 
-It is 70,000, since `backlog` stalled for 102 ms with 60,000. Slowing down while packets wait in the socket, or while the link is short of full, did not stop the refusals.
-Doing so while a deadline is near cost `backlog` 148 ms or more. So a receiver that is this far behind still misses the aim, and may refuse calls that it once just finished.
+`backlog` stalled for 102 ms with 60,000. Slowing down while packets wait in the socket, or while the link is short of full, did not stop the refusals.
+We first settled on 70,000. Then `starve` itself, on the slower EPYC, refused 8,350 and 15,249 calls in two runs of three, where the code before had refused none in turn with it. That
+machine's host was busier during the new code's runs, but an error is worse than a stall, so we tried again on a calm Xeon:
+
+| Nudges a second | `starve` at 7 Gbit/s: refused | its stall | `backlog`'s stall |
+|---|---|---|---|
+| The old pace | 1,015 in one run of nine | 266 to 294 | 195 |
+| 70,000 | 0 to 5,931, in four runs of five | 189 to 414 | 92, 95 |
+| 30,000 while a deadline is near | none in three | 287 to 463 | 164, 169 |
+| 45,000 or 55,000 while a deadline is near | none in six | 211 to 344 | 105 to 123 |
+| 90,000, less four for each message | 0, 0, 1,714, 3,331 | 260 to 386 | 91 to 96 |
+| **70,000, but 45,000 with over 6,000 messages waiting** | none in four | 232 to 338 | 89, 90 |
+
+Beyond 6,000 messages no pace that a thread can afford keeps stalls under 100 ms, so the receiver stops trying. One that is so far behind misses the aim.
 
 ## What is left
 

@@ -24,6 +24,9 @@ const SWEEP: Duration = Duration::from_millis(48);
 const MAX_PART: f64 = 1.0 / 3.0;
 /// Nor are there then more than this many a second, since the thread may be what the backlog waits for.
 const MAX_A_SECOND: usize = 70_000;
+/// With more messages than this, even that cannot keep stalls short. Trying would cost calls their deadlines, which is worse.
+const SWAMPED_MESSAGES: usize = 6_000;
+const SWAMPED_A_SECOND: usize = 45_000;
 /// But more of both, if the sweep would otherwise take longer than this.
 const LONGEST_SWEEP: Duration = Duration::from_millis(250);
 /// A link that has carried only nudges measures as slow as they are, which must not slow them further.
@@ -45,7 +48,8 @@ impl Receiver {
         let Some(link) = self.budget.rate() else { return least };
         let a_second = |packets| Rate::of(packets * mtu, Duration::from_secs(1));
         let usual = link.times(USUAL_PART).min(a_second(USUAL_A_SECOND));
-        let most = self.budget.measured_rate().unwrap_or(link).times(MAX_PART).min(a_second(MAX_A_SECOND));
+        let cap = if self.messages.len() > SWAMPED_MESSAGES { SWAMPED_A_SECOND } else { MAX_A_SECOND };
+        let most = self.budget.measured_rate().unwrap_or(link).times(MAX_PART).min(a_second(cap));
         Rate::of(bytes, SWEEP).min(most).max(usual).max(least)
     }
 
