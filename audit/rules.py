@@ -319,9 +319,17 @@ def calls_after_a_close(record):
                     yield call, drain
 
 
+def timed_out_at_the_successor(call, drain):
+    """It waited for the successor, as promised, and the handler there had not answered when its time was up."""
+    timer = call.t + TIMER
+    was_running = any(drain.released < run.t < timer for run in call.runs) and call.behaviour == "answer"
+    return was_running and call.end.t >= timer and (not call.reply or call.reply.t > timer)
+
+
 def closes_are_announced(record):
-    for call, _ in calls_after_a_close(record):
-        yield call, None if call.outcome == "not_executed" else unplanned_error(call)
+    for call, drain in calls_after_a_close(record):
+        is_right = call.outcome == "not_executed" or timed_out_at_the_successor(call, drain)
+        yield call, None if is_right else unplanned_error(call)
 
 
 def successors_take_over(record):
