@@ -47,10 +47,14 @@ The last row changes the lab and not the library. Before it, HTTP/2 served on bo
 turns with a lane on the first. The warming is for one wave in which a backlog grew the heaps a page at a time, at every
 host. It was done for HTTP/2 too.
 
-The [final three pairs](../docs/grpc.md#under-incast), half an hour later, gave 0.6, 3.7 and 4.6 times, so the aim is still
+Three pairs half an hour later, at 4fa6c45, gave 11.0 ms against 7.0, 269 us against 1,001 and 188 us against 873, for the size and
+rack that slowed most. That is 0.6, 3.7 and 4.6 times, so the aim was still
 missed. None has the stall at 40 to 80 ms in every wave. HTTP/2 was at its best in two, near 0.9 ms. In the second, nearly half
 of our slow calls came from one stall of 9 ms in mid-wave, which was not traced. In the first, three of the four callers
 were slow throughout and mostly after their handlers had run, which points to one of the switch's threads.
+
+[The release's three pairs](../docs/grpc.md#under-incast), on later code, met the aim. Lanebreak's side had no bad run, and
+HTTP/2 was twice as slow as at its best in two. Against its best, 873 us, our three would be 3.8, 5.3 and 4.1 times lower.
 
 Any handler or caller that allocates large buffers could stall the lane so. The cure was therefore moved from gRPC into the library (`lanebreak/src/loans.rs`), for
 requests, responses and a step's mail. It leaves alone a message that is static or that someone else holds.

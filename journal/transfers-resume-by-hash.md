@@ -49,3 +49,9 @@ byte-exact at 2.73 Gbit/s. Its call generator fell seconds behind, so its latenc
 Each piece is copied once more at each end than a call's message. A request is one buffer, so a pushed piece is copied
 in behind its header; and safe Rust cannot lend four windows of a caller's buffer to the lanes at once. Filling one
 window at a time would save the copy on a pull and lose the overlap. Neither was measured.
+
+## Fifty at once, on a disturbed machine
+
+In a series before the release's, the short calls' P99 beside fifty pushes of 1 GB was 225 times their unloaded median (3.6 ms), and then 4.5 and 3.9
+times. Shorter runs just afterwards gave 13.2, 3.8 and 3.3. Other measurements were disturbed in those minutes too, so the
+machine was the likely cause, but it was not traced.
