@@ -77,6 +77,7 @@ fn conduct(
     options: &Options,
     interrupt: &AtomicBool,
 ) -> anyhow::Result<History> {
+    keep_program_in_memory();
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
     load.widen_busy_hosts(options.lane_threads);
@@ -108,6 +109,12 @@ fn conduct(
     let notes = [history.setup.notes, placement.describe()].concat();
     history.setup = Setup { runner: "lab".into(), transport, seed, warm, no_priorities, warnings, notes };
     Ok(history)
+}
+
+/// A kernel may drop code that has not run for a while, and a lane that needs it then waits for the disk. The children
+/// share these pages. A user who may not lock so much goes without.
+fn keep_program_in_memory() {
+    let _ = rustix::mm::mlockall(rustix::mm::MlockAllFlags::CURRENT);
 }
 
 /// Measured between the cores of the first short call's two hosts, where they have their own.
