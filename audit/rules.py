@@ -18,6 +18,8 @@ STALL = 0.5
 TIMER = 1.9  # When a call gives up.
 MOST = 0.5  # Of what fits. A steady link of no stated rate is promised about 70%, and the relay is not steady.
 QUICK_RESTART = 1.4  # "Within about 1.5 s".
+GREETING = 0.05  # The longest wait between two HELLOs: 40 ms, and a quarter of jitter.
+LONGEST_SERVICE = 0.2  # Of a handler that answers (src/plan.rs).
 SHORT = 8192
 CALLS = ("call", "step", "one-way")
 HANDLED = (*CALLS, "grpc")
@@ -320,10 +322,13 @@ def calls_after_a_close(record):
 
 
 def timed_out_at_the_successor(call, drain):
-    """It waited for the successor, as promised, and the handler there had not answered when its time was up."""
-    timer = call.t + TIMER
-    was_running = any(drain.released < run.t < timer for run in call.runs) and call.behaviour == "answer"
-    return was_running and call.end.t >= timer and (not call.reply or call.reply.t > timer)
+    """It reached the successor promptly, but too late for its handler to answer."""
+    if call.kind not in ("call", "step") or call.behaviour != "answer" or len(call.runs) != 1:
+        return False
+    began, timer = call.runs[0].t, call.t + TIMER
+    was_prompt = drain.released < began <= drain.t + GREETING + SLACK
+    was_working = 0 < timer - began < LONGEST_SERVICE and (not call.reply or call.reply.t > timer)
+    return was_prompt and was_working and call.end.reason == "Unknown(TimedOut)" and call.end.t >= timer
 
 
 def closes_are_announced(record):
