@@ -33,6 +33,7 @@ pub enum Measure {
 impl Measure {
     /// Takes the measurements, each for `span`, and gives `print` a line for each.
     pub fn run(self, remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
+        remote.clear()?;
         match self {
             Self::RoundTrip => round_trip::run(remote, span, print),
             Self::CallRate => call_rate::run(remote, span, print),

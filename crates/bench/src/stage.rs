@@ -90,6 +90,11 @@ impl Remote {
         Ok(SocketAddr::new(self.stage.ip(), self.ask(&Ask::Show(Some(subject)))?.port))
     }
 
+    /// Has the stage take its subject down, which would otherwise go on polling.
+    pub(crate) fn clear(&self) -> anyhow::Result<()> {
+        self.ask(&Ask::Show(None)).map(drop)
+    }
+
     pub(crate) fn status(&self) -> anyhow::Result<Status> {
         self.ask(&Ask::Status)
     }
@@ -101,8 +106,8 @@ impl Remote {
 
 impl Drop for Remote {
     fn drop(&mut self) {
-        // So that the stage does not go on polling. If it has gone, it does not.
-        let _ = self.ask(&Ask::Show(None));
+        // If the stage has gone, it polls no more either.
+        let _ = self.clear();
     }
 }
 
