@@ -1,9 +1,9 @@
-# The first two audits
+# Earlier audits
 
-[The promises](../docs/promises.md) has the latest audit. This is what the two before it found, at `065bf52` and `b772d35`, as they
-wrote it then. "Rule 9" is `no_needless_errors`.
+[The promises](../docs/promises.md) has the latest audit. This is what those before it found, as they wrote it then. The first two were
+at `065bf52` and `b772d35`. "Rule 9" is `no_needless_errors`.
 
-## Findings
+## Findings of the first two
 
 The first four are from the first audit, at `065bf52`.
 
@@ -63,3 +63,67 @@ Three are looser than what they replaced. The second audit read no tests, so lat
 | `5b80b60` | Only the server's own packets count as its answers to a flood | Right, and as strict |
 | `45b7de3` | Behind the proxies, a handler's end is timed from its start, if that was after the fault | Right; the limit is the same |
 | `088025d`, `892025e`, `b5197ec`, `dd7d0c6`, `e32358f`, `e90c799` | Cheaper payloads, shared helpers, other units | As strict |
+
+## The third audit
+
+It added the `tuned` layers, and ran each layer once at `63c4083` with seed 47: 769,243 calls and transfers, 45 kills, 48 pauses, 23 drains and 67 cuts.
+No message had a wrong byte, no call ran twice, and no outcome was false.
+
+No failed run was repeated, but for those of findings 3 and 4, once, after their tests were mended. Eight runs with seeds 31 and 32 came first,
+at `e1b3623` on a crowded machine, and found only the first of these.
+
+1. **Refusal is not always early.** On the crowded machine 8 of 198 refusals came after more than a second, and 9 of 283 on tuned hosts. Four of
+   them were calls that expired at their deadline. Both layers failed, and nothing has been changed for it since. On the calm machine the latest of 370 came at 0.87 s.
+   In `tuned-surge`, where no rule times them, 45 of 409 were late, all on bad links or in outages. Every one was truly *not executed*.
+2. **Seven calls of one Python step returned after 2.023 to 2.027 s.** A thread of that process waited 51 ms for a core about then, so the checker reports them
+   apart and does not fail. Python's time includes getting the GIL back. No Rust call was late.
+3. **One Python call with a timeout of 80 ms returned after 138 ms**, and that layer failed. No thread of its process recorded anything for 67 ms, from the
+   moment when the audit began to overwrite an 18 MB buffer with the GIL held. That is the likely cause. The audit now overwrites in pieces, under the same rule.
+   A second reader accepts that, as the record's two longest silences outside faults both begin at that copy, but could not prove it: alone, the copy takes about 10 ms.
+   One more run at `6165b1b`, with the same seed and length, kept all 8,778 timeouts, though processes still fell silent for up to 45 ms of the 50 allowed.
+4. **The cache layer failed because its rule was wrong.** A load returned a value whose store began 4 ms into that load, which is allowed. The rule now takes stores that began
+   before a load ended, and still rejects later ones. The same record then passes. A second reader agrees: doctored with another key's
+   value, an unfilled buffer or a store begun 1 µs after the load's end, it fails. One more run with the same seed and length passed, with 2,337 loads.
+
+### Once more
+
+After a call's timer [moved from 1.95 to 1.9 s](slack-before-two-seconds.md), an independent audit ran every layer once more, at `4a42ebe`, with the same
+rules, seed, length and number of cores. A light soak test ran on four other cores for about the first half. There were 768,797 calls and transfers, 46 kills, 48 pauses,
+23 drains and 68 cuts. **It exited 1**, and was not repeated. Every rule that is not named here was kept, and every doctoring was caught.
+
+- **All 756,415 calls ended in time.** The longest took 1.925 s in Rust and 1.938 s in Python. That leaves out 2,681 whose caller was itself paused at the
+  deadline: they ended within 13 ms of its waking in Rust, and 42 ms in Python.
+- **`overload` and `tuned-overload` failed `refusals_come_early`**, with no faults: 1 of 306 and 9 of 391 refusals came after more than a second, the latest at 1.89 s.
+  Three of them were calls that expired. So finding 1 does not need a crowded machine. In `tuned-surge` 31 of 406 were late, all but one on bad links or in outages.
+  Every one was truly *not executed*. One run cannot say whether the earlier timer has a part in this.
+- **`python` failed `timeouts_are_kept`**, with 1 of 8,881. A call with a timeout of 2 ms returned its right response after 62 ms, 10 ms more than the rule allows.
+  The handler had answered after 1 ms. The caller's process recorded nothing for 32 ms and then for 22 ms, and no wait for a core was noted. A wait for the GIL would
+  fit, but is not proved. So the change under finding 3 did not end these misses. Rust kept all 33,244 timeouts.
+
+### On separate machines
+
+The audit also judged, with a script of its own, the merged files of a [fault run on 17 VMs](../docs/scale.md) at `acd7e33`: 2,242,647 calls among 51 hosts, with kills,
+power cuts, pauses, partitions and stepped clocks. None was corrupt or hung, and every outcome agrees with its executions. The longest took 1.977 s, but for one whose
+caller was paused, which ended 5 ms after it woke. Each of the 62,233 errors overlaps a fault at or between its two hosts, or the second after a restart. Away from faults the slowest call
+took 1.23 s. Those files are the lab's own account: the audit did not see the bytes, and they do not show stalls.
+
+## The change to the Python driver
+
+The last audit was asked whether `1fd5fd7`, which [took the driver's large buffers out of the GIL](who-held-the-gil.md), mended a wrong test
+and is as strict. It had not written that change. **Its answer to both is yes.**
+
+- *The test was wrong.* With no Lanebreak in the process, the old statements kept another thread waiting for a median of 17 ms (the count), 19 (the assignment)
+  and 6 (the joining), at 18 MB. The new ones take 1 ms. In the failed record, the 59 ms between a cancelled call of 11.7 MB and its thread's
+  next sleep are exactly the late call's. No binding can return without the GIL. That run was not sampled, so its cause is likely, not proved.
+- *It checks the same.* The rules, limits, seeds and random draws are unchanged. The helpers gave the same bytes as the statements that they replace at 309
+  lengths, and `is_wiped` saw each of 1,227 single bytes. The load differs only by the temporary copies.
+- *It catches the same.* Both drivers were run for 15 s, side by side with seed 47, over a wrapper with planted faults:
+
+| Planted | Old driver | New driver |
+|---|---|---|
+| One byte written 15 ms after `call_into` returns | 206 of 210 caught | 233 of 236 |
+| One byte written 80 ms after `pull_into` returns | 107 of 111 | 112 of 114 |
+| The GIL held for 80 ms in a call | 54 holds, 2 timeouts broken | 60 holds, 4 broken |
+
+A first trial on a crowded machine showed a weakness of both. The held GIL made 14 and 18 timeouts late, and all but one were put down to waiting for a core.
+A probe now tests the GIL directly. The only other change to the audit since `4a42ebe` was to a comment.
