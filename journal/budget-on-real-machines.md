@@ -40,7 +40,7 @@ runs each of `machines-incast-pull`, which is too few to be sure of:
 | Those, and a floor of a whole product | 1.48 | none |
 
 I kept the headroom, on paths of 750 µs or more, and the floor. I left out the three rounds, which seemed to do nothing and
-would slow the answer to a real queue. The result is in [scale.md](../docs/scale.md): 1.18 to 1.41, and still errors in a pull.
+would slow the answer to a real queue. The [result](scale-before-the-release.md) was 1.18 to 1.41, and still errors in a pull.
 
 **Refusing too soon.** Every one of those errors came in the first wave, between 0.1 and 0.2 s. Waiting 250 round trips
 before refusing, if that is over 100 ms, gave no refusal in three pulls. They ran at 1.7 to 1.95 Gbit/s, so the network
