@@ -60,3 +60,23 @@ With a busy loop on every core, `chaos` reported stalls of 1,148 and 480 ms. In 
 was of a message whose sender had been killed 20 ms before its head arrived, and was back 5 ms before: the head had waited out the whole outage in a late switch.
 The receiver holds such an orphan until its deadline, and the checker, seeing two running hosts, counts it. That would also give the earlier 1.7 and 1.9 s, though those runs are
 gone. The checker was left as it is. The other long ones were 207 to 293 ms, nearly all just after an outage.
+
+## Every run of `chaos` before the release
+
+All had seed 1. Other programs were using the cores, unless it says idle. The last column counts calls that had no outage at either end, and failed.
+
+| Code | The machine | Such calls that failed |
+|---|---|---|
+| at first | switches up to 1 ms late (P99) | **1** |
+| with a floor under the budget | switches 134 ms late | **11** |
+| and deadlines outweighing delay | switches 168 ms late | **54** |
+| the same | scaled down to a tenth | none of 4,975 |
+| the same | the lab given priority over other programs; switches 5 ms late | none of 46,069; the slowest long call took 279 ms |
+| 4e250f3 | scaled down to a tenth | none of 4,978 |
+| 61135fe | idle; switches 2 ms late | none; the longest stall was 225 ms |
+| f1362bc; ca0cdb3 | idle; switches 2 and 5 ms late | none; 223 and 269 ms |
+| 1d1f693, twice | a busy loop on every core; switches 17 ms late in the first | **13**, **6**: all over 1 MB, with short calls taking 10 to 50 ms |
+
+So it is met where the switches get their cores, and not where they do not. The first failure was the protocol's, and
+was mended. Starved runs also report stalls of up to 1.9 s. The one that was traced was no live message:
+its head had arrived after its sender's kill was over.

@@ -78,3 +78,5 @@ Flood P99 in microseconds on the EPYC, cf2cb82 against 81d17e5 in turn. In the f
 | `eight-racks` | 627,700, 27,300, 38,900 | 2745, 2251, 23,200 |
 
 Only the last row is a clear gain there. On the Xeon, in single runs, four callers went from 988 to 676, and four racks from 1244 to 477. This is the instrument getting better, not the transport.
+
+**Visits were unfair to two peers.** gRPC and QUIC do as much for each call of a step as for a lone one, so their hottest servers had been put among eight others. gRPC then lost 11 to 50% of its calls. Their threads are weighed by calls again.

@@ -50,3 +50,17 @@ a caller would then set timers in the past and overstate the time left of the ca
 
 With those hellos no longer held back, the fuzzer ended an honest call after 23,000 inputs. I had thought only of a copy sent to the same server. Any other member
 also answers one, with a new session, which looks like a restart. So a caller now gives the real server 10 ms to vouch, and a true restart is noticed that much later.
+
+## The soak and the fuzzers before the release
+
+| Commit | Calls | Failed | Peers gone | Heap at 5, 10, 20, 30 min (MB) | Resident, likewise |
+|---|---|---|---|---|---|
+| 0ead549 | 11.1 million | 0 | 15,406 | 43.8, 44.4, 46.2, 46.6 | 249, 255, 262, 261 |
+| f470cf6 | 14.7 million | 0 | 20,354 | 43.3, 43.6, 44.2, 44.5 | 251, 257, 258, 259 |
+| 8172061 | 12.8 million | 36 | 17,766 | 43.0, 42.9, 43.7, 43.1 | 257, 264, 261, 270 |
+
+The heap used to creep, mostly in the pool of short buffers, which now [shrinks after a burst](hostile-review.md). The test fails on 10% between the two halves of the run.
+The 36 calls were one step that ended "outcome unknown: the peer restarted". A new peer on the port of one that had just closed
+did that every time in a test, so an endpoint now [tells its callers when it closes](saying-goodbye.md). The soak did not record its ports.
+
+`traitor` found one bug, a panic, in its first minutes. Each fuzzer then had an hour summed over several commits, and another at 8172061, and only the `stranger` input above failed.

@@ -82,3 +82,21 @@ Bugs planted one at a time, and how many of seeds 0 to 2,999 caught each:
 
 An eighth, never taking credit back, made a lane spin, and the swarm took minutes a seed to say so. A timer that stays
 due is now a failure of its own, and 29 of the first 100 seeds catch that bug.
+
+## Every long run before the release
+
+| Seeds | Commits | Failed | Still fail |
+|---|---|---|---|
+| 180,000 to 999,999 | 9a439c7 to f575f60 | 4 | none |
+| 5,000,000 to 5,479,999 | about f575f60 | 2 | none |
+| 7,000,000 to 7,159,999 | 4e250f3 | 2 | none |
+| 1,000,000 to 1,999,999 | 4c8ec74 | 13 | none |
+| 10,000,000 to 10,299,999 | 348d236 | 1 | none |
+| 10,000,000 to 10,999,999, which includes those | about e1901c6 | 0 | |
+| 10,700,000 to 10,899,999 again | ca0cdb3 | 0 | |
+| 21,000,000 to 21,999,999, never tried before | 4a42ebe | 2 | none |
+| 24,000,000 to 26,999,999, only the 8,915 with a slow uplink and a large buffer | about b1ddade | 1 | none |
+| 22,100,000 to 22,599,999 | about 0bbb363 | 0 | |
+| 22,700,000 to 22,849,999 | about dbee907 | 0 | |
+
+The last eight rows are from builds with overflow checks on (`CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true`). A million seeds take about two hours of CPU time.
