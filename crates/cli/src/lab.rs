@@ -67,6 +67,10 @@ impl ScenarioArguments {
             no_priorities: self.no_priorities,
             tun: transport.needs_tun(),
             small_batches: transport == TransportName::Quic,
+            separate_calls: matches!(
+                transport,
+                TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
+            ),
             lane_threads: 1,
             sleeping_hosts: false,
             pcap_folder: None,

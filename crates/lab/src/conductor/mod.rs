@@ -37,6 +37,8 @@ pub struct Options {
     pub tun: bool,
     /// Whether the transport sends bulk in small batches, so that the switches need more threads to keep up.
     pub small_batches: bool,
+    /// Whether the transport gains nothing from a step's calls to one host being made together.
+    pub separate_calls: bool,
     /// How many threads each lane of a busy host has.
     pub lane_threads: usize,
     /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
@@ -83,6 +85,9 @@ fn conduct(
     load.widen_busy_hosts(options.lane_threads);
     if options.tun || options.small_batches {
         load.widen_switches();
+    }
+    if options.separate_calls {
+        load.count_each_call_as_a_visit();
     }
     if options.sleeping_hosts {
         load.leave_out_hosts();

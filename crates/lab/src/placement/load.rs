@@ -126,6 +126,12 @@ impl Load {
         self.gbps_a_switch_thread = COSTLY_GBPS_A_SWITCH_THREAD;
     }
 
+    /// Allows for a transport in which a step's calls to one host are each as much work as a lone call.
+    pub fn count_each_call_as_a_visit(&mut self) {
+        let all = self.issued.iter_mut().chain(&mut self.hosts).chain(&mut self.racks);
+        all.for_each(|traffic| traffic.visits = traffic.calls);
+    }
+
     /// Gives each busy host so many threads in each lane.
     pub fn widen_busy_hosts(&mut self, lane_threads: usize) {
         self.busy_lane_threads = lane_threads;
