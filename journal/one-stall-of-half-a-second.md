@@ -16,6 +16,6 @@ This VM drops pages of files that have not been used for a while, and reads them
 that after a pause. And the run began just as an audit had finished writing its records.
 
 The lab now locks its program in memory, if it may. With the program's pages dropped on purpose, the disk busy and a pause inflicted, lanes took 8, 8 and 8 major faults before, and 2, 0 and 0 after.
-But no fault in those runs was long. **So the stall was not reproduced, and a bug in the protocol is not ruled out.** It did not come again in the twelve runs of `steps` and its kin that followed, one of which had a quiet P99.9 of 33 ms.
+But no fault in those runs was long. **So the stall was not reproduced, and a bug in the protocol is not ruled out.** It did not come again in the twelve runs of `steps` and its kin that followed, one of which had a quiet P99.9 of 33 ms. Nor in thirty on another machine, half of them without the lock, whose longest stall was 75 ms.
 
 Whatever it was, a host that cares for its tail should lock its code in memory too.
