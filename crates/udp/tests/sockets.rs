@@ -46,11 +46,14 @@ fn receive(socket: &Socket, count: usize) -> Vec<Packet> {
 fn assert_a_long_batch_crosses(sender: &Socket, receiver: &Socket) {
     let bytes: Vec<u8> = (0..70_300).map(|i| (i % 251) as u8).collect();
     sender.send(&envelope(receiver.local_addr()), &bytes).unwrap();
-    let packets = receive(receiver, 71);
-    assert!(packets.iter().map(|packet| &packet.bytes[..]).eq(bytes.chunks(1000)));
-    assert!(
-        packets.iter().all(|packet| packet.class == (40, Ecn::Ect0) && packet.from == sender.local_addr())
-    );
+    // Another program may still be sending to the port's last owner.
+    let mut packets = Vec::new();
+    while packets.len() < 71 {
+        packets.extend(receive(receiver, 1).into_iter().filter(|packet| packet.from == sender.local_addr()));
+    }
+    let starts: Vec<_> = packets.iter().map(|packet| (packet.bytes[0], packet.bytes.len())).collect();
+    assert!(packets.iter().map(|packet| &packet.bytes[..]).eq(bytes.chunks(1000)), "{starts:?}");
+    assert!(packets.iter().all(|packet| packet.class == (40, Ecn::Ect0)));
 }
 
 #[test]
