@@ -29,6 +29,10 @@ struct Packet {
 }
 
 fn receive(socket: &Socket, count: usize) -> Vec<Packet> {
+    receive_where(socket, count, |_| true)
+}
+
+fn receive_where(socket: &Socket, count: usize, keep: impl Fn(&Packet) -> bool) -> Vec<Packet> {
     let (mut inbox, mut packets, start) = (Inbox::new(4), Vec::new(), Instant::now());
     while packets.len() < count {
         assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
@@ -37,7 +41,7 @@ fn receive(socket: &Socket, count: usize) -> Vec<Packet> {
         for batch in inbox.iter_mut() {
             let (from, to, class) = (batch.from, batch.to, (batch.dscp, batch.ecn));
             let packet = |bytes: &[u8]| Packet { from, to, class, bytes: bytes.to_vec() };
-            packets.extend(batch.bytes.chunks(batch.segment_bytes).map(packet));
+            packets.extend(batch.bytes.chunks(batch.segment_bytes).map(packet).filter(&keep));
         }
     }
     packets
@@ -47,10 +51,7 @@ fn assert_a_long_batch_crosses(sender: &Socket, receiver: &Socket) {
     let bytes: Vec<u8> = (0..70_300).map(|i| (i % 251) as u8).collect();
     sender.send(&envelope(receiver.local_addr()), &bytes).unwrap();
     // Another program may still be sending to the port's last owner.
-    let mut packets = Vec::new();
-    while packets.len() < 71 {
-        packets.extend(receive(receiver, 1).into_iter().filter(|packet| packet.from == sender.local_addr()));
-    }
+    let packets = receive_where(receiver, 71, |packet| packet.from == sender.local_addr());
     let starts: Vec<_> = packets.iter().map(|packet| (packet.bytes[0], packet.bytes.len())).collect();
     assert!(packets.iter().map(|packet| &packet.bytes[..]).eq(bytes.chunks(1000)), "{starts:?}");
     assert!(packets.iter().all(|packet| packet.class == (40, Ecn::Ect0)));
