@@ -79,4 +79,4 @@ Flood P99 in microseconds on the EPYC, cf2cb82 against 81d17e5 in turn. In the f
 
 Only the last row is a clear gain there. On the Xeon, in single runs, four callers went from 988 to 676, and four racks from 1244 to 477. This is the instrument getting better, not the transport.
 
-**Visits were unfair to two peers.** gRPC and QUIC do as much for each call of a step as for a lone one, so their hottest servers had been put among eight others. gRPC then lost 11 to 50% of its calls. Their threads are weighed by calls again.
+**Visits were unfair to two peers.** gRPC and QUIC do as much for each call of a step as for a lone one, so their hottest servers had been put among eight others. gRPC then lost 11 to 50% of its calls. Their threads are weighed by calls again. In three runs each in turn on the EPYC, gRPC's failures went from 463,995, 0 and 1,422 to none. QUIC's flood P99 did not gain: 3.8, 2.5 and 2.3 ms before, and 4.6, 3.1 and 2.3 after.
