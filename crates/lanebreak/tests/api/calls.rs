@@ -87,6 +87,37 @@ fn a_peer_can_be_called_by_name() {
 }
 
 #[test]
+fn calls_to_more_new_names_than_there_are_workers_all_end() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let port = server.address().port();
+    // Leading zeros make any number of names for one address.
+    let names: Vec<_> = (5..2_000).map(|width| format!("localhost:{port:0>width$}")).collect();
+    let step = client.step(names.iter().map(|name| (name, "echo", "")));
+    let waiter = std::thread::spawn(move || step.wait());
+    eventually("the step ends", || waiter.is_finished());
+    assert_eq!(client.call(&names[0], "echo", "again").wait().unwrap(), "again");
+}
+
+#[test]
+fn a_name_is_looked_up_while_blocking_handlers_hold_every_worker() {
+    let gate = std::sync::Arc::new(std::sync::RwLock::new(()));
+    let (shut, for_handlers) = (gate.write().unwrap(), gate.clone());
+    let block = Handler::blocking(move |_| {
+        drop(for_handlers.read());
+        Ok(Bytes::new())
+    });
+    let (server, proxy) = (bind(echo_builder()), bind(builder().handle("block", block)));
+    let _blocked = server.step((0..600).map(|_| (proxy.address(), "block", "")));
+    eventually("the requests arrive", || proxy.stats().counters.requests_dispatched == 600);
+
+    let call = proxy.call(format!("localhost:{}", server.address().port()), "echo", "through");
+    let waiter = std::thread::spawn(move || call.wait());
+    eventually("the call ends", || waiter.is_finished());
+    assert_eq!(waiter.join().unwrap().unwrap(), "through");
+    drop(shut);
+}
+
+#[test]
 fn bad_calls_get_clear_errors_and_harm_no_other() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
     let good = client.call(server.address(), "echo", payload(3_000_000));

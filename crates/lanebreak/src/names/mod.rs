@@ -2,23 +2,23 @@
 //!
 //! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and moves on.
 
+mod lookups;
+
 use std::collections::HashMap;
 use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use std::time::Duration;
 
-use crossbeam_channel::RecvTimeoutError;
 use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Outcome, Refusal, Time};
 
+use self::lookups::Lookups;
 use crate::CallError;
 use crate::lane::Lanes;
 use crate::slot::{Ending, Slot};
 
 /// An address that works is looked up again in the background after this long.
 const REFRESH_AFTER: Duration = Duration::from_secs(30);
-/// How often calls that wait for a lookup are checked for their deadlines.
-const CHECK_EVERY: Duration = Duration::from_millis(5);
 const MAX_NAMES: usize = 65_536;
 
 /// Whom to call.
@@ -71,6 +71,7 @@ impl<P: ToPeer + ?Sized> ToPeer for &P {
 
 pub(crate) struct Names {
     lanes: Arc<Lanes>,
+    lookups: Arc<Lookups>,
     known: RwLock<HashMap<Box<str>, Arc<Name>>>,
 }
 
@@ -96,7 +97,7 @@ struct Waiting {
 
 impl Names {
     pub fn new(lanes: Arc<Lanes>) -> Self {
-        Self { lanes, known: RwLock::default() }
+        Self { lookups: Lookups::new(lanes.clone()), lanes, known: RwLock::default() }
     }
 
     /// Gets a call to the lane that serves `peer`, now or once its name is resolved.
@@ -111,12 +112,8 @@ impl Names {
         };
         let now = self.lanes.clock.now();
         let mut state = name.state();
-        if state.address.is_none_or(|(_, at)| now > at + REFRESH_AFTER)
-            && !std::mem::replace(&mut state.looking, true)
-        {
-            let (name, lanes) = (name.clone(), self.lanes.clone());
-            self.lanes.workers.run(move || name.refresh(&lanes));
-        }
+        let needs_lookup = state.address.is_none_or(|(_, at)| now > at + REFRESH_AFTER)
+            && !std::mem::replace(&mut state.looking, true);
         match state.address {
             Some((address, _)) => self.lanes.submit(address, call, ending),
             None => {
@@ -125,6 +122,9 @@ impl Names {
             }
         }
         drop(state);
+        if needs_lookup {
+            self.lookups.start(&name);
+        }
         Some(name)
     }
 
@@ -161,20 +161,8 @@ impl Name {
         }
     }
 
-    fn refresh(&self, lanes: &Arc<Lanes>) {
-        // The system's resolver cannot be given a deadline, so one worker waits for it and this one watches the clock.
-        let (sender, answer) = crossbeam_channel::bounded(1);
-        let (text, for_lookup) = (self.text.clone(), lanes.clone());
-        lanes.workers.run(move || _ = sender.send(look_up(&text, &for_lookup)));
-        let found = loop {
-            match answer.recv_timeout(CHECK_EVERY) {
-                Ok(found) => break found,
-                Err(RecvTimeoutError::Disconnected) => {
-                    break Err(unresolved(&self.text, "the lookup failed"));
-                }
-                Err(RecvTimeoutError::Timeout) => self.expire(lanes.clock.now()),
-            }
-        };
+    /// Takes the result of a lookup, and sends or fails the calls that waited for it.
+    fn settle(&self, found: Result<Vec<SocketAddr>, Failure>, lanes: &Lanes) {
         let mut state = self.state();
         let chosen = found.map(|addresses| state.choose(&addresses));
         // If the lookup fails, an address that still works is kept.
@@ -196,6 +184,7 @@ impl Name {
         }
     }
 
+    /// Ends the waiting calls that are out of time or cancelled.
     fn expire(&self, now: Time) {
         let is_over = |waiting: &mut Waiting| now >= waiting.deadline || waiting.ending.slot().is_cancelled();
         let over: Vec<_> = self.state().waiting.extract_if(.., is_over).collect();
