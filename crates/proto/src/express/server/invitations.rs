@@ -10,22 +10,23 @@ use std::time::Duration;
 use crate::express::RequestId;
 use crate::units::{Round, Time};
 
-/// Short calls of 2 KB then take a quarter of a 1 MB port.
+/// This many requests of 2 KB fill less than a quarter of a 1 MB port.
 const MAX_OPEN: usize = 96;
 /// If no request has come again for this long, the open invitations are taken for lost.
 const LOST_AFTER: Duration = Duration::from_micros(500);
-/// Beyond this a probe is ignored, and comes again.
+/// While this many calls wait to be invited, further probes are ignored. Their callers will ask again.
 const MAX_WAITING: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Invitations {
     waiting: VecDeque<(RequestId, Round)>,
     open: usize,
-    /// When one was last sent or answered.
+    /// When an invitation was last sent or answered.
     active_at: Time,
 }
 
 impl Invitations {
+    /// Queues a call whose probe has shown that its request is missing.
     pub fn wait(&mut self, id: RequestId, round: Round) {
         if self.waiting.len() < MAX_WAITING {
             self.waiting.push_back((id, round));

@@ -28,6 +28,7 @@ impl Marks {
 
     /// Marks some numbers. If there is no room to, nothing may be said or done about them.
     pub fn mark(&mut self, numbers: Range<Seq>) -> Result<(), Dropped> {
+        // Numbers that extend a marked range make no new gap, so there is always room for them.
         let touches_a_mark = numbers.start == Seq(0) || self.is_marked(Seq(numbers.start.0 - 1));
         if self.marked.pieces() > MAX_GAPS && !touches_a_mark {
             return Err(Dropped::NoRoom);

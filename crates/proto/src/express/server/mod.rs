@@ -1,7 +1,9 @@
 //! The serving half of the express lane: the one owner of the marks, and so of every verdict.
 //!
-//! This file keeps the table of sessions. `session` serves the calls of one.
+//! This file keeps the table of sessions, and brings each packet, answer and timer to its session. `greeting`
+//! opens sessions, and `session` serves the calls of one.
 
+mod greeting;
 mod invitations;
 mod marks;
 mod served;
@@ -12,45 +14,37 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::IntoBytes;
 
+use self::greeting::HelloId;
 use self::invitations::Invitations;
 use self::served::Tally;
 use self::session::{Session, Turn};
-use super::channel::{Channel, Side};
+use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
 use crate::handoff::{MessageId, Report};
 use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{SessionId, Time};
 use crate::wire::frame::{Frame, Says};
-use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
-use crate::wire::{Dropped, Sealed, SessionHeader, VERSION, from_micros, kind};
+use crate::wire::handshake::Reset;
+use crate::wire::{Dropped, Sealed, SessionHeader};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
-/// Sooner if a handler's time runs out, since a dead caller cannot cancel it. But no more often than this.
+/// A sweep comes sooner when a handler's time runs out, since a dead caller cannot cancel it (rule D3). Even
+/// then, sweeps are at least this far apart.
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session gives up its spare memory after this long.
 const REST_AFTER: Duration = Duration::from_secs(2);
-/// It is no longer vouched for after this long, so that no call is sent to it just as it is forgotten.
-const VOUCH_FOR: Duration = Duration::from_secs(50);
+/// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// A hello that names a live session from another address may be a copy, whose welcome would end that session's
-/// calls. The real one is answered in less time than this, so only a caller that has moved waits so long (rule S4).
-const MOVED_AFTER: Duration = Duration::from_millis(100);
-/// When the oldest makes way for a new one, its session goes with it if that is unconfirmed (rule S4).
-const MAX_HELLOS: usize = 16_384;
-const MAX_SESSIONS: usize = 1 << 18;
-
-/// Tells the copies of a hello from other hellos.
-type HelloId = ([u8; 16], SocketAddr);
 
 /// What all the sessions of a server share.
 #[derive(Default)]
 struct Common {
     tally: Tally,
     draining: bool,
-    /// Slow calls just answered, and when to tell their callers so.
+    /// Slow calls that have just been answered, and when to tell their callers so (rule R4).
     notices: VecDeque<(Time, RequestId)>,
     invitations: Invitations,
 }
@@ -60,8 +54,9 @@ pub(super) struct Server {
     last_id: SessionId,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// The latest hellos that opened a session, for as long as that lasts. `hello_order` may name others too.
+    /// The session that each recent hello opened, so that a copy of the hello does not open another.
     hellos: FxHashMap<HelloId, SessionId>,
+    /// Those hellos, oldest first. It also still names some whose sessions have been forgotten.
     hello_order: VecDeque<HelloId>,
     timers: Timers<SessionId>,
     common: Common,
@@ -82,79 +77,7 @@ impl Server {
         }
     }
 
-    pub fn handle_hello<T>(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        packet: &[u8],
-        shared: &mut Shared<T>,
-    ) -> Result<(), Dropped> {
-        let hello = authentic_hello(from, packet, shared)?;
-        let named = self.sessions.get(&SessionId(hello.previous.get()));
-        if named.is_some_and(|session| session.channel.peer != from)
-            && from_micros(hello.waited_us) < MOVED_AFTER
-        {
-            return Err(Dropped::Replayed);
-        }
-        let vouched = |id: &SessionId| {
-            self.sessions.get(id).is_some_and(|session| {
-                let channel = &session.channel;
-                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VOUCH_FOR
-            })
-        };
-        let previous = Some(SessionId(hello.previous.get())).filter(vouched);
-        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(vouched);
-        if opened.is_some_and(|id| self.sessions[&id].is_confirmed) {
-            // Its caller has had the welcome. After a rush, most of the hellos that wait are such copies.
-            return Err(Dropped::Replayed);
-        }
-        let id = match previous.or(opened) {
-            Some(id) => id,
-            None => self.open_session(now, from, hello, shared)?,
-        };
-        let channel = &self.sessions[&id].channel;
-        let welcome = Welcome {
-            preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
-            sent_at: hello.sent_at,
-            session: id.0.into(),
-            incarnation: self.incarnation,
-            terms: channel.ours,
-        };
-        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
-        shared.outbox.push_handshake(from, &[welcome.as_bytes(), &trailer])
-    }
-
-    /// The only place where a session is made, and always under a new name (rule S2).
-    fn open_session<T>(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        hello: &Hello,
-        shared: &mut Shared<T>,
-    ) -> Result<SessionId, Dropped> {
-        let hello_id = (hello.preamble.nonce, from);
-        if self.hello_order.len() >= MAX_HELLOS
-            && let Some(oldest) = self.hello_order.pop_front().and_then(|id| self.hellos.remove(&id))
-            && self.sessions.get(&oldest).is_some_and(|session| !session.is_confirmed)
-        {
-            self.forget(now, oldest, shared);
-        }
-        if self.sessions.len() >= MAX_SESSIONS {
-            return Err(Dropped::NoRoom);
-        }
-        let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
-        self.last_id.0 += 1;
-        let id = self.last_id;
-        let keyed = (credential.id, credential.secret(&hello_id.0, &self.incarnation, id.0));
-        let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
-        let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
-        self.timers.set(id, &mut session.due, now + REST_AFTER);
-        self.hellos.insert(hello_id, id);
-        self.hello_order.push_back(hello_id);
-        shared.counters.sessions_opened += 1;
-        Ok(id)
-    }
-
+    /// Takes a packet from a caller, which has `waited` in the socket.
     pub fn handle_frames<T>(
         &mut self,
         now: Time,
@@ -163,6 +86,7 @@ impl Server {
         scratch: &mut [u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
+        // An answer to a stranger must be no longer than the stranger's packet (rule K7).
         let may_reset = packet.len() >= size_of::<Reset>();
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
@@ -176,7 +100,7 @@ impl Server {
         };
         let mut body = session.channel.open(&packet, scratch)?;
         if !std::mem::replace(&mut session.is_confirmed, true) {
-            // A caller's first frame follows our welcome at once.
+            // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
         }
         session.heard_at = now;
@@ -253,6 +177,7 @@ impl Server {
         notice.min(review).min(self.common.invitations.due())
     }
 
+    /// Frees a session's expired calls and sets its timer again, or forgets it if it has long been silent.
     fn review_session<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         if now >= session.heard_at + FORGET_AFTER {
@@ -260,7 +185,7 @@ impl Server {
         }
         session.sweep(now, &mut Turn { now, shared, common: &mut self.common });
         let at = if now < session.heard_at + REST_AFTER {
-            session.first_running_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
+            session.first_unfinished_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
         } else {
             // Every deadline has passed, so the sweep has left nothing.
             session.rest();
@@ -308,28 +233,4 @@ impl Server {
     pub fn is_empty(&self) -> bool {
         self.sessions.is_empty() && self.hellos.is_empty() && self.common.tally == Tally::default()
     }
-}
-
-/// Checks a hello. One with another version or an unknown key gets a hint of that.
-fn authentic_hello<'a, T>(
-    from: SocketAddr,
-    packet: &'a [u8],
-    shared: &mut Shared<T>,
-) -> Result<&'a Hello, Dropped> {
-    let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
-    if preamble.version == VERSION {
-        let Sealed { header: hello, body: [], trailer } = Sealed::<Hello>::parse(packet)? else {
-            return Err(Dropped::Malformed);
-        };
-        match shared.keys.find(hello.key.into()) {
-            Some(credential) if credential.verify(hello.as_bytes(), trailer) => {
-                return hello.terms.validate().map(|()| hello);
-            }
-            Some(_) => return Err(Dropped::Unauthentic),
-            None => {}
-        }
-    }
-    let reject = Reject { kind: kind::REJECT, version: VERSION, nonce: preamble.nonce };
-    shared.outbox.push_handshake(from, &[reject.as_bytes()])?;
-    Err(Dropped::Unauthentic)
 }

@@ -4,18 +4,14 @@ use std::ops::{AddAssign, SubAssign};
 
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
-use crate::units::{Method, Round, Seq, Time};
-use crate::wire::frame::Gap;
-
-/// A call's first probes may be early, and the response only queued. They bring a copy of no more than this.
-const MAX_EARLY_COPY_BYTES: usize = 2_048;
+use crate::units::{Method, Seq, Time};
 
 pub(super) struct Served {
     pub seq: Seq,
-    /// When the latest piece of the request's head came.
-    pub arrived: Time,
     pub deadline: Time,
-    /// That piece had been sent before.
+    /// When the piece came that completed the request's head.
+    pub arrived: Time,
+    /// That piece was a copy, so the response must not be taken to time a round trip.
     pub again: bool,
     /// The caller has been told to be patient, so it will not notice soon if the answer is lost.
     pub told_working: bool,
@@ -24,19 +20,22 @@ pub(super) struct Served {
 
 /// A call only ever moves down this list, so it enters `Running` at most once.
 pub(super) enum Stage {
+    /// Some of the request's head has yet to come.
     Arriving(Target, Incoming),
     /// The bulk lane is fetching the rest of the request.
     InBulk(Target),
     /// With the application.
-    Running {
-        cancelled: bool,
-    },
+    Running { cancelled: bool },
     Responded {
         response: Outgoing,
+        /// The response holds the handler's error.
         failed: bool,
+        /// The bulk lane is still sending the rest of it.
         sending: bool,
+        /// When its head was last sent.
         sent_at: Time,
     },
+    /// There will be no response.
     Judged(Verdict),
 }
 
@@ -47,7 +46,7 @@ pub(super) struct Target {
     pub one_way: bool,
 }
 
-/// What some calls hold.
+/// A sum over some calls: the memory that they hold, and how many are unfinished.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::express) struct Tally {
     pub bytes: usize,
@@ -56,13 +55,6 @@ pub(in crate::express) struct Tally {
 }
 
 impl Stage {
-    /// Whether there is a response, but a probe for `gap` of it is only to be told so (rule R3).
-    pub fn withholds_copy(&self, gap: Gap, round: Round) -> bool {
-        let Self::Responded { response, .. } = self else { return false };
-        let is_early = round == Round::default();
-        gap == Gap::NONE || is_early && gap.within(response.bytes()).len() > MAX_EARLY_COPY_BYTES
-    }
-
     pub fn tally(&self) -> Tally {
         /// Roughly what the bulk lane keeps for a message that is waiting its turn.
         const IN_BULK_BYTES: usize = 4_096;

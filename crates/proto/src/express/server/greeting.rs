@@ -1,0 +1,135 @@
+//! How a server answers a hello: with the session that the caller has already, or with a new one (rule S4).
+//!
+//! Anyone can replay a hello. So a hello never displaces a confirmed session, and never revives an old name.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::session::Session;
+use super::{REST_AFTER, Server};
+use crate::express::Shared;
+use crate::express::channel::{Channel, Side};
+use crate::units::{SessionId, Time};
+use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
+use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
+
+/// A session that has been silent for this long is no longer vouched for. It will soon be forgotten, and a call
+/// that was sent to it just then would end in doubt.
+const VOUCH_FOR: Duration = Duration::from_secs(50);
+/// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to a
+/// new session would make the real caller give up the old one's calls. So such a hello is ignored until its
+/// caller has been greeting for this long, which happens only if the caller really has moved.
+const MOVED_AFTER: Duration = Duration::from_millis(100);
+/// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.
+const MAX_HELLOS: usize = 16_384;
+const MAX_SESSIONS: usize = 1 << 18;
+
+/// A hello's nonce and the address that it came from, which its caller's copies of it have in common.
+pub(super) type HelloId = ([u8; 16], SocketAddr);
+
+impl Server {
+    /// Welcomes a hello to the session that it names, or that a copy of it opened, or else to a new one.
+    pub fn handle_hello<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let hello = authentic_hello(from, packet, shared)?;
+        let named = self.sessions.get(&SessionId(hello.previous.get()));
+        if named.is_some_and(|session| session.channel.peer != from)
+            && from_micros(hello.waited_us) < MOVED_AFTER
+        {
+            return Err(Dropped::Replayed);
+        }
+        let vouched = |id: &SessionId| {
+            self.sessions.get(id).is_some_and(|session| {
+                let channel = &session.channel;
+                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VOUCH_FOR
+            })
+        };
+        let previous = Some(SessionId(hello.previous.get())).filter(vouched);
+        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(vouched);
+        if opened.is_some_and(|id| self.sessions[&id].is_confirmed) {
+            // This is a copy of a hello whose caller has had its welcome. After a rush of hellos, most of
+            // those still in the socket are such copies, and answering them would be wasted work.
+            return Err(Dropped::Replayed);
+        }
+        let id = match previous.or(opened) {
+            Some(id) => id,
+            None => self.open_session(now, from, hello, shared)?,
+        };
+        self.welcome(id, hello, shared)
+    }
+
+    fn welcome<T>(&self, id: SessionId, hello: &Hello, shared: &mut Shared<T>) -> Result<(), Dropped> {
+        let channel = &self.sessions[&id].channel;
+        let welcome = Welcome {
+            preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
+            sent_at: hello.sent_at,
+            session: id.0.into(),
+            incarnation: self.incarnation,
+            terms: channel.ours,
+        };
+        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
+        shared.outbox.push_handshake(channel.peer, &[welcome.as_bytes(), &trailer])
+    }
+
+    /// The only place where a session is made, and always under a new name (rule S2).
+    fn open_session<T>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        hello: &Hello,
+        shared: &mut Shared<T>,
+    ) -> Result<SessionId, Dropped> {
+        let hello_id = (hello.preamble.nonce, from);
+        if self.hello_order.len() >= MAX_HELLOS
+            && let Some(oldest) = self.hello_order.pop_front().and_then(|id| self.hellos.remove(&id))
+            && self.sessions.get(&oldest).is_some_and(|session| !session.is_confirmed)
+        {
+            self.forget(now, oldest, shared);
+        }
+        if self.sessions.len() >= MAX_SESSIONS {
+            return Err(Dropped::NoRoom);
+        }
+        let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
+        self.last_id.0 += 1;
+        let id = self.last_id;
+        let keyed = (credential.id, credential.secret(&hello_id.0, &self.incarnation, id.0));
+        let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
+        let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
+        self.timers.set(id, &mut session.due, now + REST_AFTER);
+        self.hellos.insert(hello_id, id);
+        self.hello_order.push_back(hello_id);
+        shared.counters.sessions_opened += 1;
+        Ok(id)
+    }
+}
+
+/// Parses and checks a hello. One with another version or an unknown key is answered by a reject.
+fn authentic_hello<'a, T>(
+    from: SocketAddr,
+    packet: &'a [u8],
+    shared: &mut Shared<T>,
+) -> Result<&'a Hello, Dropped> {
+    let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
+    if preamble.version == VERSION {
+        let Sealed { header: hello, body: [], trailer } = Sealed::<Hello>::parse(packet)? else {
+            return Err(Dropped::Malformed);
+        };
+        match shared.keys.find(hello.key.into()) {
+            Some(credential) if credential.verify(hello.as_bytes(), trailer) => {
+                return hello.terms.validate().map(|()| hello);
+            }
+            Some(_) => return Err(Dropped::Unauthentic),
+            None => {}
+        }
+    }
+    let reject = Reject { kind: kind::REJECT, version: VERSION, nonce: preamble.nonce };
+    shared.outbox.push_handshake(from, &[reject.as_bytes()])?;
+    Err(Dropped::Unauthentic)
+}

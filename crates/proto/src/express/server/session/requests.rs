@@ -1,0 +1,126 @@
+//! Takes a call from its first frame to the application, or stops it on the way if its caller cancels.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Session, Turn};
+use crate::MAX_TIMEOUT;
+use crate::express::server::served::{Served, Stage, Target};
+use crate::express::{Event, Request};
+use crate::failure::Verdict;
+use crate::handoff::{Leg, Order};
+use crate::units::{Round, Seq};
+use crate::wire::Dropped;
+use crate::wire::frame::{Gap, Piece};
+
+/// The most memory that all sessions together may hold. Beyond it new calls are ignored, and so come again.
+const MAX_HELD_BYTES: usize = 1 << 30;
+/// The same, for one session.
+const MAX_SESSION_BYTES: usize = MAX_HELD_BYTES / 4;
+
+impl Session {
+    /// Marks a new number and gives its call an entry.
+    pub(super) fn admit<T>(
+        &mut self,
+        seq: Seq,
+        time_left: Duration,
+        stage: Stage,
+        turn: &mut Turn<'_, T>,
+    ) -> Result<(), Dropped> {
+        if self.tally.bytes > MAX_SESSION_BYTES || turn.common.tally.bytes > MAX_HELD_BYTES {
+            return Err(Dropped::NoRoom);
+        }
+        self.marks.mark(seq..seq.next())?;
+        self.tally += stage.tally();
+        turn.common.tally += stage.tally();
+        let (arrived, deadline) = (turn.now, turn.now + time_left);
+        let served = Served { seq, arrived, deadline, again: false, told_working: false, stage };
+        self.calls.insert(self.calls.partition_point(|call| call.seq < seq), served);
+        Ok(())
+    }
+
+    /// Adds a piece to the head of a marked call. A head that is now whole is dispatched if it is the whole
+    /// request, and otherwise handed to the bulk lane.
+    pub(super) fn add_request<T>(
+        &mut self,
+        seq: Seq,
+        piece: Piece,
+        data: &[u8],
+        turn: &mut Turn<'_, T>,
+    ) -> Result<(), Dropped> {
+        let at = self.position(seq);
+        let Some((at, Stage::Arriving(target, incoming))) = at.map(|at| (at, &mut self.calls[at].stage))
+        else {
+            // The head is not wanted any more. A copy of it counts as one probe, however many pieces it has.
+            if piece.offset == 0 {
+                turn.shared.counters.requests_repeated += u64::from(piece.again);
+                self.answer_probe(seq, Gap::ALL, Round::default(), turn);
+            }
+            return Ok(());
+        };
+        let target = *target;
+        let progress = incoming.add(turn.now, piece, data, &mut turn.shared.pool)?;
+        turn.shared.stalled(self.channel.peer, progress.waited);
+        let Some(head) = progress.whole_head else { return Ok(()) };
+
+        (self.calls[at].arrived, self.calls[at].again) = (turn.now, piece.again);
+        if piece.again {
+            turn.common.invitations.close_one(turn.now);
+        }
+        if head.len() == piece.length {
+            self.dispatch(at, target, head, turn);
+        } else {
+            let message = self.channel.long_message(seq, Leg::Request, piece.length, self.calls[at].deadline);
+            turn.shared.order(Order::Receive { message, head, into: None });
+            let (id, method) = (self.request_id(seq), target.method);
+            turn.shared.events.push_back(Event::Announced { id, method, bytes: piece.length });
+            self.set_stage(at, Stage::InBulk(target), turn);
+            self.tell(seq, Gap::NONE, turn);
+        }
+        Ok(())
+    }
+
+    /// Hands a whole request to the application, unless its time has run out (rule D2).
+    pub(super) fn dispatch<T>(
+        &mut self,
+        at: usize,
+        Target { method, one_way }: Target,
+        body: Bytes,
+        turn: &mut Turn<'_, T>,
+    ) {
+        let Served { seq, deadline, .. } = self.calls[at];
+        if turn.now >= deadline {
+            turn.shared.discard(body);
+            return self.judge(at, Verdict::Expired, turn);
+        }
+        // The caller of a long request was told `Working`, but its own bulk lane now tells it that the request
+        // has arrived. It then probes as for a short call, and needs no notice of the answer (rule R4).
+        self.calls[at].told_working = false;
+        self.set_stage(at, Stage::Running { cancelled: false }, turn);
+        let request =
+            Request { id: self.request_id(seq), peer: self.channel.peer, method, body, deadline, one_way };
+        turn.shared.events.push_back(Event::Request(request));
+        turn.shared.counters.requests_dispatched += 1;
+    }
+
+    /// A cancellation may overtake its request, so it marks the number as the request would have (rule O4).
+    pub(super) fn cancel<T>(&mut self, seq: Seq, turn: &mut Turn<'_, T>) -> Result<(), Dropped> {
+        if !self.marks.is_marked(seq) {
+            self.admit(seq, MAX_TIMEOUT, Stage::Judged(Verdict::Cancelled), turn)?;
+            turn.shared.counters.cancels_early += 1;
+        }
+        match self.position(seq).map(|at| (at, &mut self.calls[at].stage)) {
+            Some((at, Stage::Arriving(..) | Stage::InBulk(_))) => self.judge(at, Verdict::Cancelled, turn),
+            Some((at, Stage::Responded { sending: true, .. })) => self.judge(at, Verdict::Interrupted, turn),
+            Some((_, Stage::Running { cancelled: cancelled @ false })) => {
+                // Only the application knows whether the handler has started.
+                *cancelled = true;
+                turn.shared.events.push_back(Event::Cancelled(self.request_id(seq)));
+                self.tell(seq, Gap::ALL, turn);
+            }
+            _ => self.tell(seq, Gap::ALL, turn),
+        }
+        Ok(())
+    }
+}
