@@ -1,162 +1,46 @@
 //! The express lane: sessions, calls and short messages.
 //!
-//! It is a [`Caller`] and a [`Server`] that know nothing of each other, behind one socket. Nothing here copies,
-//! allocates or frees more than a short message's worth, and no step grows with the number of peers.
+//! It is a [`Caller`] and a [`Server`] behind one socket, which know nothing of each other. Nothing here copies,
+//! allocates or frees more than a short message's worth, and the work for one packet or timer does not grow
+//! with the number of peers.
 
+mod batch;
 mod caller;
 mod channel;
 mod head;
+mod interface;
 mod outbox;
 mod pool;
 mod server;
+mod shared;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use self::caller::Caller;
 use self::channel::Side;
-use self::outbox::Outbox;
-use self::pool::Pool;
 use self::server::Server;
-use crate::bulk::Buffer;
+use self::shared::Shared;
+use crate::MAX_BATCH_BYTES;
 use crate::config::{Config, MAX_MTU};
 use crate::counters::Counters;
 use crate::crypto::{self, Keys};
-use crate::failure::{Failure, Verdict};
-use crate::handoff::{Leg, Order, Report, ToBulk, ToExpress};
-use crate::units::{Method, Seq, SessionId, Time};
+use crate::handoff::{Leg, Report, ToBulk, ToExpress};
+use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
-use crate::{MAX_BATCH_BYTES, Stall};
 
 pub use self::caller::CallHandle;
+pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
 
-/// A lane that has been called within this time expects more calls.
+/// A lane that has had a packet from a caller within this time expects more. See [`Express::should_read`].
 const IN_DEMAND_FOR: Duration = Duration::from_millis(1);
-
-/// A call to start.
-#[derive(Debug)]
-pub struct NewCall {
-    /// The server's address.
-    pub peer: SocketAddr,
-    /// The handler to run.
-    pub method: Method,
-    /// The start of the request, if that lies apart from the rest.
-    pub preface: Box<[u8]>,
-    /// The request, or the rest of it.
-    pub body: Bytes,
-    /// When the application made the call.
-    pub issued: Time,
-    /// Counted from `issued`, and cut to [`MAX_TIMEOUT`](crate::MAX_TIMEOUT).
-    pub timeout: Duration,
-    /// Tells the server that the caller waits only for the handler to start.
-    pub one_way: bool,
-    /// How many calls its step has, or 1. A wide step lets narrow ones go first.
-    pub fan_out: u16,
-    /// Where to put the response, instead of memory of the endpoint's own.
-    pub into: Option<Box<dyn Buffer>>,
-}
-
-impl NewCall {
-    /// The length of the whole request.
-    pub fn request_bytes(&self) -> usize {
-        self.preface.len() + self.body.len()
-    }
-}
-
-/// Names a call at its server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId {
-    session: SessionId,
-    seq: Seq,
-}
-
-/// A whole request, handed over once. The application owes it one [`Express::answer`].
-#[derive(Debug)]
-pub struct Request {
-    /// What to answer it by.
-    pub id: RequestId,
-    /// The caller's address.
-    pub peer: SocketAddr,
-    /// The handler to run.
-    pub method: Method,
-    /// The request.
-    pub body: Bytes,
-    /// After this the caller has given up, and the handler must not start.
-    pub deadline: Time,
-    /// The caller wants an empty response as soon as the handler starts.
-    pub one_way: bool,
-}
-
-/// What became of a request.
-#[derive(Debug)]
-pub enum Answer {
-    /// The handler's response.
-    Response(Bytes),
-    /// The handler's own error.
-    Error(String),
-    /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.
-    Verdict(Verdict),
-}
-
-/// What the express lane has to tell the application. `T` is whatever it ties to its calls.
-#[derive(Debug)]
-pub enum Event<T> {
-    /// A call has ended. Every call does, once.
-    Ended(T, Result<Bytes, Failure>),
-    /// A long request has begun to arrive. Answering now with a verdict saves moving it.
-    Announced {
-        /// What to answer it by.
-        id: RequestId,
-        /// The handler that it is for.
-        method: Method,
-        /// Its length.
-        bytes: usize,
-    },
-    /// Run this.
-    Request(Request),
-    /// The caller no longer wants this request, which has not been answered yet.
-    Cancelled(RequestId),
-    /// A message was held up.
-    Stall(Stall),
-}
-
-/// What the caller and the server both use: settings, and the way out.
-struct Shared<T> {
-    config: Config,
-    keys: Keys,
-    pool: Pool,
-    outbox: Outbox,
-    events: VecDeque<Event<T>>,
-    handoffs: VecDeque<ToBulk>,
-    counters: Counters,
-}
-
-impl<T> Shared<T> {
-    fn order(&mut self, order: Order) {
-        self.handoffs.push_back(ToBulk(order));
-    }
-
-    /// Lets go of a message, elsewhere if it may be large.
-    fn discard(&mut self, message: Bytes) {
-        if message.len() > MAX_BATCH_BYTES {
-            self.order(Order::Discard(message));
-        }
-    }
-
-    fn stalled(&mut self, peer: SocketAddr, length: Duration) {
-        self.events.extend(Stall::worth_telling(peer, length).map(Event::Stall));
-    }
-}
 
 /// The express lane of one endpoint.
 pub struct Express<T> {
     caller: Caller<T>,
     server: Server,
     shared: Shared<T>,
-    /// Where a packet's body is opened.
+    /// Where a packet's body is decrypted.
     scratch: Box<[u8]>,
     in_demand_until: Time,
 }
@@ -170,15 +54,7 @@ impl<T> Express<T> {
             server: Server::new(crypto::expand(&seed, &[b"server"])),
             scratch: vec![0; config.mtu.min(MAX_MTU)].into(),
             in_demand_until: Time(0),
-            shared: Shared {
-                config,
-                keys,
-                pool: Pool::default(),
-                outbox: Outbox::default(),
-                events: VecDeque::new(),
-                handoffs: VecDeque::new(),
-                counters: Counters::default(),
-            },
+            shared: Shared::new(config, keys),
         }
     }
 
@@ -218,12 +94,12 @@ impl<T> Express<T> {
         self.server.close(now, &mut self.shared);
     }
 
-    /// Takes one UDP payload.
+    /// Takes one UDP payload that has just arrived.
     pub fn handle_packet(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
         self.handle_stale_packet(now, Duration::ZERO, from, packet);
     }
 
-    /// Takes one that has `waited` in the socket, which its requests have that much less time for (rule D1).
+    /// Takes a UDP payload that has `waited` in the socket. Its requests have that much less time (rule D1).
     pub fn handle_stale_packet(&mut self, now: Time, waited: Duration, from: SocketAddr, packet: &[u8]) {
         let shared = &mut self.shared;
         shared.counters.packets_received += 1;
@@ -246,6 +122,7 @@ impl<T> Express<T> {
 
     /// Takes news from the bulk lane.
     pub fn handle_handoff(&mut self, now: Time, ToExpress { id, report, .. }: ToExpress) {
+        // The caller sends requests and receives responses. The other two cases are the server's.
         let we_sent_it = matches!(report, Report::Sent | Report::Withdrawn { .. });
         if we_sent_it == (id.leg == Leg::Request) {
             self.caller.handle_report(now, id, report, &mut self.shared);
@@ -294,8 +171,10 @@ impl<T> Express<T> {
         Some(transmit)
     }
 
-    /// After a send: whether to read the socket before the next. A lane that others are calling does so between
-    /// its own calls, or their requests would wait behind its step, and then behind all of that step's responses.
+    /// Whether the driver, having just sent, should read its socket before it sends again.
+    ///
+    /// A lane that others are calling reads between its own calls. Otherwise their requests would wait behind
+    /// its whole step, and then behind all the responses to that step.
     pub fn should_read(&self, now: Time) -> bool {
         now < self.in_demand_until && self.shared.outbox.is_between_calls()
     }
@@ -315,7 +194,7 @@ impl<T> Express<T> {
         self.caller.calls() + self.unfinished_requests()
     }
 
-    /// How many of those are being served.
+    /// How many calls have begun and not ended, as server alone.
     pub fn unfinished_requests(&self) -> usize {
         self.server.tally().unfinished
     }

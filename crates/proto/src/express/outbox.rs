@@ -1,31 +1,35 @@
-//! What waits to be sent, and its packing into as few packets and sends as can be.
+//! The frames and handshake packets that wait to be sent, and the order in which they leave (rule W6).
 //!
-//! Higher priorities leave first, which makes a sender serve its shorter messages first. Frames for one session
-//! that are waiting together share packets; nothing is ever held back to wait for company. Within a priority
-//! answers go before our own calls, so that a busy host delays its own steps and not those of everyone who calls it.
-//! Among our own calls those of a narrow step pass those of a wide one, for a time that the wide one can afford.
+//! 1. Higher priorities leave first, which makes a sender serve its shorter messages first.
+//! 2. Within a priority the server's frames go before the caller's, so that a busy host delays its own steps
+//!    and not those of everyone who calls it.
+//! 3. The caller's requests leave in the order in which they are [`due`]. That lets a narrow step pass a wide
+//!    one, but only for a time that the wide one can afford.
+//!
+//! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame is
+//! ever held back in the hope that more will come.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::batch::Batch;
 use super::channel::{Channel, Side};
-use crate::crypto::TRAILER_BYTES;
 use crate::units::{Priority, Seq, SessionId, Time};
-use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Says};
-use crate::wire::handshake::HELLO_BYTES;
-use crate::wire::{self, Dropped, SessionHeader, Transmit};
+use crate::wire::frame::{Frame, Says};
+use crate::wire::{self, Dropped, Transmit};
 
-/// How far to look past other sessions' frames for the next of the same session.
+/// How many frames of other sessions to look past, in search of more frames for the session being sent to.
 const LOOKAHEAD: usize = 64;
-/// A send ends with the packet that passes this, so that it does not hold up the next for long.
+/// A send takes no further frame once it is this long, so that it does not hold up the next send for long.
 const BATCH_BYTES: usize = 16_000;
-/// After this many sends of the server's, the caller gets one, so that it never starves.
+/// After this many sends in a row by the server, the caller gets one, so that it never starves.
 const ANSWERS_PER_CALL: usize = 15;
-/// A request lets later ones pass for this long for each call of its step: about as long as the step takes alone.
+/// A request may be passed by later ones for this long, times the number of calls in its step. That is about as
+/// long as the step would take with the host to itself.
 const SLACK_PER_CALL: Duration = Duration::from_micros(3);
 const MAX_SLACK: Duration = Duration::from_millis(2);
 /// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
@@ -37,7 +41,8 @@ struct Waiting {
     data: Bytes,
 }
 
-/// In order of when they are due. `None` is a frame that left early; it is never at the front.
+/// Frames in order of when they are due. A frame that has left early, with another of its session, leaves a
+/// `None` behind so that the others need not move. The first entry is never `None`.
 type Queue = VecDeque<(Time, Option<Waiting>)>;
 
 /// When a request that could leave `now` is due, if its step has `fan_out` calls.
@@ -47,11 +52,11 @@ pub(super) fn due(now: Time, fan_out: u16) -> Time {
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// For each priority and side.
+    /// Indexed by priority, then by side.
     frames: [[Queue; 2]; Priority::COUNT],
     /// How many of the latest sends were the server's.
     answers_in_a_row: usize,
-    /// For each side. They go after that side's frames.
+    /// Indexed by side. A side sends one when it has no frame at the highest priority that is waiting.
     handshakes: [VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>; 2],
 }
 
@@ -61,8 +66,10 @@ impl Outbox {
         self.push(channel, Frame { seq, says }, Bytes::new(), Priority::TOP, None);
     }
 
-    /// Queues a frame, which is cut into several if its data needs more than one packet. It passes the frames that
-    /// are [`due`] later, and none if it has no such time: a probe must not get there before its request.
+    /// Queues a frame, which is cut into several if its data needs more than one packet.
+    ///
+    /// With a [`due`] time it passes the frames that are due later. Without one it joins the back of its queue,
+    /// so that a probe does not overtake the request that it asks about.
     pub fn push(
         &mut self,
         channel: &Channel,
@@ -92,14 +99,16 @@ impl Outbox {
         Ok(())
     }
 
+    /// Writes the next handshake packet. It is for when [`Self::next_session`] finds no frame to send.
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let side = self.turns().into_iter().find(|&side| !self.handshakes[side as usize].is_empty())?;
+        let side =
+            self.sides_in_turn().into_iter().find(|&side| !self.handshakes[side as usize].is_empty())?;
         let (to, packet) = self.handshakes[side as usize].pop_front()?;
         self.count_send(side);
         Some(Transmit::control(to, wire::put(buffer, &packet[..])))
     }
 
-    /// Whose frame is next, unless it is the turn of a handshake packet.
+    /// The session of the next frame. `None` if there is no frame, or if a handshake packet goes first.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
         let (priority, side) = self.next_queue()?;
         Some(self.frames[priority.level()][side as usize].front()?.1.as_ref()?.owner)
@@ -125,14 +134,14 @@ impl Outbox {
         self.count_send(side);
         let queue = &mut self.frames[priority.level()][side as usize];
         let owner = (channel.side, channel.id);
-        let mut batch = Batch { channel, buffer, start: 0, end: size_of::<SessionHeader>() };
+        let mut batch = Batch::new(channel, buffer);
         let mut others = 0;
         for (_, slot) in queue.iter_mut() {
             match slot.take_if(|waiting| waiting.owner == owner) {
-                Some(waiting) => batch.add(waiting),
+                Some(Waiting { frame, data, .. }) => batch.add(frame, data),
                 None => others += 1,
             }
-            if others == LOOKAHEAD || batch.end > BATCH_BYTES {
+            if others == LOOKAHEAD || batch.bytes() > BATCH_BYTES {
                 break;
             }
         }
@@ -145,14 +154,14 @@ impl Outbox {
         let level = self.frames.iter().rposition(|sides| sides.iter().any(|queue| !queue.is_empty()))?;
         let has_frames = |side: Side| !self.frames[level][side as usize].is_empty();
         let side = self
-            .turns()
+            .sides_in_turn()
             .into_iter()
             .find(|&side| has_frames(side) || !self.handshakes[side as usize].is_empty())?;
         has_frames(side).then(|| (Priority::from_low_bits(level as u8), side))
     }
 
-    /// The sides, the one whose turn it is first.
-    fn turns(&self) -> [Side; 2] {
+    /// Both sides, beginning with the one whose turn it is.
+    fn sides_in_turn(&self) -> [Side; 2] {
         match self.answers_in_a_row < ANSWERS_PER_CALL {
             true => [Side::Server, Side::Caller],
             false => [Side::Caller, Side::Server],
@@ -164,58 +173,9 @@ impl Outbox {
     }
 }
 
+/// Removes the places of frames that have left from the front of a queue.
 fn trim(queue: &mut Queue) {
     while let Some((_, None)) = queue.front() {
         queue.pop_front();
-    }
-}
-
-/// Packets being written back to back. All but the last are full, as segmentation offload needs.
-struct Batch<'a> {
-    channel: &'a mut Channel,
-    buffer: &'a mut [u8],
-    /// Of the open packet.
-    start: usize,
-    /// Of the open packet's frames so far.
-    end: usize,
-}
-
-impl Batch<'_> {
-    fn add(&mut self, Waiting { mut frame, mut data, .. }: Waiting) {
-        loop {
-            if self.limit() - self.end <= MAX_FRAME_BYTES {
-                self.next_packet();
-            }
-            let room = self.end..self.limit();
-            let (written, taken) = frame.write(&data, &mut self.buffer[room]);
-            self.end += written;
-            if taken == data.len() {
-                return;
-            }
-            frame.skip(taken);
-            data.advance(taken);
-        }
-    }
-
-    /// Where the open packet's frames must end.
-    fn limit(&self) -> usize {
-        self.start + self.channel.packet_bytes() - TRAILER_BYTES
-    }
-
-    fn next_packet(&mut self) {
-        let limit = self.limit();
-        self.buffer[self.end..limit].fill(0);
-        self.channel.seal(&mut self.buffer[self.start..limit + TRAILER_BYTES]);
-        self.start = limit + TRAILER_BYTES;
-        self.end = self.start + size_of::<SessionHeader>();
-    }
-
-    fn finish(self, priority: Priority) -> Transmit {
-        let least_bytes = if self.channel.side == Side::Caller { HELLO_BYTES } else { 0 };
-        let bytes = (self.end + TRAILER_BYTES).max(self.start + least_bytes);
-        self.buffer[self.end..bytes - TRAILER_BYTES].fill(0);
-        self.channel.seal(&mut self.buffer[self.start..bytes]);
-        let segment_bytes = bytes.min(self.channel.packet_bytes());
-        Transmit { to: self.channel.peer, priority, bytes, segment_bytes, ecn_capable: false }
     }
 }

@@ -1,0 +1,74 @@
+//! Packs frames of one session into sealed packets, back to back in the buffer of one send.
+//!
+//! Every packet but the last is padded to the session's full size, as segmentation offload requires.
+
+use bytes::{Buf, Bytes};
+
+use super::channel::{Channel, Side};
+use crate::crypto::TRAILER_BYTES;
+use crate::units::Priority;
+use crate::wire::frame::{Frame, MAX_FRAME_BYTES};
+use crate::wire::handshake::HELLO_BYTES;
+use crate::wire::{SessionHeader, Transmit};
+
+pub(super) struct Batch<'a> {
+    channel: &'a mut Channel,
+    buffer: &'a mut [u8],
+    /// Where the open packet starts.
+    start: usize,
+    /// Where the open packet's next frame goes.
+    end: usize,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(channel: &'a mut Channel, buffer: &'a mut [u8]) -> Self {
+        Self { channel, buffer, start: 0, end: size_of::<SessionHeader>() }
+    }
+
+    /// How much of the buffer has been written.
+    pub fn bytes(&self) -> usize {
+        self.end
+    }
+
+    /// Writes a frame. Data that does not fit in the open packet goes on in further frames and packets.
+    pub fn add(&mut self, mut frame: Frame, mut data: Bytes) {
+        loop {
+            if self.limit() - self.end <= MAX_FRAME_BYTES {
+                self.next_packet();
+            }
+            let room = self.end..self.limit();
+            let (written, taken) = frame.write(&data, &mut self.buffer[room]);
+            self.end += written;
+            if taken == data.len() {
+                return;
+            }
+            frame.skip(taken);
+            data.advance(taken);
+        }
+    }
+
+    /// Where the open packet's frames must end.
+    fn limit(&self) -> usize {
+        self.start + self.channel.packet_bytes() - TRAILER_BYTES
+    }
+
+    /// Pads and seals the open packet, and opens another.
+    fn next_packet(&mut self) {
+        let limit = self.limit();
+        self.buffer[self.end..limit].fill(0);
+        self.channel.seal(&mut self.buffer[self.start..limit + TRAILER_BYTES]);
+        self.start = limit + TRAILER_BYTES;
+        self.end = self.start + size_of::<SessionHeader>();
+    }
+
+    /// Seals the last packet.
+    pub fn finish(self, priority: Priority) -> Transmit {
+        // A caller's packet may be answered by a reset, which must not be longer than it (rule K7).
+        let least_bytes = if self.channel.side == Side::Caller { HELLO_BYTES } else { 0 };
+        let bytes = (self.end + TRAILER_BYTES).max(self.start + least_bytes);
+        self.buffer[self.end..bytes - TRAILER_BYTES].fill(0);
+        self.channel.seal(&mut self.buffer[self.start..bytes]);
+        let segment_bytes = bytes.min(self.channel.packet_bytes());
+        Transmit { to: self.channel.peer, priority, bytes, segment_bytes, ecn_capable: false }
+    }
+}

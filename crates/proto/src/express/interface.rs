@@ -1,0 +1,98 @@
+//! What passes between the express lane and the application: calls and answers in, events out.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::Stall;
+use crate::bulk::Buffer;
+use crate::failure::{Failure, Verdict};
+use crate::units::{Method, Seq, SessionId, Time};
+
+/// A call to start.
+#[derive(Debug)]
+pub struct NewCall {
+    /// The server's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The start of the request, if that lies apart from the rest.
+    pub preface: Box<[u8]>,
+    /// The request, or the rest of it.
+    pub body: Bytes,
+    /// When the application made the call.
+    pub issued: Time,
+    /// Counted from `issued`, and cut to [`MAX_TIMEOUT`](crate::MAX_TIMEOUT).
+    pub timeout: Duration,
+    /// Tells the server that the caller waits only for the handler to start.
+    pub one_way: bool,
+    /// How many calls its step has, or 1. A wide step lets narrow ones go first.
+    pub fan_out: u16,
+    /// Where to put the response, instead of memory of the endpoint's own.
+    pub into: Option<Box<dyn Buffer>>,
+}
+
+impl NewCall {
+    /// The length of the whole request.
+    pub fn request_bytes(&self) -> usize {
+        self.preface.len() + self.body.len()
+    }
+}
+
+/// Names a call at its server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId {
+    pub(super) session: SessionId,
+    pub(super) seq: Seq,
+}
+
+/// A whole request, handed over once. The application owes it one [`answer`](super::Express::answer).
+#[derive(Debug)]
+pub struct Request {
+    /// What to answer it by.
+    pub id: RequestId,
+    /// The caller's address.
+    pub peer: SocketAddr,
+    /// The handler to run.
+    pub method: Method,
+    /// The request.
+    pub body: Bytes,
+    /// After this the caller has given up, and the handler must not start.
+    pub deadline: Time,
+    /// The caller wants an empty response as soon as the handler starts.
+    pub one_way: bool,
+}
+
+/// What became of a request.
+#[derive(Debug)]
+pub enum Answer {
+    /// The handler's response.
+    Response(Bytes),
+    /// The handler's own error.
+    Error(String),
+    /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.
+    Verdict(Verdict),
+}
+
+/// What the express lane has to tell the application. `T` is whatever it ties to its calls.
+#[derive(Debug)]
+pub enum Event<T> {
+    /// A call has ended. Every call does, once.
+    Ended(T, Result<Bytes, Failure>),
+    /// A long request has begun to arrive. Answering now with a verdict saves moving it.
+    Announced {
+        /// What to answer it by.
+        id: RequestId,
+        /// The handler that it is for.
+        method: Method,
+        /// Its length.
+        bytes: usize,
+    },
+    /// Run this.
+    Request(Request),
+    /// The caller no longer wants this request, which has not been answered yet.
+    Cancelled(RequestId),
+    /// A message was held up.
+    Stall(Stall),
+}

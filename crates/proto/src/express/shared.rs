@@ -1,0 +1,58 @@
+//! What the caller and the server both use: the settings, and the queues to the wire, the application and the
+//! bulk lane.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Event;
+use super::outbox::Outbox;
+use super::pool::Pool;
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::crypto::Keys;
+use crate::handoff::{Order, ToBulk};
+use crate::{MAX_BATCH_BYTES, Stall};
+
+pub(super) struct Shared<T> {
+    pub config: Config,
+    pub keys: Keys,
+    pub pool: Pool,
+    pub outbox: Outbox,
+    pub events: VecDeque<Event<T>>,
+    pub handoffs: VecDeque<ToBulk>,
+    pub counters: Counters,
+}
+
+impl<T> Shared<T> {
+    pub fn new(config: Config, keys: Keys) -> Self {
+        Self {
+            config,
+            keys,
+            pool: Pool::default(),
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+            handoffs: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Queues an order for the bulk lane.
+    pub fn order(&mut self, order: Order) {
+        self.handoffs.push_back(ToBulk(order));
+    }
+
+    /// Drops a message. A large one goes to the bulk lane for that, since freeing it can take milliseconds.
+    pub fn discard(&mut self, message: Bytes) {
+        if message.len() > MAX_BATCH_BYTES {
+            self.order(Order::Discard(message));
+        }
+    }
+
+    /// Tells the application that a message from `peer` made no progress for `length`, if that is long enough.
+    pub fn stalled(&mut self, peer: SocketAddr, length: Duration) {
+        self.events.extend(Stall::worth_telling(peer, length).map(Event::Stall));
+    }
+}
