@@ -11,7 +11,7 @@ use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
 
-/// A key protects 2^24 packets, far fewer than the cipher allows.
+/// An epoch is the 2^24 packets that one key protects, far fewer than the cipher allows (rule K3).
 const EPOCH_BITS: u32 = 24;
 
 /// Which end of a session this endpoint is.
@@ -32,7 +32,8 @@ pub(super) struct Channel {
     pub theirs: Terms,
     secret: Secret,
     least_round_trip: Duration,
-    /// Each with its epoch. Made with the session, so that its first call costs no more than any other.
+    /// The cipher for each direction, with the epoch that it is for. Both are made with the session, so that
+    /// its first call costs no more than any other.
     sealer: (u64, Cipher),
     opener: (u64, Cipher),
     next_number: u64,
@@ -44,12 +45,10 @@ impl Channel {
         side: Side,
         id: SessionId,
         peer: SocketAddr,
-        keyed: (KeyId, Secret),
+        (key, secret): (KeyId, Secret),
         ours: Terms,
         theirs: Terms,
     ) -> Self {
-        let (key, secret) = keyed;
-        let seen = ReplayWindow::default();
         Self {
             side,
             id,
@@ -62,10 +61,11 @@ impl Channel {
             secret,
             least_round_trip: MAX_RTT,
             next_number: 0,
-            seen,
+            seen: ReplayWindow::default(),
         }
     }
 
+    /// The longest packet that both ends allow.
     pub fn packet_bytes(&self) -> usize {
         self.ours.packet_bytes.get().min(self.theirs.packet_bytes.get()).into()
     }
@@ -90,7 +90,7 @@ impl Channel {
         cipher(&mut self.sealer, epoch, || self.secret.cipher(purpose)).seal(number, packet, header_bytes);
     }
 
-    /// The frames of a packet that is new and authentic.
+    /// Decrypts a packet's frames into `scratch`, if the packet is new and authentic.
     pub fn open<'a>(
         &mut self,
         packet: &Sealed<'_, SessionHeader>,
@@ -114,6 +114,7 @@ impl Channel {
         Ok(body)
     }
 
+    /// Names a message of this session to the bulk lane.
     pub fn message(&self, seq: Seq, leg: Leg) -> PeersMessage {
         (self.peer, MessageId { session: self.id, seq, leg })
     }
@@ -150,6 +151,7 @@ impl Side {
     }
 }
 
+/// The cipher for `epoch`: the one that is kept, or a new one in its place.
 fn cipher(kept: &mut (u64, Cipher), epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
     if kept.0 != epoch {
         *kept = (epoch, derive());

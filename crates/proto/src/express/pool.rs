@@ -2,7 +2,7 @@
 //!
 //! The pool keeps an empty handle to each buffer that it lends. When that is the only handle left, the buffer is
 //! free. So a message that the application keeps pins nothing but itself, and steady traffic allocates nothing.
-//! What a burst has added goes again, a buffer at a time.
+//! Buffers that were added for a burst are given up again afterwards, one at a time.
 
 use std::collections::VecDeque;
 
@@ -11,11 +11,11 @@ use bytes::{Bytes, BytesMut};
 const SMALLEST_BYTES: usize = 256;
 /// Sizes double from the smallest up to 64 KiB.
 const CLASSES: usize = 9;
-/// The most that each size keeps track of.
+/// The pool keeps track of this many bytes of each size. Further buffers are freed like any other memory.
 const CLASS_BYTES: usize = 4 << 20;
 /// How many of the oldest loans to try before allocating.
 const TRIES: usize = 8;
-/// A size that has more than this, and half of it free, gives up a buffer once in so many loans.
+/// Once in `SHRINK_EVERY` loans, a size gives up one buffer if it has more than this and half of it is free.
 const KEPT_BYTES: usize = 256 << 10;
 const SHRINK_EVERY: u8 = 251;
 
@@ -34,7 +34,8 @@ impl Pool {
             self.shrink(bytes);
         }
         let mut handle = self.reclaim(bytes);
-        // Split before it is filled: counting the reference would otherwise wait for every byte to be stored.
+        // Splitting counts a reference with an atomic instruction. Done after the buffer is filled, that would
+        // have to wait until every byte had been stored.
         let buffer = handle.split_off(0);
         let (lent, capacity) = self.class(bytes);
         if lent.len() * capacity < CLASS_BYTES {
@@ -43,6 +44,7 @@ impl Pool {
         buffer
     }
 
+    /// One of the oldest buffers of the right size that is free again, or else a new one.
     fn reclaim(&mut self, bytes: usize) -> BytesMut {
         let (lent, capacity) = self.class(bytes);
         for _ in 0..lent.len().min(TRIES) {
@@ -57,7 +59,7 @@ impl Pool {
         BytesMut::with_capacity(capacity)
     }
 
-    /// Loans come back roughly in order, so the middle one tells of the older half.
+    /// Loans come back roughly in order. So if the middle one is free, the older half probably is too.
     #[cold]
     fn shrink(&mut self, bytes: usize) {
         let (lent, capacity) = self.class(bytes);

@@ -62,7 +62,8 @@ pub(crate) enum Says {
     Missing(Gap, Round),
     /// Server: I have the head, and the answer will take a while.
     Working,
-    /// Server: I have sent the answer, either after a while or before your probe of this round came.
+    /// Server: I had sent the answer before your probe of this round came. It also follows a slow call's answer
+    /// unasked, as round 0 (rule R4).
     Answered(Round),
     /// Server: there will be no response.
     Verdict(Verdict),
@@ -84,7 +85,7 @@ impl Gap {
         Self { from: (bytes.start as u16).into(), to: (bytes.end as u16).into() }
     }
 
-    /// The bytes that it covers of a head so long.
+    /// The bytes that it covers in a head of this length.
     pub fn within(self, head_bytes: usize) -> Range<usize> {
         let to = head_bytes.min(self.to.get().into());
         to.min(self.from.get().into())..to

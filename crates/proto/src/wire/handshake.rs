@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{Terms, kind};
 use crate::crypto::TRAILER_BYTES;
 
-/// Also the least length of a caller's other packets, since they may be answered by a reset.
+/// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer them.
 pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
 
 /// How a hello starts in every wire version, so that any two versions can tell that they differ.
@@ -63,11 +63,12 @@ impl Reset {
     }
 }
 
-/// Hints that a hello had the wrong key or version. It only words the error that a deadline gives.
+/// Hints that a hello had the wrong key or version. It only changes the error that a call gets at its deadline.
 pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);
 
-/// The first byte of every hello and of nothing else: for a driver that puts those off in favour of open sessions.
+/// The first byte of every hello and of nothing else. With it a driver can put hellos aside, to serve the open
+/// sessions first.
 pub const HELLO_BYTE: u8 = kind::HELLO;

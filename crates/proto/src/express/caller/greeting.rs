@@ -21,8 +21,9 @@ use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 /// The wait for a welcome when the round trip is not known.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
 
-/// Any member answers a copy of a hello with a new session. So that is believed only once the real server has had this
-/// long, or the first wait if that is longer, to vouch for the old one (rule S6).
+/// Any server with the cluster's key answers a copy of our hello, and names a new session. Believing that would
+/// end the old session's calls in doubt. So the real server gets this long, or the first wait if that is longer,
+/// to vouch for the old session before a welcome to a new one is believed (rule S6).
 const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
 
 /// Ties a welcome to its hello.
@@ -64,6 +65,7 @@ impl<T> Caller<T> {
         self.send_hello(now, address, shared);
     }
 
+    /// Repeats a hello that has had no welcome, unless no call needs it any more or the key has changed.
     pub(super) fn greet_again(&mut self, now: Time, nonce: Nonce, shared: &mut Shared<T>) {
         let Some(&address) = self.greetings.get(&nonce) else { return };
         let Some(peer) = self.peers.get_mut(&address) else { return };
@@ -131,27 +133,18 @@ impl<T> Caller<T> {
         self.greetings.remove(&nonce);
 
         if previous == Some(id) {
-            // If we forgot it meanwhile, its numbers are lost with it. The next hello asks for a new one.
+            // If we have forgotten the session meanwhile, we no longer know its next number and cannot use it.
+            // Any call that waits then starts another greeting, which asks for a new session.
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.prove(sent_at);
                 shared.counters.sessions_confirmed += 1;
             }
         } else {
             let keyed = (key, credential.secret(&nonce.0, &welcome.incarnation, id.0));
-            let channel = Channel::new(
-                Side::Caller,
-                id,
-                address,
-                keyed,
-                shared.config.terms_for(address),
-                welcome.terms,
-            );
-            let session = self.sessions.entry(id).or_insert(Box::new(Session::new(
-                now,
-                channel,
-                sent_at,
-                shared.config.link,
-            )));
+            let ours = shared.config.terms_for(address);
+            let channel = Channel::new(Side::Caller, id, address, keyed, ours, welcome.terms);
+            let session = Box::new(Session::new(now, channel, sent_at, shared.config.link));
+            let session = self.sessions.entry(id).or_insert(session);
             session.touch(now, &mut self.timers);
             peer.session = Some(id);
             shared.counters.sessions_opened += 1;
@@ -174,6 +167,7 @@ impl<T> Caller<T> {
         shared.counters.sessions_lost += 1;
     }
 
+    /// Anyone could forge a reject, so it only changes the error that waiting calls get at their deadlines.
     pub fn handle_reject(&mut self, packet: &[u8]) -> Result<(), Dropped> {
         let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
         let address = self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
@@ -186,6 +180,7 @@ impl<T> Caller<T> {
         Ok(())
     }
 
+    /// Anyone could forge a reset, so it only makes us check the session by a hello.
     pub fn handle_reset(&mut self, now: Time, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
         let reset = Reset::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
         let id = SessionId(reset.session.get());

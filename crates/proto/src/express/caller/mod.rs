@@ -36,6 +36,9 @@ use crate::units::{Seq, SessionId, Time};
 use crate::wire::frame::Says;
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 
+/// The longest wait between two tries of anything, so that a healed path is noticed soon.
+const MAX_BACKOFF: Duration = Duration::from_millis(40);
+
 slotmap::new_key_type! {
     /// Names a call of our own. It is harmless to use after the call has ended.
     pub struct CallHandle;
@@ -45,12 +48,13 @@ struct Call<T> {
     token: T,
     peer: SocketAddr,
     deadline: Time,
+    /// When its timer fires, for its next probe or its deadline.
     due: Time,
     stage: Stage,
 }
 
 enum Stage {
-    /// Only wants the session.
+    /// Not a real call: it ends as soon as its peer has a session.
     Connecting,
     /// Has not left, so it is certain not to have run.
     Waiting(NewCall),
@@ -62,7 +66,7 @@ struct Peer {
     /// The session that new calls use.
     session: Option<SessionId>,
     greeting: Option<Box<Greeting>>,
-    /// Calls that have not left, oldest first. Some may have ended, but never the first.
+    /// Calls that have not left, oldest first. One that ends meanwhile is removed only when it gets to the front.
     waiting: VecDeque<CallHandle>,
 }
 
@@ -158,13 +162,13 @@ impl<T> Caller<T> {
                     Err(Failure::NotExecuted(Refusal::Expired))
                 }
                 _ => {
-                    // Any frame shows the server that the hello was no replay.
+                    // No request follows this greeting. An empty ack confirms the session instead (rule S4).
                     shared.outbox.say(&session.channel, Seq(0), Says::Ack { end: Seq(0) });
                     Ok(Bytes::new())
                 }
             };
             if let Some(call) = self.calls.remove(handle) {
-                announce(call.token, result, shared);
+                report_end(call.token, result, shared);
             }
         }
     }
@@ -215,7 +219,7 @@ impl<T> Caller<T> {
                 }
             }
         }
-        announce(call.token, result, shared);
+        report_end(call.token, result, shared);
         self.launch_waiting(now, call.peer, shared);
     }
 
@@ -244,6 +248,7 @@ impl<T> Caller<T> {
         timers.next(due_of)
     }
 
+    /// The timers, and the function that tells them when each one's owner has it due.
     fn timers(&mut self) -> (&mut Timers<Timer>, impl Fn(Timer) -> Option<Time>) {
         let Self { calls, peers, sessions, greetings, timers, .. } = self;
         (timers, |timer| match timer {
@@ -253,7 +258,7 @@ impl<T> Caller<T> {
         })
     }
 
-    /// Shrinks a session that has gone quiet, and forgets one that has long been.
+    /// Has a session that is not in use give up its spare memory, and forgets it after a longer time.
     fn review_session(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let address = session.channel.peer;
@@ -296,7 +301,8 @@ impl<T> Caller<T> {
     }
 }
 
-fn announce<T>(token: T, result: Result<Bytes, Failure>, shared: &mut Shared<T>) {
+/// Counts a call that has ended, and gives the application its result.
+fn report_end<T>(token: T, result: Result<Bytes, Failure>, shared: &mut Shared<T>) {
     *match result.as_ref().map_err(Failure::outcome) {
         Ok(_) => &mut shared.counters.calls_ok,
         Err(Outcome::NotExecuted) => &mut shared.counters.calls_not_executed,
@@ -305,6 +311,3 @@ fn announce<T>(token: T, result: Result<Bytes, Failure>, shared: &mut Shared<T>)
     } += 1;
     shared.events.push_back(Event::Ended(token, result));
 }
-
-/// The longest between two tries of anything, so that a healed path is noticed soon.
-const MAX_BACKOFF: Duration = Duration::from_millis(40);

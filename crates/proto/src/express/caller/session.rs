@@ -18,11 +18,11 @@ use crate::wire::frame::Says;
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
 /// An unused session gives up its spare memory after this long.
 const REST_AFTER: Duration = Duration::from_secs(2);
-/// And is forgotten after this long, well before its server forgets it.
+/// An unused session is forgotten after this long, well before its server forgets it.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// When this many calls have ended above an open one, the server is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
-/// The most ranges in one such telling.
+/// The most ack frames that are sent at one time.
 const ACK_RANGES: usize = 64;
 
 pub(super) struct Session {
@@ -35,9 +35,9 @@ pub(super) struct Session {
     pub proven_at: Option<Time>,
     used_at: Time,
     next: Seq,
-    /// In order.
+    /// The calls that have left and not ended, in order of number.
     open: VecDeque<(Seq, CallHandle)>,
-    /// Ended calls below this have been acknowledged one way or another.
+    /// The server has been told of the ended calls below this, by an ack or by a floor.
     acked_to: Seq,
     ended_since_ack: u64,
 }
@@ -70,6 +70,7 @@ impl Session {
         self.proven_at = self.proven_at.max(Some(sent_at));
     }
 
+    /// Notes that the session is in use, which puts off forgetting it.
     pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {
         self.used_at = now;
         timers.advance(Timer::Session(self.channel.id), &mut self.due, now + REST_AFTER);
@@ -101,7 +102,7 @@ impl Session {
         Some(self.open[self.position(seq)?].1)
     }
 
-    /// A call whose probe was held back.
+    /// Takes the oldest call whose probe was held back (rule R6).
     pub fn release_probe(&mut self) -> Option<CallHandle> {
         self.news.release().and_then(|seq| self.find(seq))
     }
@@ -110,7 +111,8 @@ impl Session {
         self.open.iter().map(|&(_, call)| call)
     }
 
-    /// The next request's floor tells the server of this, unless one slow call holds the floor down (rule O6).
+    /// Notes that a call has ended. The server usually learns that from the next request's floor. Acks are sent
+    /// only if a slow call holds the floor below many that have ended (rule O6).
     pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
         self.position(seq).and_then(|position| self.open.remove(position));
         self.news.forget(seq);
@@ -121,6 +123,7 @@ impl Session {
         }
     }
 
+    /// Sends an ack for each run of ended calls between the open ones.
     fn acknowledge_gaps(&mut self, outbox: &mut Outbox) {
         self.ended_since_ack = 0;
         let mut from = self.acked_to.max(self.floor());
