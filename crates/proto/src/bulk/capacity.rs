@@ -1,27 +1,32 @@
-//! Policy: what a link can carry, judged from what it has carried while there was more to do.
+//! Policy: what a link can carry, judged from what it has carried while there was more to do (rules A2 and A3).
 //!
-//! Reordering messages is harmless, so it may go by the recent rate. Refusing one is not, so it goes by the best
-//! rate seen, and only after the overload has lasted long enough for a better one to show. No link is sure to keep
-//! its rate up, so what was let through is looked at once more, by a rate that leaves it room to slow down.
+//! Each plan takes one sample. The samples give three rates, for decisions that cost more or less when wrong:
+//!
+//! - Reordering messages is harmless, so it goes by the [recent](Capacity::recent) rate.
+//! - Refusing a message that would have fitted is not, so refusals go by the [best](Capacity::best) rate.
+//! - Keeping a message that then fails late is bad too, so those that an overload has spared get a last look by a
+//!   [dependable](Capacity::dependable) rate, which leaves the link room to slow down.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::units::{Rate, Time};
 
-/// A rate that the link no longer gives, or never gave, must be forgotten while a refusal is still early.
+/// How many samples are kept. A rate that the link no longer gives must be forgotten while a refusal is still early.
 const SAMPLES: usize = 80;
 const RECENT_SAMPLES: usize = 10;
-/// Until that many samples say otherwise, the link is believed to give this much of its stated rate.
-const STATED_PART: f64 = 0.9;
 const DEPENDABLE_SAMPLES: usize = 40;
-/// What is left of a rate that a core sets, once that core has to be shared.
+/// Until there is a full set of samples, the link is believed to be able to give this part of its stated rate.
+const STATED_PART: f64 = 0.9;
+/// A link whose rate is set by a core keeps this part of it when another thread comes to share that core.
 const LEAST_DEPENDABLE_PART: f64 = 0.5;
 
 #[derive(Debug, Default)]
 pub(super) struct Capacity {
     /// The time and the byte count at which the present sample began. `None` if it is spoiled.
     began: Option<(Time, u64)>,
-    samples: VecDeque<(usize, std::time::Duration)>,
+    /// The bytes and the duration of each, oldest first.
+    samples: VecDeque<(usize, Duration)>,
 }
 
 impl Capacity {
@@ -44,26 +49,34 @@ impl Capacity {
         true
     }
 
+    /// The mean rate of the latest samples.
     pub fn recent(&self) -> Option<Rate> {
         let recent = self.samples.iter().rev().take(RECENT_SAMPLES).copied();
         recent.reduce(|sum, next| (sum.0 + next.0, sum.1 + next.1)).map(|(bytes, span)| Rate::of(bytes, span))
     }
 
-    /// A rate that the link is unlikely to fall below. A wire keeps its rate. A link that gives less than its wire
-    /// could is held back by something shared, and may lose as large a part again. One with no stated rate may too.
-    pub fn dependable(&self, stated: Option<Rate>) -> Option<Rate> {
-        let latest = self.samples.iter().rev().take(DEPENDABLE_SAMPLES);
-        let mut rates: Vec<_> = latest.map(|&(bytes, span)| Rate::of(bytes, span)).collect();
-        rates.sort_unstable_by(|one, other| one.gbps().total_cmp(&other.gbps()));
-        // The median, since a hiccup that is over has already been paid for in time.
-        let usual = *rates.get(rates.len() / 2)?;
-        let part_of_stated = stated.map_or(0.0, |stated| usual.gbps() / stated.gbps());
-        Some(usual.times(part_of_stated.clamp(LEAST_DEPENDABLE_PART, 1.0)))
-    }
-
+    /// The rate of the best sample, or most of the `stated` rate while there are few.
     pub fn best(&self, stated: Option<Rate>) -> Option<Rate> {
         let stated = stated.filter(|_| self.samples.len() < SAMPLES).map(|rate| rate.times(STATED_PART));
-        self.samples.iter().map(|&(bytes, span)| Rate::of(bytes, span)).chain(stated).reduce(Rate::max)
+        self.rates().chain(stated).reduce(Rate::max)
+    }
+
+    /// A rate that the link is unlikely to fall below.
+    ///
+    /// A link that reaches its `stated` rate is held back by its wire, which does not change. One that reaches only
+    /// a part of it is held back by something shared, and may fall by as large a part again. With no stated rate
+    /// there is no telling which it is, so the worst is assumed.
+    pub fn dependable(&self, stated: Option<Rate>) -> Option<Rate> {
+        let mut rates: Vec<_> = self.rates().rev().take(DEPENDABLE_SAMPLES).collect();
+        rates.sort_unstable_by(|one, other| one.gbps().total_cmp(&other.gbps()));
+        // A mean would count a past hiccup twice: in the time that it has cost, and again as a lower rate.
+        let median = *rates.get(rates.len() / 2)?;
+        let part_of_stated = stated.map_or(0.0, |stated| median.gbps() / stated.gbps());
+        Some(median.times(part_of_stated.clamp(LEAST_DEPENDABLE_PART, 1.0)))
+    }
+
+    fn rates(&self) -> impl DoubleEndedIterator<Item = Rate> {
+        self.samples.iter().map(|&(bytes, span)| Rate::of(bytes, span))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Policy: how the bulk lanes of one endpoint divide its link (rule B4).
 //!
 //! Each lane knows only its own messages, and a few sums from its siblings. Lanes share in proportion to their
-//! backlogs, weighted by how near the deadlines are. So together they serve about as one lane would, which
-//! takes the earliest deadline first when time is short, and else the shortest message.
+//! backlogs, weighted by how near the deadlines are. Together they then behave much as one lane would: the
+//! earliest deadline goes first when time is short, and otherwise the shortest message.
 
 use std::iter::Sum;
 
@@ -11,7 +11,8 @@ use crate::units::Time;
 
 /// However little a lane has to do, it may use this part of the link.
 const MIN_SHARE: f64 = 0.125;
-/// A lane's pressure passes its backlog by this much when its messages have used about a tenth of their time.
+/// A lane can wait while its pressure is less than this many times its backlog. That holds until its messages
+/// have used about a tenth of their time.
 const CALM_PRESSURE: f64 = 1.25;
 
 /// What a bulk lane tells its siblings.
@@ -80,12 +81,14 @@ impl Demand {
         (part(self.pressure, others.pressure) / part(self.bytes, others.bytes) * 2.0).clamp(MIN_SHARE, 1.0)
     }
 
-    /// The part to plan with. A sibling's pressure passes, and then this lane gets its turn.
+    /// The part of the link to plan with. It is never less than this lane's part of the backlog, since a sibling
+    /// is pressed only for a while, and then this lane gets its turn.
     pub fn expected_share(self, others: Self) -> f64 {
         part(self.bytes, others.bytes).max(part(self.pressure, others.pressure))
     }
 }
 
+/// The fraction of the whole that is `own`. It is 1 if both are zero.
 fn part(own: u64, others: u64) -> f64 {
     own.max(1) as f64 / (own.max(1) + others) as f64
 }

@@ -59,8 +59,8 @@ impl Buffer for Vec<u8> {
     }
 }
 
-/// Asks the processor for the bytes two chunks past `chunk`. A long message is in no cache, and the work on each packet
-/// between one copy and the next hides from the hardware that this is a stream.
+/// Asks the processor to fetch the chunk that lies two past `chunk`. A long message is in no cache, and the hardware
+/// does not see by itself that it is read as a stream, because of all the work between one packet's copy and the next.
 pub(super) fn fetch_ahead(chunk: &[u8]) {
     const CACHE_LINE_BYTES: usize = 64;
     for at in (2 * chunk.len()..3 * chunk.len()).step_by(CACHE_LINE_BYTES) {

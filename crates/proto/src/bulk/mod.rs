@@ -5,6 +5,7 @@
 //! message under way, and neither decides a call's outcome.
 
 mod capacity;
+mod identity;
 mod load;
 #[cfg(test)]
 mod load_tests;
@@ -13,112 +14,24 @@ mod pacer;
 mod plan;
 mod receiver;
 mod sender;
+mod shared;
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::identity::Identity;
 use self::receiver::Receiver;
 use self::sender::Sender;
+use self::shared::Shared;
 use crate::config::Config;
 use crate::counters::Counters;
-use crate::crypto::{Cipher, Purpose};
-use crate::handoff::{LongMessage, MessageId, Order, Report, ToBulk, ToExpress};
-use crate::units::{GrantNumber, Tag, Time};
-use crate::wire::bulk::{Grant, Header, Layout, Packet};
-use crate::wire::{self, Dropped, MAX_BATCH_PACKETS, Transmit, kind};
-use crate::{MAX_BATCH_BYTES, Stall, bulk_address};
+use crate::handoff::{Order, ToBulk, ToExpress};
+use crate::units::Time;
+use crate::wire::bulk::Packet;
+use crate::wire::{Dropped, Transmit, kind};
+use crate::{MAX_BATCH_BYTES, Stall};
 
 pub use self::load::Load;
 pub use self::memory::{Buffer, Heap, Memory};
-
-/// What never changes about a long message, at either end.
-struct Identity {
-    id: MessageId,
-    tag: Tag,
-    /// The other end's express address.
-    peer: SocketAddr,
-    layout: Layout,
-    deadline: Time,
-    /// When the lane learned of it.
-    began: Time,
-    round_trip: Duration,
-    data: Cipher,
-    grants: Cipher,
-}
-
-impl Identity {
-    fn new(now: Time, message: &LongMessage) -> Self {
-        Self {
-            id: message.id,
-            tag: message.secret.tag(message.id),
-            peer: message.peer,
-            layout: Layout::of(message),
-            deadline: message.deadline,
-            began: now,
-            round_trip: message.round_trip,
-            data: message.secret.cipher(Purpose::Data(message.id)),
-            grants: message.secret.cipher(Purpose::Grants(message.id)),
-        }
-    }
-}
-
-/// A sealed packet that carries no data.
-struct Control {
-    to: SocketAddr,
-    packet: [u8; 64],
-    bytes: usize,
-}
-
-/// What the receiver and the sender both use: settings, and the way out.
-struct Shared {
-    config: Config,
-    memory: Box<dyn Memory>,
-    siblings: Load,
-    control: VecDeque<Control>,
-    handoffs: VecDeque<ToExpress>,
-    stalls: VecDeque<Stall>,
-    counters: Counters,
-}
-
-impl Shared {
-    fn report(&mut self, message: &Identity, report: Report) {
-        self.handoffs.push_back(ToExpress { peer: message.peer, id: message.id, report });
-    }
-
-    fn send_grant(&mut self, message: &Identity, grant: &Grant) {
-        self.counters.grants_sent += 1;
-        self.send_control(message, |packet| grant.seal(message.tag, &message.grants, packet));
-    }
-
-    /// Sends `DONE`, `BUSY` or `READY`.
-    fn send_bare(&mut self, message: &Identity, kind: u8, number: GrantNumber) {
-        let cipher = if kind == kind::DONE { &message.grants } else { &message.data };
-        self.send_control(message, |packet| {
-            Header::bare(kind, message.tag, number).seal(cipher, &[], packet)
-        });
-    }
-
-    fn send_control(&mut self, message: &Identity, write: impl FnOnce(&mut [u8]) -> usize) {
-        let mut packet = [0; 64];
-        let bytes = write(&mut packet);
-        self.control.push_back(Control { to: bulk_address(message.peer), packet, bytes });
-    }
-
-    /// Writes the next control packet, and those behind it that can go in the same send.
-    fn write_control(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let mut transmit = self.control.front().map(|first| Transmit::control(first.to, first.bytes))?;
-        transmit.bytes = 0;
-        while let Some(next) = self.control.front()
-            && (next.to, next.bytes) == (transmit.to, transmit.segment_bytes)
-            && transmit.packets() < MAX_BATCH_PACKETS
-        {
-            transmit.bytes += wire::put(&mut buffer[transmit.bytes..], &next.packet[..next.bytes]);
-            self.control.pop_front();
-        }
-        Some(transmit)
-    }
-}
 
 /// The bulk lane of one endpoint.
 pub struct Bulk {
@@ -133,15 +46,7 @@ impl Bulk {
         Self {
             receiver: Receiver::new(&config),
             sender: Sender::default(),
-            shared: Shared {
-                config,
-                memory,
-                siblings: Load::default(),
-                control: VecDeque::new(),
-                handoffs: VecDeque::new(),
-                stalls: VecDeque::new(),
-                counters: Counters::default(),
-            },
+            shared: Shared::new(config, memory),
         }
     }
 
@@ -164,12 +69,13 @@ impl Bulk {
         self.handle_stale_packet(now, Duration::ZERO, packet, marked);
     }
 
-    /// Takes one that has `waited` in the socket. That is a host's delay, which a smaller budget would not mend.
+    /// Takes a payload that has `waited` in the socket. The wait is left out of the round trips that are measured,
+    /// since it is this host's own delay and a smaller budget would not shorten it.
     pub fn handle_stale_packet(&mut self, now: Time, waited: Duration, packet: &[u8], marked: bool) {
         let shared = &mut self.shared;
         shared.counters.packets_received += 1;
         let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
-            kind::DATA => self.receiver.handle_data(now, &packet, (marked, waited), shared),
+            kind::DATA => self.receiver.handle_data(now, &packet, marked, waited, shared),
             kind::BUSY | kind::READY => self.receiver.handle_signal(now, &packet, shared),
             kind::GRANT => self.sender.handle_grant(now - waited, &packet, shared),
             kind::DONE => self.sender.handle_done(&packet, shared),
@@ -214,7 +120,7 @@ impl Bulk {
     /// Writes the next thing to send: grants first, then data as the pacer allows.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
         let shared = &mut self.shared;
-        if shared.control.is_empty() {
+        if !shared.has_control() {
             self.receiver.grant(now, shared);
             self.sender.signal(now, shared);
         }

@@ -15,6 +15,7 @@ impl Pacer {
         self.idle_at - queue
     }
 
+    /// Counts `bytes` as put on the link, behind what is already waiting.
     pub fn charge(&mut self, now: Time, bytes: usize, rate: Rate) {
         self.idle_at = self.idle_at.max(now) + rate.time_for(bytes);
     }

@@ -15,16 +15,19 @@ use crate::units::{Rate, Time};
 pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
 /// A pressed message goes ahead of all that are longer than this. Smaller ones cost it little.
 const PRESSED_RANK_BYTES: usize = 64_000;
-/// The parts of a message's allowed time that must be to spare, or it is pressed, or critical.
+/// A message that would finish with less than these parts of its allowed time to spare is pressed, or critical.
 /// The first is generous because the handler and the response have to fit in as well.
 const PRESSED_BELOW: f64 = 0.4;
 const CRITICAL_BELOW: f64 = 0.1;
-/// To be moved to the back is to fail, so a message that only just seems not to fit is given its chance.
+/// A message that is moved to the back will most likely fail. So urgencies go by a rate this much better, and one
+/// that only just seems not to fit keeps its chance.
 const BENEFIT_OF_DOUBT: f64 = 1.05;
 
-/// Once some must be refused, newcomers have to fit at this part of the rate, so that none fails late.
+/// Once some messages must be refused, those in the first half of their time have to fit at this part of the rate.
+/// That leaves slack, so that the ones that stay do not fail late.
 const CAUTION: f64 = 0.88;
-/// In this part of its allowed time a message that has met an overload is looked at for the last time.
+/// A message that has met an overload is looked at for the last time while it has used this part of its allowed
+/// time. After half of that time, a refusal would no longer be early.
 const LAST_LOOK: Range<f64> = 0.43..0.48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,11 +36,13 @@ pub(super) enum Urgency {
     Deferred,
     #[default]
     Relaxed,
+    /// Has little time to spare, and goes ahead of all but short messages.
     Pressed,
+    /// Has almost none, and goes ahead of all.
     Critical,
 }
 
-/// Lower goes first.
+/// A message's place in line: the bytes that it counts for, and a time to break ties. Lower goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank(usize, Time);
 
@@ -105,7 +110,7 @@ impl<K: Copy + Ord> Plan<K> {
         PLAN_EVERY.max(Duration::from_micros(2) * self.claims.len() as u32)
     }
 
-    /// How urgent each message is, if the link gives `rate`.
+    /// How urgent each message is, if the link gives `rate`. One that fits is as urgent as any that is due later.
     pub fn urgencies(&self, rate: Rate) -> impl Iterator<Item = (K, Urgency)> {
         let spare: Vec<_> = self.spare_times(rate.times(BENEFIT_OF_DOUBT), 1.0).collect();
         self.claims.iter().zip(spare).rev().scan(Urgency::Relaxed, |later, (claim, spare)| {
@@ -129,8 +134,8 @@ impl<K: Copy + Ord> Plan<K> {
         self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
     }
 
-    /// Those due by `contested_until` that do not fit at `rate`, and could not be refused early for much longer.
-    pub fn last_misfits(&self, rate: Rate, contested_until: Time) -> Vec<K> {
+    /// The messages that are due by `contested_until`, have reached their last look, and do not fit at `rate`.
+    pub fn misfits_at_last_look(&self, rate: Rate, contested_until: Time) -> Vec<K> {
         let is_due = |claim: &&Claim<K>| {
             claim.deadline <= contested_until
                 && LAST_LOOK.contains(&(self.now - claim.began).div_duration_f64(claim.allowed()))
@@ -143,8 +148,11 @@ impl<K: Copy + Ord> Plan<K> {
         spare.filter_map(|(claim, spare)| spare.is_none().then_some(claim))
     }
 
-    /// The bytes that are due by some deadline, times the square of how near it is, at the deadline where that
-    /// is most. What could not make it even with the whole link, at `rate`, counts for nothing.
+    /// How badly this lane needs the link, as a backlog that weighs more the sooner it is due (rule B4).
+    ///
+    /// For each deadline, the bytes that are due by then are multiplied by the square of its nearness, which is 1
+    /// for a call that has all of its time left. The pressure is the greatest of these products. A message that
+    /// would be late even with the whole link, at `rate`, counts for nothing.
     pub fn pressure(&self, rate: Rate) -> usize {
         let fitting =
             self.claims.iter().zip(self.spare_times(rate, 1.0)).filter(|(_, spare)| spare.is_some());
@@ -161,7 +169,8 @@ impl<K: Copy + Ord> Plan<K> {
         (rate.time_for(self.claims.iter().map(|claim| claim.bytes).sum()) / 2).min(crate::MAX_TIMEOUT)
     }
 
-    /// For each claim, how long before its deadline it would finish. `None` if it would not; it then takes no time.
+    /// For each claim, how long before its deadline it would finish. `None` if it would be late, and then it is
+    /// left out and delays no other. A claim in the first half of its time is judged at `caution` times the rate.
     fn spare_times(&self, rate: Rate, caution: f64) -> impl Iterator<Item = Option<Duration>> {
         self.claims.iter().scan(0, move |ahead, claim| {
             let left = claim.deadline - self.now;

@@ -57,7 +57,7 @@ fn a_message_that_cannot_fit_goes_last_and_presses_nobody() {
 #[test]
 fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_gone() {
     let refused = |now_ms, contested_ms| {
-        plan(now_ms, &[(700, 2_000), (700, 2_000)]).last_misfits(rate(), Time(0) + MS * contested_ms)
+        plan(now_ms, &[(700, 2_000), (700, 2_000)]).misfits_at_last_look(rate(), Time(0) + MS * contested_ms)
     };
     assert_eq!(refused(900, 2_000), [1]);
     assert!([refused(800, 2_000), refused(990, 2_000), refused(900, 1_999)].iter().all(Vec::is_empty));

@@ -7,48 +7,57 @@
 
 use std::time::Duration;
 
+use super::delivery::Delivery;
 use super::slack::Slack;
 use crate::config::Config;
 use crate::units::{Rate, Time};
 
 /// The queue that keeps the link full while a thread is late. A quarter of a 1 MB port.
 const HEADROOM_BYTES: usize = 256_000;
-
-/// A socket this large is no limit. It need only hold the queue, not all that is on its way along a long path.
+/// A socket this large does not limit the budget. It has to hold only what queues in it, not all that is in flight.
 const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 const FIRST_BYTES: usize = 96_000;
 const MIN_PACKETS: usize = 4;
-/// A standing queue may add this much delay, or one round trip if that is more, up to the second. Between virtual
-/// machines 1.5 ms apart, an idle path's delay wanders by half a round trip.
-const TARGET_DELAY: Duration = Duration::from_micros(300);
+/// About one batch.
+const MAX_GRANT_BYTES: usize = 64_000;
+
+/// The delay that a standing queue may add is one base round trip, but within these bounds. It grows with the path
+/// because between virtual machines 1.5 ms apart, an idle path's delay wanders by half a round trip.
+const MIN_TARGET_DELAY: Duration = Duration::from_micros(300);
 const MAX_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// Delay does not cut a window that the link clears within the target, up to this size, which a dozen neighbours can
-/// have in one port. Between hosts that wait milliseconds for a core, less would be a trickle on an idle link.
+/// A window that the link clears within the target delay cannot be what causes more delay, so delay does not cut it.
+/// That holds up to this size, which a dozen neighbours can have in one port. Without this floor, hosts that wait
+/// milliseconds for a core would get a trickle from an idle link.
 const MAX_HARMLESS_BYTES: usize = 64_000;
-/// A path this long runs through software, and its packets are late by milliseconds at a time. It gets the headroom
-/// twice.
+/// A path this long runs through software, where packets are late by milliseconds at a time. It gets twice the
+/// headroom.
 const UNSTEADY_PATH: Duration = Duration::from_micros(750);
-/// On a longer path a cut takes long to win back, so credit goes in lumps too small to be marked in an idle port.
+/// On a path this long a cut takes long to win back. So credit goes in lumps too small to be marked in an idle port.
 const LONG_PATH: Duration = Duration::from_millis(2);
+
 /// Less loss than this is taken for a bad link, which a smaller budget would not mend.
 const TOLERATED_LOSS: f64 = 0.06;
-/// Marks and loss alone do not slow a lane below this. Else a long path would carry next to nothing if it had a bad
-/// link, or a port that marks any two packets in a row.
+/// What a lossy round leaves of the window, and the least that one round's delay does.
+const LOSS_CUT: f64 = 0.7;
+const DEEPEST_DELAY_CUT: f64 = 0.5;
+/// Marks and loss alone do not slow a lane below this. Otherwise a long path would carry next to nothing if it had
+/// a bad link, or a port that marks any two packets in a row.
 const FLOOR_GBPS: f64 = 0.1;
-/// Fewer marks or losses than this are no evidence of a queue.
+/// A smaller part of marked or lost bytes than this is no evidence of a queue.
 const NEGLIGIBLE_PART: f64 = 0.01;
 /// The weight of each round in the averages of marks and loss.
 const GAIN: f64 = 0.125;
 /// After this many rounds with no sign of congestion, growth turns from additive to multiplicative.
 const CALM_ROUNDS: u32 = 8;
-/// How many rounds under the least budget give any queue of ours the time to drain.
-const VAIN_ROUNDS: u32 = 32;
-/// A shorter delay may be the neighbours' least budgets, in a 1 MB port at 10 Gbit/s, and is not taken for distance.
-const FULL_PORT_DELAY: Duration = Duration::from_millis(1);
-/// The shortest time over which a delivery rate is measured.
-const RATE_SPAN: Duration = Duration::from_millis(1);
 
-/// What happened from when a grant was made until it was answered.
+/// After this many rounds under the least budget any queue of ours has drained, so a delay that stays is distance.
+const VAIN_ROUNDS: u32 = 32;
+/// But not a delay shorter than this, which the neighbours' least budgets can cause in a 1 MB port at 10 Gbit/s.
+const FULL_PORT_DELAY: Duration = Duration::from_millis(1);
+/// Nor one that calls for a milder cut than this: neighbours that share a queue hold it just over the target.
+const VAIN_CUT: f64 = 0.8;
+
+/// What happened from when a grant was made until it was answered. Amounts are in bytes.
 #[derive(Debug, Default)]
 struct Round {
     began: Time,
@@ -57,34 +66,39 @@ struct Round {
     lost: usize,
     /// For how long each lost chunk held its credit after it was overtaken.
     loss_wait: Duration,
-    /// The least is the queue that stands. The rest is jitter, which calls for more credit, not less.
+    /// The least delay is the queue that stands. The rest is jitter, which calls for more credit, not less.
     least_delay: Option<Duration>,
-    /// More would have been granted if it could.
+    /// More would have been granted if the budget had allowed it.
     limited: bool,
+}
+
+impl Round {
+    fn total(&self) -> f64 {
+        (self.received + self.lost).max(1) as f64
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Budget {
+    /// Replaces the window, in experiments.
     fixed: Option<usize>,
     stated_rate: Option<Rate>,
     packet_bytes: usize,
     socket_bytes: usize,
     window: usize,
-    /// Below this the window doubles each round.
+    /// Below this the window doubles each round. It is `usize::MAX` until the first cut.
     doubling_until: usize,
+    /// Rounds of growth since the last cut.
     calm_rounds: u32,
-
+    /// Rounds in a row in which the least budget did not bring the delay down.
     vain_rounds: u32,
+    /// Moving averages of the parts of each round's bytes that were marked, and lost.
     marked_part: f64,
     lost_part: f64,
     round: Round,
-    /// Of the senders' paths when empty, weighted by their traffic.
+    /// The round trip of the senders' paths when they are empty, weighted by their traffic.
     base_rtt: Option<Duration>,
-    /// The latest delivery rates, and the one being measured.
-    rates: [Option<Rate>; 8],
-    measuring: (Time, usize),
-    /// The highest rate and the least base round trip that were ever measured.
-    best: (Option<Rate>, Duration),
+    delivery: Delivery,
     slack: Slack,
     /// Whether the latest plan found a message near its deadline, or likely to miss it.
     short_of_time: bool,
@@ -94,36 +108,31 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn new(config: &Config) -> Self {
+        let is_ample = config.socket_bytes >= AMPLE_SOCKET_BYTES;
         Self {
             fixed: config.tuning.fixed_budget_bytes,
             stated_rate: config.goodput(),
             packet_bytes: config.mtu,
-            socket_bytes: if config.socket_bytes < AMPLE_SOCKET_BYTES {
-                config.socket_bytes
-            } else {
-                usize::MAX
-            },
+            socket_bytes: if is_ample { usize::MAX } else { config.socket_bytes },
             window: FIRST_BYTES,
             doubling_until: usize::MAX,
             calm_rounds: 0,
-
             vain_rounds: 0,
             marked_part: 1.0,
             lost_part: 0.0,
             round: Round::default(),
             base_rtt: None,
-            rates: [None; 8],
-            measuring: (Time(0), 0),
-            best: (None, Duration::MAX),
+            delivery: Delivery::default(),
             slack: Slack::default(),
             short_of_time: false,
             share: 1.0,
         }
     }
 
+    /// The most that may be granted and not yet received.
     pub fn bytes(&self) -> usize {
-        let bytes = self.fixed.map_or(self.window, |fixed| (fixed as f64 * self.share) as usize);
-        bytes.min(self.socket_bytes).max(MIN_PACKETS * self.packet_bytes)
+        let bytes = self.fixed.map_or(self.window, |fixed| self.own_part(fixed));
+        bytes.min(self.socket_bytes).max(self.min_bytes())
     }
 
     /// The most for one sender. The rest goes to the next, who fills the link if the first is slow.
@@ -140,7 +149,7 @@ impl Budget {
 
     /// The most for one grant: small enough that several are always under way.
     pub fn grant_bytes(&self) -> usize {
-        (self.bytes() / 4).clamp(self.packet_bytes, 64_000)
+        (self.bytes() / 4).clamp(self.packet_bytes, MAX_GRANT_BYTES)
     }
 
     pub fn base_rtt(&self) -> Option<Duration> {
@@ -149,16 +158,17 @@ impl Budget {
 
     /// The best delivery rate of late.
     pub fn measured_rate(&self) -> Option<Rate> {
-        self.rates.iter().flatten().copied().reduce(Rate::max)
+        self.delivery.recent()
     }
 
-    /// That, or the stated one if it is more.
+    /// The measured rate, or this lane's part of the stated one if that is more.
     pub fn rate(&self) -> Option<Rate> {
         let stated = self.stated_rate.map(|rate| rate.times(self.share));
         self.measured_rate().into_iter().chain(stated).reduce(Rate::max)
     }
 
-    /// The rate at which to hand out a budget too large for the port to take in one lump.
+    /// If the budget is too large for the port to take in one lump: the rate at which to hand it out, and how far
+    /// grants may run ahead of that rate.
     pub fn pace(&self) -> Option<(Rate, Duration)> {
         let is_large = self.bytes() > 2 * HEADROOM_BYTES + HEADROOM_BYTES / 3;
         let base = self.base_rtt.filter(|&base| base >= LONG_PATH || is_large)?;
@@ -180,6 +190,7 @@ impl Budget {
         self.short_of_time = short_of_time;
     }
 
+    /// More would have been granted if the budget had allowed it.
     pub fn on_limited(&mut self) {
         self.round.limited = true;
         self.slack.on_limited();
@@ -188,64 +199,54 @@ impl Budget {
     pub fn on_data(&mut self, bytes: usize, marked: bool) {
         self.round.received += bytes;
         self.round.marked += if marked { bytes } else { 0 };
-        self.measuring.1 += bytes;
+        self.delivery.on_data(bytes);
     }
 
+    /// Chunks were taken for lost, `waited` after later ones had overtaken them.
     pub fn on_loss(&mut self, bytes: usize, waited: Duration) {
         self.round.loss_wait = waited;
         self.round.lost += bytes;
     }
 
-    /// Credit has run out with nothing arriving from anyone. It may all still come, so do not replace all of it.
+    /// Credit was taken back while nothing arrived from anyone. It may all still come, so only half is replaced.
     pub fn on_silence(&mut self) {
         self.doubling_until = self.doubling_until.max(self.window);
-        self.window = (self.window / 2).max(MIN_PACKETS * self.packet_bytes);
+        self.window = (self.window / 2).max(self.min_bytes());
     }
 
     /// A grant made at `issued` has been answered, `delay` later than on its path's `base` round trip.
     pub fn on_answer(&mut self, now: Time, issued: Time, base: Duration, delay: Duration) {
-        self.base_rtt = Some(self.base_rtt.map_or(base, |old| (old * 7 + base) / 8));
+        let mean_base = self.base_rtt.map_or(base, |old| (old * 7 + base) / 8);
+        self.base_rtt = Some(mean_base);
         self.round.least_delay = Some(self.round.least_delay.map_or(delay, |least| least.min(delay)));
-        if now - self.measuring.0 >= RATE_SPAN.max(base) {
-            self.rates.rotate_right(1);
-            let rate = Rate::of(self.measuring.1, now - self.measuring.0);
-            self.rates[0] = Some(rate);
-            self.best = (Some(self.best.0.map_or(rate, |best| best.max(rate))), self.best.1.min(base));
-            self.measuring = (now, 0);
+        if let Some(rate) = self.delivery.measure(now, base) {
             self.slack.on_rate(rate, self.stated_rate.map(|link| link.times(self.share)));
         }
         if issued >= self.round.began {
             let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
-            self.adjust(&round, self.base_rtt.unwrap_or(base));
+            self.end_round(&round, mean_base);
         }
     }
 
-    fn adjust(&mut self, round: &Round, base: Duration) {
-        let total = (round.received + round.lost).max(1) as f64;
-        self.marked_part += GAIN * (round.marked as f64 / total - self.marked_part);
-        self.lost_part += GAIN * (round.lost as f64 / total - self.lost_part);
-        let (delay, target) =
-            (round.least_delay.unwrap_or_default(), base.clamp(TARGET_DELAY, MAX_TARGET_DELAY));
+    /// Marks, delay and loss each say what part of the window to leave, and the least of these counts. If none
+    /// calls for a cut, a window that was the limit grows.
+    fn end_round(&mut self, round: &Round, base: Duration) {
+        self.marked_part += GAIN * (round.marked as f64 / round.total() - self.marked_part);
+        self.lost_part += GAIN * (round.lost as f64 / round.total() - self.lost_part);
+        let delay = round.least_delay.unwrap_or_default();
+        let target = base.clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY);
 
-        let by_marks = if round.marked > 0 && self.window > floor_bytes(base) {
-            1.0 - self.marked_part / 2.0
-        } else {
-            1.0
-        };
-        let by_delay = (base + target).div_duration_f64(base + delay).max(0.5);
-        let is_burst = round.lost > 2 * self.packet_bytes && round.lost as f64 > TOLERATED_LOSS * total;
-        let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
-        let by_loss = if is_lossy && self.window > floor_bytes(base + round.loss_wait) { 0.7 } else { 1.0 };
-        let floor = self.delay_floor();
-        // A delay just over the target is where neighbours that share a queue hold it, and no sign of distance.
-        let is_vain =
-            by_delay < 0.8 && delay > FULL_PORT_DELAY && self.window <= floor + 2 * self.packet_bytes;
+        let by_delay = (base + target).div_duration_f64(base + delay).max(DEEPEST_DELAY_CUT);
+        let (floor, owed) = (self.delay_floor(), self.owed_to_deadlines());
+        let is_at_floor = self.window <= floor + 2 * self.packet_bytes;
+        let is_vain = is_at_floor && by_delay < VAIN_CUT && delay > FULL_PORT_DELAY;
         self.vain_rounds = if is_vain { self.vain_rounds + 1 } else { 0 };
-        let owed = self.owed_to_deadlines();
         self.doubling_until = self.doubling_until.max(owed);
-        let cut = by_marks.min(by_delay.max(floor.max(owed) as f64 / self.window as f64)).min(by_loss);
+        let by_delay = by_delay.max(floor.max(owed) as f64 / self.window as f64);
+
+        let cut = self.cut_for_marks(round, base).min(by_delay).min(self.cut_for_loss(round, base));
         if cut < 1.0 {
-            self.window = ((self.window as f64 * cut) as usize).max(MIN_PACKETS * self.packet_bytes);
+            self.window = ((self.window as f64 * cut) as usize).max(self.min_bytes());
             (self.doubling_until, self.calm_rounds) = (0, 0);
         } else if round.limited {
             self.calm_rounds += 1;
@@ -254,27 +255,36 @@ impl Budget {
         self.window = self.window.min(self.ceiling(base, delay));
     }
 
-    /// The least that delay alone may leave of the window: the best bandwidth-delay product seen. A busy machine, or
-    /// another protocol's queue, adds delay that no cut removes.
-    fn delay_floor(&self) -> usize {
-        let best_product = self.best.0.map_or(0, |rate| rate.bytes_in(self.best.1));
-        let harmless = self.stated_rate.or(self.best.0).map_or(0, |rate| rate.bytes_in(TARGET_DELAY));
-        let harmless = (harmless.min(MAX_HARMLESS_BYTES) as f64 * self.share) as usize;
-        best_product.max(harmless).max(MIN_PACKETS * self.packet_bytes)
+    /// As in DCTCP, the cut is half of the part that is usually marked.
+    fn cut_for_marks(&self, round: &Round, base: Duration) -> f64 {
+        if round.marked > 0 && self.window > floor_bytes(base) { 1.0 - self.marked_part / 2.0 } else { 1.0 }
     }
 
-    /// A call that fails costs more than a queue. So while one is in danger, and neither marks nor loss bear the
-    /// delay out, it does not keep the window under the headroom.
+    /// Loss counts if it is heavy in this round alone, or has been on average.
+    fn cut_for_loss(&self, round: &Round, base: Duration) -> f64 {
+        let is_burst =
+            round.lost > 2 * self.packet_bytes && round.lost as f64 > TOLERATED_LOSS * round.total();
+        let is_lossy = is_burst || (round.lost > 0 && self.lost_part > TOLERATED_LOSS);
+        if is_lossy && self.window > floor_bytes(base + round.loss_wait) { LOSS_CUT } else { 1.0 }
+    }
+
+    /// The least that delay alone may leave of the window: the best bandwidth-delay product seen, or a harmless
+    /// window. A busy machine, or another protocol's queue, adds delay that no cut removes.
+    fn delay_floor(&self) -> usize {
+        let harmless = self.own_part(self.link_bytes_in(MIN_TARGET_DELAY).min(MAX_HARMLESS_BYTES));
+        self.delivery.best_product_bytes().max(harmless).max(self.min_bytes())
+    }
+
+    /// A higher floor for delay, while a message is short of time. A call that fails costs more than a queue. So
+    /// unless marks or loss confirm the queue, delay does not then keep the window under the headroom.
     fn owed_to_deadlines(&self) -> usize {
         let applies = self.short_of_time && self.marked_part.max(self.lost_part) < NEGLIGIBLE_PART;
-        let rate = self.stated_rate.or(self.best.0).filter(|_| applies);
-        (rate.map_or(0, |rate| rate.bytes_in(MAX_TARGET_DELAY)).min(HEADROOM_BYTES) as f64 * self.share)
-            as usize
+        if applies { self.own_part(self.link_bytes_in(MAX_TARGET_DELAY).min(HEADROOM_BYTES)) } else { 0 }
     }
 
     fn growth(&self, queue_is_short: bool) -> usize {
-        // Lanes that are cut alike settle at windows in proportion to their steps.
-        let step = (2.0 * self.share * self.packet_bytes as f64) as usize;
+        // Lanes that are cut alike settle at windows in proportion to their steps, so the step goes by the share.
+        let step = self.own_part(2 * self.packet_bytes);
         if self.window < self.doubling_until {
             self.window.min(self.doubling_until - self.window).max(step)
         } else if queue_is_short && self.calm_rounds > CALM_ROUNDS {
@@ -284,18 +294,34 @@ impl Budget {
         }
     }
 
+    /// One bandwidth-delay product and the headroom (rule B1).
     fn ceiling(&self, base: Duration, delay: Duration) -> usize {
         let product = self.rate().map_or(0, |rate| rate.bytes_in(base));
-        // A measured rate is only what the budget allowed. While no queue shows, there may be more to be had.
-        let untried = self.stated_rate.is_none() && delay < base / 16;
-        let more = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
+        // A measured rate is only what the budget allowed. So with no stated rate, and while no queue shows, the
+        // window may try for more: much more before the first cut, and a little after it.
+        let may_probe = self.stated_rate.is_none() && delay < base / 16;
+        let probe = if self.doubling_until == usize::MAX { 2 * product } else { product / 4 };
         let for_jitter = if base >= UNSTEADY_PATH { HEADROOM_BYTES } else { self.slack.bytes() };
-        let headroom = ((HEADROOM_BYTES + for_jitter) as f64 * self.share) as usize;
-        (product + headroom + if untried { more } else { 0 }).min(self.socket_bytes)
+        let headroom = self.own_part(HEADROOM_BYTES + for_jitter);
+        (product + headroom + if may_probe { probe } else { 0 }).min(self.socket_bytes)
+    }
+
+    /// What the link carries in `span`, at its stated rate or failing that the best that it has shown.
+    fn link_bytes_in(&self, span: Duration) -> usize {
+        self.stated_rate.or(self.delivery.best()).map_or(0, |rate| rate.bytes_in(span))
+    }
+
+    /// This lane's part of an amount that is meant for the whole endpoint.
+    fn own_part(&self, bytes: usize) -> usize {
+        (bytes as f64 * self.share) as usize
+    }
+
+    fn min_bytes(&self) -> usize {
+        MIN_PACKETS * self.packet_bytes
     }
 }
 
-/// The window that marks and loss leave alone, if credit comes back in `cycle`.
+/// The window below which marks and loss do not cut, if credit comes back in `cycle`.
 pub(super) fn floor_bytes(cycle: Duration) -> usize {
     Rate::from_gbps(FLOOR_GBPS).bytes_in(cycle)
 }

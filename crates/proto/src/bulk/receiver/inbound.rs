@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::books::Booked;
 use super::knocks::Knocks;
 use super::ledger::Ledger;
 use super::storage::Storage;
@@ -14,9 +15,10 @@ use crate::wire::bulk::Grant;
 pub(super) const NUDGE_AFTER: Duration = Duration::from_millis(56);
 /// Scheduled data rides the top scheduled level, one lower for each of these that its message is longer than.
 /// The level goes by length, not by rank, so that it never changes under packets that are already queued. Nor do
-/// loss or urgency raise it: a receiver that rose above a queue would no longer feel it, and would starve it.
+/// loss or urgency raise it: a receiver that rose above a shared queue would stop feeling its delay, and would
+/// starve the neighbours whose packets wait in it.
 const CUTOFFS_BYTES: [usize; 3] = [200_000, 1_000_000, 5_000_000];
-/// From this length on, it hardly matters which of several like messages is first.
+/// A message of this length or more is a shard. It hardly matters which of several similar shards is first.
 pub(super) const SHARD_BYTES: usize = 2_000_000;
 
 pub(super) struct Inbound {
@@ -24,35 +26,28 @@ pub(super) struct Inbound {
     pub ledger: Ledger,
     pub storage: Storage,
     pub urgency: Urgency,
-    /// It came while others were pressed, and is short enough to pass them.
+    /// It came while others were short of time, and [`Leeway`](super::leeway::Leeway) let it pass them.
     pub let_past: bool,
-    /// Waits that have passed with no answer at a scheduled level. While there are any, it gets only nudges.
+    /// How often its grants have been given up for silence since data last came at a scheduled level. While it has
+    /// any strikes, it gets only nudges.
     pub strikes: u32,
     pub knocks: Knocks,
     /// Its sender has answered at the top level, and its next nudge is to try a scheduled one.
     pub tries_scheduled: bool,
     /// Its sender has better things to send, and will say when that changes. Meanwhile it gets only nudges.
     pub parked: bool,
-    /// The sender has said so for every grant below this, so news that it was busy then is stale.
+    /// The sender has said that it is ready since it had the grants below this. A `BUSY` for one of them is stale.
     pub ready_below: GrantNumber,
+    /// It gets no credit until some memory has been freed.
     pub short_of_memory: bool,
     /// When it last got a new byte.
     pub progress_at: Time,
     /// When to nudge it, if it has no open grant by then. `NEVER` while it is queued for one.
     pub nudge_at: Time,
+    /// When its timer is set for.
     pub due: Time,
-    /// What the receiver's totals and lists include of it. [`Receiver::settle`](super::Receiver::settle) keeps this up.
+    /// What the receiver's totals and lists include of it.
     pub booked: Booked,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Booked {
-    pub credit_bytes: usize,
-    pub held_bytes: usize,
-    /// How many full buffers that includes.
-    pub buffers: usize,
-    pub remaining_bytes: usize,
-    pub rank: Option<Rank>,
 }
 
 impl Inbound {
@@ -87,8 +82,9 @@ impl Inbound {
         }
     }
 
-    /// What it counts for against another lane's first message. A shard gains nothing there by nearing its end, or
-    /// lanes with like shards would take the link in turns, and one thread would have to fill it.
+    /// The size by which it is compared with another lane's first message (rule B4). A shard counts at its full
+    /// length however little is left. Otherwise lanes with similar shards would take the link in turns, and one
+    /// thread at a time would have to fill it.
     pub fn bytes_among_lanes(&self) -> usize {
         let length = self.identity.layout.length;
         if length >= SHARD_BYTES && self.urgency == Urgency::Relaxed { length } else { self.rank().bytes() }
@@ -105,7 +101,7 @@ impl Inbound {
         Booked {
             credit_bytes: self.ledger.credit() * self.identity.layout.chunk_bytes,
             held_bytes: self.storage.held_bytes(),
-            buffers: matches!(self.storage, Storage::Reserved(..)).into(),
+            buffers: self.storage.is_reserved().into(),
             remaining_bytes: self.remaining_bytes(),
             rank: wants_credit.then(|| self.rank()),
         }
@@ -117,7 +113,7 @@ impl Inbound {
             .lowered(CUTOFFS_BYTES.iter().filter(|&&cutoff| self.identity.layout.length > cutoff).count())
     }
 
-    /// Asks for up to `count` more chunks. Returns how many bytes that is.
+    /// Sends a grant for up to `ask.count` more chunks. Returns how many bytes it asks for.
     pub fn grant(&mut self, now: Time, ask: Ask, shared: &mut Shared) -> usize {
         let Ask { count, priority, nudge, patience } = ask;
         let open = self.ledger.grant(now, count, priority, nudge);

@@ -5,13 +5,13 @@
 
 use crate::units::GrantNumber;
 
-/// One for a scheduled level, and one for the top.
+/// How many nudges may go unanswered before knocks take over: one at a scheduled level, and one at the top.
 const NUDGES_IN_VAIN: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Knocks {
     unanswered_nudges: u8,
-    /// The first knock since the last of those.
+    /// The first knock since the last of those nudges.
     first: Option<GrantNumber>,
 }
 

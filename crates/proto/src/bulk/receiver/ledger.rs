@@ -14,6 +14,8 @@ use crate::units::{Chunk, Chunks, GrantNumber, Priority, Time};
 /// How many grants are remembered after they were given up unanswered, and for how long at least.
 const MAX_GIVEN_UP: usize = 32;
 const GIVEN_UP_FOR: Duration = MAX_RTT;
+/// Grants are answered in order, so those that were overtaken stand near the front. Only this many are looked at.
+const FRONT_GRANTS: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OpenGrant {
@@ -34,9 +36,20 @@ pub(super) struct OpenGrant {
 pub(super) enum Arrival {
     /// It is the first answer to a grant made at this time.
     First(Time),
+    /// Its grant had been answered before.
     Further,
     /// Its grant had been given up. If this is the first sign of that grant, when it was made.
     Late(Option<Time>),
+}
+
+impl Arrival {
+    /// When its grant was made, if it is the first answer to that grant and so times a round trip.
+    pub fn answers_grant_of(self) -> Option<Time> {
+        match self {
+            Self::First(issued) | Self::Late(Some(issued)) => Some(issued),
+            Self::Further | Self::Late(None) => None,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -48,8 +61,8 @@ pub(super) struct Ledger {
     open: VecDeque<OpenGrant>,
     lost: Ranges,
     next_number: GrantNumber,
-    /// Grants given up unanswered, so that a late answer can still teach us to wait longer. One would
-    /// not do: its answer may be lost, or a copy, and then every later grant is given up just as early.
+    /// Grants that were given up unanswered, so that a late answer can still teach us to wait longer. Keeping only
+    /// one would not do: if its answer were lost, every later grant would be given up just as early.
     given_up: Vec<OpenGrant>,
     missing: usize,
     in_open_grants: usize,
@@ -117,6 +130,7 @@ impl Ledger {
         grant
     }
 
+    /// Takes out the first of the lost chunks: up to `count`, and only as far as one grant can span.
     fn take_lost(&mut self, count: u32) -> Option<Chunks> {
         let first = self.lost.first()?.start;
         let mut chunks = Chunks { first: Chunk(first as u32), bits: 0 };
@@ -167,31 +181,35 @@ impl Ledger {
         arrival
     }
 
-    /// A sender serves grants in order, and a queue keeps order. But a lower queue may just be waiting (rule G6).
+    /// The grant at `at` has been answered. A sender serves grants in order and a queue keeps order, so the earlier
+    /// ones should have come. Those at a lower priority are excused, since they may just be waiting (rule G6).
     fn overtake(&mut self, now: Time, at: usize, priority: Priority) {
         for earlier in self.open.range_mut(..at).filter(|earlier| earlier.priority >= priority) {
             earlier.overtaken_at = earlier.overtaken_at.min(now);
         }
     }
 
+    /// Takes a chunk that was sent for grant `number`, which no longer asks for it.
     fn late(&mut self, number: GrantNumber) -> Arrival {
         let grant = self.given_up.iter().find(|grant| grant.number == number).copied();
         if let Some(grant) = grant {
-            // Those that were given up together would all teach the same. But a nudge passes the others' queue.
+            // The others of its kind would only teach the same again. Nudges and ordinary grants are two kinds,
+            // since a nudge passes the queue that the others wait in.
             self.given_up.retain(|other| other.nudge != grant.nudge);
         }
         Arrival::Late(grant.map(|grant| grant.issued))
     }
 
+    /// Where in `open` the grant is that asks for `chunk`. That is usually the one that the packet names.
     fn holder(&self, number: GrantNumber, chunk: Chunk) -> Option<usize> {
         let named = self.open.binary_search_by_key(&number, |grant| grant.number).ok();
         let holds = |at: &usize| self.open[*at].chunks.contains(chunk);
         named.filter(holds).or_else(|| (0..self.open.len()).find(holds))
     }
 
-    /// When the first open grant was overtaken. Those that were stand near the front.
+    /// The earliest time at which an open grant was overtaken, or `NEVER`.
     pub fn overtaken_at(&self) -> Time {
-        self.open.iter().take(16).map(|grant| grant.overtaken_at).min().unwrap_or(Time::NEVER)
+        self.open.iter().take(FRONT_GRANTS).map(|grant| grant.overtaken_at).min().unwrap_or(Time::NEVER)
     }
 
     /// Gives up what was overtaken at least `wait` ago. Returns how many chunks that is.

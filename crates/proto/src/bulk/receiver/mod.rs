@@ -1,18 +1,29 @@
-//! The receiving half of the bulk lane: the messages, and the books that are kept over them.
+//! The receiving half of the bulk lane: the messages that are on their way to us, and their senders.
 //!
-//! Whatever changes a message ends by calling [`Receiver::settle`], which alone touches the totals, the lists and
-//! the timer. `grants` hands out credit, `recovery` takes it back, `nudges` keeps those without any moving, and
-//! `admission` plans by deadline.
+//! This file owns the state, and adds and removes messages. The work on it is divided among others:
+//!
+//! - [`grants`] hands out credit, and [`buffers`] finds a message its memory when its turn comes.
+//! - [`arrivals`] takes what senders send.
+//! - [`recovery`] takes back credit that has gone unanswered, and [`nudges`] keeps messages without any moving.
+//! - [`admission`] plans by deadline, and refuses what cannot fit.
+//!
+//! Whatever changes a message ends by calling [`Receiver::settle`] in [`books`], which brings the totals, the lists
+//! and the timer up to date.
 
 mod admission;
+mod arrivals;
+mod books;
 mod budget;
+mod buffers;
 mod delays;
+mod delivery;
 mod grants;
 mod inbound;
 mod knocks;
 mod ledger;
 mod leeway;
 mod nudges;
+mod overload;
 mod path;
 mod recovery;
 mod slack;
@@ -26,29 +37,21 @@ use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
 use self::admission::Admission;
+use self::books::Booked;
 use self::budget::Budget;
 use self::delays::Delays;
-use self::inbound::{Booked, Inbound, NUDGE_AFTER};
-use self::ledger::Arrival;
+use self::inbound::{Inbound, NUDGE_AFTER};
 use self::path::Path;
 use self::storage::Storage;
 use super::load::Demand;
-use super::memory::fetch_ahead;
 use super::pacer::Pacer;
-use super::plan::{Rank, relist};
+use super::plan::Rank;
 use super::{Buffer, Identity, Shared};
 use crate::Stall;
 use crate::config::Config;
 use crate::handoff::{PeersMessage, Report};
-use crate::rtt::MAX_RTT;
 use crate::timers::Timers;
-use crate::units::{GrantNumber, Priority, Tag, Time};
-use crate::wire::bulk::{Header, Packet};
-use crate::wire::{Dropped, kind};
-
-/// After so many waits in vain, a chunk of an old grant shows only that the rest are queued behind it. Granting them
-/// again would double that queue, so the sender still has to answer a nudge first.
-const STALE_STRIKES: u32 = 6;
+use crate::units::{Priority, Tag, Time};
 
 slotmap::new_key_type! {
     struct InboundKey;
@@ -65,8 +68,10 @@ pub(super) struct Receiver {
     unsettled: Option<InboundKey>,
     /// The senders that have messages due a nudge, longest due first.
     nudge_turns: BTreeSet<(Time, SocketAddr)>,
-    /// The best message that has been a candidate, for as long as it is moving.
+    /// The message that is being served first. Unlike the best candidate, it keeps its place while its sender has
+    /// no room for more credit.
     leader: Option<InboundKey>,
+    /// The messages that are waiting for a buffer.
     short_of_memory: Vec<InboundKey>,
     /// Sums over all messages.
     total: Booked,
@@ -74,16 +79,16 @@ pub(super) struct Receiver {
     credit_by_level: [usize; Priority::COUNT],
     /// How many messages want credit, whether or not their senders have room.
     wanting: usize,
-    /// When credit was last taken back. A sender not heard from since may be silent for the same reason.
+    /// When credit was last taken back. A sender that has not been heard from since may be silent for the same reason.
     doubt_at: Time,
     /// When a nudge last tried the scheduled levels while they seemed shut.
     tried_scheduled_at: Time,
-    /// A message whose sender is back has had to leave that try to another.
+    /// Some message would have tried them too, but had to wait for the result of that try.
     some_await_a_try: bool,
     /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
     /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
     lower_levels_clogged: bool,
-    /// As of the latest plan.
+    /// What the latest plan gave as its [pressure](super::plan::Plan::pressure).
     pressure: usize,
     budget: Budget,
     delays: Delays,
@@ -125,6 +130,7 @@ impl Receiver {
         }
     }
 
+    /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
     pub fn start(
         &mut self,
         now: Time,
@@ -136,6 +142,7 @@ impl Receiver {
         if into.is_none() && identity.layout.length > shared.config.memory_bytes {
             return shared.report(&identity, Report::TooLarge);
         }
+        // The port has drained if no lane of this endpoint has anything on its way.
         self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = ((identity.peer, identity.id), identity.tag);
         let lead = self.nudge_lead(shared.config.mtu);
@@ -150,8 +157,7 @@ impl Receiver {
         ));
         self.by_tag.insert(tag, key);
         self.by_id.insert(id, key);
-        self.messages[key].let_past = self.admission.leeway.take(self.messages[key].identity.layout.length);
-        self.admission.begin(now);
+        self.admit(now, key);
         self.settle(key);
     }
 
@@ -161,172 +167,11 @@ impl Receiver {
         }
     }
 
-    pub fn handle_data(
-        &mut self,
-        now: Time,
-        packet: &Packet<'_>,
-        (marked, waited): (bool, Duration),
-        shared: &mut Shared,
-    ) -> Result<(), Dropped> {
-        let header = packet.header;
-        let key = self.find(header.tag())?;
-        let message = &mut self.messages[key];
-        if !message.ledger.wants(header.grant(), header.chunk()) {
-            return Err(Dropped::Replayed);
-        }
-        // A forgery scribbles only on a chunk that is still missing, and so will be written again.
-        let place = message.storage.window(message.identity.layout.bytes(header.chunk()));
-        fetch_ahead(place);
-        packet.open(&message.identity.data, place)?;
-
-        let arrival = message.ledger.arrive(now, header.grant(), header.chunk());
-        if now != message.progress_at {
-            shared.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
-            message.progress_at = now;
-        }
-        shared.counters.bulk_bytes_received += packet.body.len() as u64;
-        shared.counters.chunks_marked += u64::from(marked);
-        shared.counters.chunks_late += u64::from(matches!(arrival, Arrival::Late(_)));
-        self.budget.on_data(packet.body.len(), marked);
-        self.learn(now, key, header, arrival, marked, waited);
-
-        if self.messages[key].ledger.missing() == 0
-            && let Some(Inbound { identity, ledger, storage, .. }) = self.remove(now, key, shared)
-        {
-            shared.send_bare(&identity, kind::DONE, ledger.next_number());
-            shared.report(&identity, Report::Received(storage.finish(identity.layout.length)));
-        }
-        Ok(())
-    }
-
-    /// Takes from a chunk what it shows about its sender and its path.
-    fn learn(
-        &mut self,
-        now: Time,
-        key: InboundKey,
-        header: &Header,
-        arrival: Arrival,
-        marked: bool,
-        waited: Duration,
-    ) {
-        let message = &mut self.messages[key];
-        let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
-        path.on_data(marked);
-        message.knocks.on_data();
-        self.delays.on_data(now, header.priority());
-        if arrival == Arrival::Late(None) && message.strikes == 0 && !message.parked {
-            self.delays.on_reordering();
-        }
-        if let Arrival::First(issued) | Arrival::Late(Some(issued)) = arrival {
-            let rtt = (now - issued)
-                .saturating_sub(header.held() + waited)
-                .clamp(Duration::from_micros(1), MAX_RTT);
-            let base = match path.base_rtt {
-                Some(_) if self.budget.has_cut_in_vain() => rtt,
-                Some(base) => base.min(rtt),
-                None => self.delays.first_base(rtt, message.identity.round_trip),
-            };
-            path.base_rtt = Some(base);
-            path.on_answer(now, issued);
-            // A nudge passes the queues that other grants wait in, so it tells only of the path.
-            if !header.is_nudge() {
-                self.delays.on_answer(now - issued, rtt, base);
-                self.budget.on_answer(now, issued, base, rtt - base);
-            }
-        }
-        match header.sender_is_busy() {
-            true => message.park(header.grant()),
-            false if header.is_nudge() => message.unpark(header.grant()),
-            false => {}
-        }
-        message.nudge_at = path.next_nudge(now + NUDGE_AFTER);
-        let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
-        if header.priority() < Priority::TOP && !is_stale {
-            (path.heard_at, message.strikes) = (now, 0);
-            if self.some_await_a_try {
-                self.follow_a_try(now);
-            }
-        } else if message.strikes > 0 {
-            self.try_scheduled_soon(now, key);
-        }
-        if header.is_nudge() {
-            self.on_nudge_answered(now, self.messages[key].identity.peer);
-        }
-    }
-
-    /// Takes `BUSY` or `READY` (rule G8).
-    pub fn handle_signal(
-        &mut self,
-        now: Time,
-        packet: &Packet<'_>,
-        shared: &mut Shared,
-    ) -> Result<(), Dropped> {
-        let key = self.find(packet.header.tag())?;
-        let message = &mut self.messages[key];
-        packet.open(&message.identity.data, &mut [])?;
-        let number = packet.header.grant();
-        if packet.header.kind == kind::READY {
-            message.unpark(number);
-            let Some(path) = self.paths.get_mut(&message.identity.peer) else { return Ok(()) };
-            path.heard_at = now;
-            if message.knocks.on_ready(number) {
-                message.ledger.void_from(GrantNumber(0));
-                message.nudge_at = message.nudge_at.min(now);
-                self.on_nudge_answered(now, self.messages[key].identity.peer);
-            }
-        } else if number >= message.ready_below && message.ledger.void_from(number) > 0 {
-            message.park(number);
-            shared.counters.credit_returned += 1;
-        }
-        Ok(())
-    }
-
-    /// Finds the message that a packet is for, and leaves it to be settled later.
-    fn find(&mut self, tag: Tag) -> Result<InboundKey, Dropped> {
-        let key = *self.by_tag.get(&tag).ok_or(Dropped::Stray)?;
-        if let Some(other) = self.unsettled.replace(key).filter(|&other| other != key) {
-            self.settle(other);
-        }
-        Ok(key)
-    }
-
-    fn settle_all(&mut self) {
-        if let Some(key) = self.unsettled.take() {
-            self.settle(key);
-        }
-    }
-
-    /// Brings the totals, the lists and the timer up to date with a message.
-    fn settle(&mut self, key: InboundKey) {
-        let Some(booking) = self.messages.get(key).map(Inbound::booking) else { return };
-        self.book(key, booking);
-        let at = self.next_check(&self.messages[key]);
-        self.timers.advance(key, &mut self.messages[key].due, at);
-    }
-
-    fn book(&mut self, key: InboundKey, new: Booked) {
-        let message = &mut self.messages[key];
-        let old = std::mem::replace(&mut message.booked, new);
-        let Some(path) = self.paths.get_mut(&message.identity.peer) else { return };
-        let at_level = &mut self.credit_by_level[message.priority().level()];
-        for credit_bytes in [&mut self.total.credit_bytes, &mut path.credit_bytes, at_level] {
-            *credit_bytes = *credit_bytes + new.credit_bytes - old.credit_bytes;
-        }
-        for held_bytes in [&mut self.total.held_bytes, &mut path.held_bytes] {
-            *held_bytes = *held_bytes + new.held_bytes - old.held_bytes;
-        }
-        for buffers in [&mut self.total.buffers, &mut path.buffers] {
-            *buffers = *buffers + new.buffers - old.buffers;
-        }
-        self.total.remaining_bytes = self.total.remaining_bytes + new.remaining_bytes - old.remaining_bytes;
-        self.wanting = self.wanting + usize::from(new.rank.is_some()) - usize::from(old.rank.is_some());
-        relist(&mut path.wanting, old.rank.map(|rank| (rank, key)), new.rank.map(|rank| (rank, key)));
-        let best = path.wanting.first().copied();
-        relist(&mut self.candidates, std::mem::replace(&mut path.listed, best), best);
-    }
-
     fn remove(&mut self, now: Time, key: InboundKey, shared: &mut Shared) -> Option<Inbound> {
-        self.messages.contains_key(key).then(|| self.book(key, Booked::default()))?;
+        if !self.messages.contains_key(key) {
+            return None;
+        }
+        self.book(key, Booked::default());
         let message = self.messages.remove(key)?;
         let Identity { id, tag, peer, .. } = message.identity;
         self.by_tag.remove(&tag);
@@ -359,6 +204,7 @@ impl Receiver {
             .led_by(self.leader().map(Inbound::bytes_among_lanes))
     }
 
+    /// The leader, unless it is gone or its sender is silent or busy.
     fn leader(&self) -> Option<&Inbound> {
         self.messages.get(self.leader?).filter(|message| message.is_answering())
     }

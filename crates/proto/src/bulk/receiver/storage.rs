@@ -11,8 +11,9 @@ use bytes::Bytes;
 use crate::bulk::{Buffer, Memory};
 
 pub(super) enum Storage {
+    /// The head, and the few chunks that have come before the message's turn.
     Staged(Vec<u8>),
-    /// From the lane's memory, and counted against it.
+    /// A buffer from the lane's memory, and the length that is counted against that.
     Reserved(Box<dyn Buffer>, usize),
     /// The caller's own.
     Lent(Box<dyn Buffer>),
@@ -25,6 +26,10 @@ impl Storage {
 
     pub fn is_staged(&self) -> bool {
         matches!(self, Self::Staged(_))
+    }
+
+    pub fn is_reserved(&self) -> bool {
+        matches!(self, Self::Reserved(..))
     }
 
     /// How much of the lane's memory it takes.

@@ -13,7 +13,7 @@ use crate::units::{Chunk, GrantNumber, Time};
 use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
 use crate::wire::{Dropped, Transmit};
 
-/// Enough for 400 Gbit/s at a round trip of 5 ms.
+/// The most grants that one message holds. Enough for 400 Gbit/s at a round trip of 5 ms.
 const MAX_GRANTS: usize = 8_192;
 
 /// Answers to nudges do not wait for the pacer, so a send holds only so much of them.
@@ -39,13 +39,14 @@ pub(super) struct Outbound {
     pub granted_at: Option<Time>,
     /// What the sender's lists and total include of it.
     pub booked: Booked,
-    /// Serving a grant twice would use its nonces twice (rule K4).
+    /// The grants that have been accepted. Serving one twice would use its nonces twice (rule K4).
     seen: ReplayWindow,
     void_below: GrantNumber,
     /// One past the highest chunk sent.
     sent_to: Chunk,
 }
 
+/// What one message adds to the sender's two lists, and to its total.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Booked {
     pub ready: Option<Rank>,
@@ -107,7 +108,7 @@ impl Outbound {
         number < self.void_below
     }
 
-    /// Whether a nudge is a knock that needs no data (rule G5).
+    /// Whether a nudge is a knock for a chunk that has been sent before, so that `READY` answers it (rule G5).
     pub fn has_answered(&self, nudge: &Grant) -> bool {
         nudge.knock && nudge.chunks.end() <= self.sent_to
     }

@@ -1,0 +1,43 @@
+//! What never changes about a long message, at either end.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::crypto::{Cipher, Purpose};
+use crate::handoff::{LongMessage, MessageId};
+use crate::units::{Tag, Time};
+use crate::wire::bulk::Layout;
+
+pub(super) struct Identity {
+    pub id: MessageId,
+    /// Names the message in its packets.
+    pub tag: Tag,
+    /// The other end's express address.
+    pub peer: SocketAddr,
+    pub layout: Layout,
+    pub deadline: Time,
+    /// When the lane learned of it.
+    pub began: Time,
+    /// The least that its session had seen by then.
+    pub round_trip: Duration,
+    /// Seals what the sender sends.
+    pub data: Cipher,
+    /// Seals what the receiver sends.
+    pub grants: Cipher,
+}
+
+impl Identity {
+    pub fn new(now: Time, message: &LongMessage) -> Self {
+        Self {
+            id: message.id,
+            tag: message.secret.tag(message.id),
+            peer: message.peer,
+            layout: Layout::of(message),
+            deadline: message.deadline,
+            began: now,
+            round_trip: message.round_trip,
+            data: message.secret.cipher(Purpose::Data(message.id)),
+            grants: message.secret.cipher(Purpose::Grants(message.id)),
+        }
+    }
+}
