@@ -73,7 +73,8 @@ impl Slot {
     /// A buffer that is filled just after its call has failed is dropped here.
     pub fn put_buffer(&self, buffer: Box<dyn Any + Send>) {
         let mut contents = self.contents();
-        if !self.has_ended() {
+        // The result is stored a moment before `ended` is set, and may be taken out at any time after.
+        if contents.result.is_none() && !self.has_ended() {
             contents.buffer = Some(buffer);
         }
     }
@@ -191,3 +192,7 @@ impl Drop for Ending {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "slot_tests.rs"]
+mod tests;
