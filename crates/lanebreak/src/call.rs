@@ -53,7 +53,12 @@ impl<T> Call<T> {
     }
 
     /// Blocks this thread until the call ends. Never do so in an inline handler: the call needs that thread.
+    ///
+    /// # Panics
+    ///
+    /// If the result has been taken already.
     pub fn wait(mut self) -> Result<T, CallError> {
+        assert!(!self.taken, "a call gives its result only once");
         wait::block_on(self.lanes.settings.express_polling, |context| self.poll_result(context))
     }
 

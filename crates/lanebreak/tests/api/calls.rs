@@ -78,6 +78,18 @@ async fn a_step_gives_every_result_in_order_even_if_some_fail() {
 }
 
 #[test]
+fn waiting_for_a_result_that_was_taken_panics_rather_than_hangs() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let mut call = client.call(server.address(), "echo", "");
+    while call.try_result().is_none() {
+        std::thread::yield_now();
+    }
+    let waiter = std::thread::spawn(move || call.wait());
+    eventually("the wait ends", || waiter.is_finished());
+    assert!(waiter.join().is_err());
+}
+
+#[test]
 fn a_peer_can_be_called_by_name() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
     let name = format!("localhost:{}", server.address().port());
