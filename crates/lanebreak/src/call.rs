@@ -21,11 +21,12 @@ use crate::{spans, wait};
 pub struct Call<T = Bytes> {
     slot: Taken,
     lanes: Arc<Lanes>,
-    /// Told of a failure, so that it is looked up again.
+    /// The peer's name, if it was called by one. It is told of a failure, so that it is looked up again.
     name: Option<Arc<Name>>,
+    /// Makes the result from the response, or from the caller's own buffer in the slot.
     output: fn(Bytes, &Slot) -> T,
     cancel_on_drop: bool,
-    taken: bool,
+    result_taken: bool,
     span: Span,
 }
 
@@ -42,7 +43,7 @@ impl<T> Call<T> {
             name,
             output,
             cancel_on_drop: true,
-            taken: false,
+            result_taken: false,
             span: Span::none(),
         }
     }
@@ -58,14 +59,14 @@ impl<T> Call<T> {
     ///
     /// If the result has been taken already.
     pub fn wait(mut self) -> Result<T, CallError> {
-        assert!(!self.taken, "a call gives its result only once");
+        assert!(!self.result_taken, "a call gives its result only once");
         wait::block_on(self.lanes.settings.express_polling, |context| self.poll_result(context))
     }
 
     /// The result, once, if the call has ended. Until then this costs one atomic load.
     pub fn try_result(&mut self) -> Option<Result<T, CallError>> {
         let result = self.slot.take_result()?;
-        self.taken = true;
+        self.result_taken = true;
         spans::end_call(&mut self.span, &result);
         if let (Err(error), Some(name)) = (&result, &self.name) {
             name.report(error);
@@ -92,7 +93,7 @@ impl<T> Call<T> {
         self
     }
 
-    /// With no context, it only looks.
+    /// Like [`Future::poll`], but with no context it asks for no wake-up.
     pub(crate) fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, CallError>> {
         if let Some(context) = context {
             ready!(self.poll_ended(context));
@@ -123,7 +124,7 @@ impl<T> Future for Call<T> {
 
 impl<T> Drop for Call<T> {
     fn drop(&mut self) {
-        if !self.taken {
+        if !self.result_taken {
             if self.cancel_on_drop {
                 self.cancel();
             }

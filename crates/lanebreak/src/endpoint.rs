@@ -10,13 +10,13 @@ use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall};
 use tracing::Span;
 
 use crate::builder::Settings;
-use crate::lane::{self, Command, Lanes, Threads};
-use crate::loans::{Bundle, lend};
+use crate::lane::{self, Command, Lanes, StepMail, Threads};
+use crate::loans::lend;
 use crate::memory::Lent;
-use crate::names::{Names, Peer, ToPeer};
+use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
-use crate::{BindError, Builder, Call, CallError, Handler, Metrics, Stats, Step, spans};
+use crate::{BindError, Builder, Call, CallError, Handler, Metrics, Peer, Stats, Step, ToPeer, spans};
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
 ///
@@ -120,12 +120,7 @@ impl Endpoint {
     ) -> Step {
         let lanes = &self.inner.lanes;
         let calls = calls.into_iter();
-        // One delivery for each express thread: a mailbox that is being polled costs several cache misses an item.
-        let mut mail: Vec<_> = lanes
-            .express
-            .iter()
-            .map(|_| Vec::with_capacity(calls.size_hint().0 / lanes.express.len()))
-            .collect();
+        let mut mail = StepMail::new(lanes, calls.size_hint().0);
         let start = |(peer, method, request): (P, M, B)| {
             let (peer, call, slot) =
                 (peer.to_peer(), self.new_call(method.into(), request.into()), Slot::take());
@@ -133,21 +128,11 @@ impl Endpoint {
                 return self.submit(peer, slot, Some(call), |response, _| response);
             };
             let span = spans::call(peer, &call);
-            if let Some((shard, command)) = lanes.prepare(address, Some(call), Ending::new(slot.clone())) {
-                mail[shard].push(command);
-            }
+            mail.add(address, call, Ending::new(slot.clone()));
             Call::new(slot, lanes.clone(), None, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
-        let fan_out = mail.iter().map(Vec::len).sum::<usize>().try_into().unwrap_or(u16::MAX);
-        for command in mail.iter_mut().flatten() {
-            if let Command::Call(call, _) = command {
-                call.fan_out = fan_out;
-            }
-        }
-        for (shard, commands) in mail.into_iter().enumerate().filter(|(_, commands)| !commands.is_empty()) {
-            lanes.command(shard, Command::Step(Bundle::new(commands)));
-        }
+        mail.post();
         step
     }
 
@@ -227,7 +212,7 @@ impl Endpoint {
         }
     }
 
-    /// Hands a call to its lane, or with `None` only the wish for a session.
+    /// Starts a call, or with `None` only opens the session. `output` makes the result from the response.
     fn submit<T>(
         &self,
         peer: Peer<'_>,
@@ -236,7 +221,14 @@ impl Endpoint {
         output: fn(Bytes, &Slot) -> T,
     ) -> Call<T> {
         let span = call.as_ref().map_or_else(Span::none, |call| spans::call(peer, call));
-        let name = self.inner.names.route(peer, call, slot.clone());
+        let ending = Ending::new(slot.clone());
+        let name = match peer {
+            Peer::Address(address) => {
+                self.inner.lanes.submit(address, call, ending);
+                None
+            }
+            Peer::Name(name) => Some(self.inner.names.submit(name, call, ending)),
+        };
         Call::new(slot, self.inner.lanes.clone(), name, output).within(span)
     }
 }

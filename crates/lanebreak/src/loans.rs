@@ -1,8 +1,8 @@
-//! What an application's thread has allocated, that thread frees, and never the express lane.
+//! Memory that an application's thread has allocated is freed by that thread, and never by the express lane.
 //!
-//! To free memory is to take the lock of the heap that it came from. A thread that makes room for a large message can
-//! hold its heap's lock for milliseconds, and every short call of the host would wait behind the lane. So the thread
-//! keeps a reference to what it hands over, until it finds that to be the last.
+//! Freeing memory takes the lock of the heap that it came from. A thread that is making room for a large message can
+//! hold its heap's lock for milliseconds. If the lane waited for that lock, so would every short call of the host. So
+//! the thread keeps a reference to whatever it hands over, and drops that once it is the only reference left.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -13,9 +13,9 @@ use bytes::Bytes;
 use crate::lane::Command;
 use crate::recycler::Recycler;
 
-/// Longer messages are not the express lane's to free.
+/// A longer message needs no loan, because it is the bulk lane that lets go of it.
 const SHORT_BYTES: usize = 8_192;
-/// More than one, so that what a burst left behind goes away again.
+/// How many old loans are checked for each new one. It is more than one, so that the list shrinks after a burst.
 const CHECKS_A_MESSAGE: usize = 2;
 
 thread_local! {
@@ -39,18 +39,13 @@ pub(crate) fn lend(message: Bytes) -> Bytes {
     message
 }
 
-/// Commands in memory that is lent. Those that are left in it are dropped with it.
+/// A list of commands whose memory is freed by the thread that made it. Commands that the lane has not taken out are
+/// dropped with the bundle, which ends their calls.
 pub(crate) struct Bundle(Arc<Mutex<Vec<Command>>>);
 
 impl Bundle {
     pub fn new(commands: Vec<Command>) -> Self {
-        let lend = |bundles: &RefCell<Recycler<Mutex<_>>>| {
-            let mut bundles = bundles.borrow_mut();
-            let cell = bundles.take();
-            bundles.give_back(cell.clone());
-            cell
-        };
-        let bundle = Self(BUNDLES.try_with(lend).unwrap_or_default());
+        let bundle = Self(BUNDLES.try_with(|bundles| bundles.borrow_mut().lend()).unwrap_or_default());
         *bundle.commands() = commands;
         bundle
     }

@@ -7,9 +7,10 @@ const MAX_KEPT: usize = 4_096;
 /// How many of the oldest cells to try before allocating.
 const TRIES: usize = 4;
 
-/// Only for types that hold nothing of note once their users have done.
+/// A cell may be kept for long before it is reset, so its users must leave nothing large or scarce in it.
 pub(crate) struct Recycler<T> {
-    /// Reset as they were given back. The memory is then in this core's cache, and taking one waits for no other.
+    /// Cells that nobody else holds. Each was reset when it was given back, which brought its memory into this
+    /// core's cache, so taking one does not wait for another core.
     clean: Vec<Arc<T>>,
     /// Oldest first. Others may still hold them.
     shared: VecDeque<Arc<T>>,
@@ -20,7 +21,7 @@ impl<T: Default> Recycler<T> {
         Self { clean: Vec::new(), shared: VecDeque::new() }
     }
 
-    /// A cell in its default state.
+    /// A cell in its default state, to be given back later.
     pub fn take(&mut self) -> Arc<T> {
         for _ in 0..TRIES {
             match self.clean.pop() {
@@ -29,6 +30,13 @@ impl<T: Default> Recycler<T> {
             };
         }
         self.clean.pop().unwrap_or_default()
+    }
+
+    /// A cell in its default state, which is used again once its borrowers have dropped it.
+    pub fn lend(&mut self) -> Arc<T> {
+        let cell = self.take();
+        self.give_back(cell.clone());
+        cell
     }
 
     /// Keeps a cell for when nobody else holds it.

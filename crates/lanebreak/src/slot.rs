@@ -18,7 +18,7 @@ use lanebreak_proto::{Doubt, Failure, Refusal};
 use crate::CallError;
 use crate::recycler::Recycler;
 
-/// What a lane writes comes first, so that ending a call moves few cache lines between cores.
+/// The fields that a lane writes come first, so that ending a call moves few cache lines between cores.
 #[derive(Default)]
 #[repr(C)]
 pub(crate) struct Slot {
@@ -45,6 +45,7 @@ struct Contents {
 thread_local!(static SLOTS: RefCell<Recycler<Slot>> = const { RefCell::new(Recycler::new()) });
 
 impl Slot {
+    /// An empty slot, from this thread's stock if it has one.
     pub fn take() -> Arc<Self> {
         SLOTS.try_with(|slots| slots.borrow_mut().take()).unwrap_or_default()
     }
@@ -70,7 +71,7 @@ impl Slot {
         Some(result.map_err(|failure| CallError { peer: self.peer.get().copied(), failure: *failure }))
     }
 
-    /// A buffer that is filled just after its call has failed is dropped here.
+    /// Keeps the caller's filled buffer for it, or drops the buffer if the call has failed meanwhile.
     pub fn put_buffer(&self, buffer: Box<dyn Any + Send>) {
         let mut contents = self.contents();
         // The result is stored a moment before `ended` is set, and may be taken out at any time after.
@@ -86,6 +87,7 @@ impl Slot {
     /// Notes that the call should stop. Returns its peer, unless that is yet to be resolved.
     pub fn cancel(&self) -> Option<SocketAddr> {
         self.cancelled.store(true, SeqCst);
+        // Either this sees the address, or the lookup that sets the address then sees the flag.
         std::sync::atomic::fence(SeqCst);
         self.peer.get().copied()
     }
@@ -94,7 +96,8 @@ impl Slot {
         self.cancelled.load(SeqCst)
     }
 
-    /// The waiter has gone. Whichever side is last empties the slot, which may not be used again for a long time.
+    /// The waiter has gone. Whichever of it and the lane is last empties the slot, since a large response could
+    /// otherwise stay in it for as long as the slot lies unused.
     pub fn abandon(&self) {
         self.abandoned.store(true, SeqCst);
         self.waker.take();

@@ -13,7 +13,7 @@ use crate::{Call, CallError, Polling, wait};
 #[derive(Debug)]
 pub struct Step<T = Bytes> {
     calls: Vec<Call<T>>,
-    /// Of the first calls.
+    /// The results gathered so far, which are those of the first calls.
     results: Vec<Result<T, CallError>>,
 }
 

@@ -9,17 +9,16 @@ use lanebreak_udp::{Ecn, Inbox, Socket};
 
 use super::staleness::Staleness;
 use super::warmth::warm;
-use super::wire::Wire;
+use super::wire::{MAX_TIMER_DELAY, Wire, timer_delay};
 use super::{BulkShard, Command, Lanes};
 use crate::memory::Pool;
 use crate::{Lane, Stats};
 
 /// A turn reads and sends at most this many batches, so that neither direction waits long for the other.
 const BATCHES_PER_TURN: usize = 4;
-/// Timers wait while the socket has more, since what seems lost may be in it. But not for longer than this.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
-/// A send of so many packets is part of a stream, whose next grants come in lumps. A lane that slept between them would
-/// answer late, and waking it costs whoever does so more than the grant.
+/// A send of at least this many packets is part of a stream, whose grants come in bursts up to `STREAM_GAP` apart.
+/// The lane polls through such a gap. If it slept it would answer late, and waking it would cost the thread that
+/// sends the grant more than the grant itself.
 const STREAM_PACKETS: usize = 8;
 const STREAM_GAP: Duration = Duration::from_micros(400);
 
@@ -75,8 +74,7 @@ impl BulkLane {
             if batches < BATCHES_PER_TURN {
                 staleness.emptied(began);
             }
-            let grace = if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY };
-            if self.bulk.poll_timeout().is_some_and(|at| began >= at + grace) {
+            if self.bulk.poll_timeout().is_some_and(|at| began >= at + timer_delay(&inbox)) {
                 self.bulk.handle_timeout(began);
                 self.wire.changed(now);
             }
@@ -97,6 +95,7 @@ impl BulkLane {
         }
     }
 
+    /// Charges the pacer with this thread's share of what the express lane has sent since the last turn.
     fn yield_to_express(&mut self, now: Time) {
         let before = std::mem::replace(&mut self.express_wire_bytes, self.lanes.express_wire_bytes());
         self.bulk

@@ -9,9 +9,10 @@ use std::time::Duration;
 use lanebreak_proto::{Express, Time};
 use lanebreak_udp::{Inbox, Socket};
 
-/// Looking costs a system call, so it is done this often.
+/// Looking for a hello costs a system call, so it is done only this often.
 const LOOK_EVERY: Duration = Duration::from_micros(25);
-/// Hellos that have waited this long are answered as fast as the lane has time for, or a flood would keep all out.
+/// Once hellos wait this long in the socket, they are answered as fast as the lane has time for. Otherwise a flood
+/// of them would keep every new caller out.
 const PATIENCE: Duration = Duration::from_millis(100);
 
 pub(super) struct Hellos {
@@ -20,7 +21,7 @@ pub(super) struct Hellos {
     looked_at: Time,
     /// The inbox holds one that has not been answered.
     has_one: bool,
-    /// There may be more, and an idle lane need not wait to look.
+    /// An idle lane may look for the next hello at once.
     may_hurry: bool,
 }
 
@@ -33,7 +34,7 @@ impl Hellos {
         &self.socket
     }
 
-    /// Reads one if it is time to, and says whether it did.
+    /// Reads a hello if it is time to look. Returns whether there is one to answer.
     pub fn look(&mut self, now: Time, lane_is_idle: bool) -> bool {
         if now >= self.looked_at + LOOK_EVERY || (self.may_hurry && lane_is_idle) {
             self.has_one = self.socket.receive(&mut self.inbox).unwrap_or(0) > 0;
@@ -54,7 +55,8 @@ impl Hellos {
                 express.handle_packet(now, batch.from, packet);
             }
         }
-        // Each new session brings calls. Opened at full speed, they would bring the rush back as those.
+        // Calls follow each new session, so opening sessions at full speed would only turn the rush of hellos into
+        // a rush of calls. A hello that opened none brings no such work.
         self.may_hurry = express.counters().sessions_opened == sessions || waited > Some(PATIENCE);
         true
     }

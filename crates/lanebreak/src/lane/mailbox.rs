@@ -37,6 +37,7 @@ impl<T> Mailbox<T> {
         if let Err(item) = if self.overflow.is_empty() { self.ring.push(item) } else { Err(item) } {
             self.overflow.push(item);
         }
+        // Pairs with the fences in `sleep` and `close`: either they see the item, or this sees their flag.
         fence(SeqCst);
         if self.is_closed() {
             self.discard();
@@ -46,7 +47,8 @@ impl<T> Mailbox<T> {
     }
 
     pub fn take(&self) -> Option<T> {
-        // Looked at first: whatever went into the ring before this overflowed is then sure to be seen.
+        // The overflow is looked at before the ring. If it has an item, all that its poster had put in the ring
+        // earlier is then sure to be seen, and is taken first.
         let overflowed = !self.overflow.is_empty();
         self.ring.pop().or_else(|| overflowed.then(|| self.overflow.pop())?)
     }

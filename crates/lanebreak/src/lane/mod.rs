@@ -9,6 +9,8 @@ mod hellos;
 mod mailbox;
 mod sockets;
 mod staleness;
+mod step_mail;
+mod threads;
 mod wakefulness;
 mod warmth;
 mod wire;
@@ -18,24 +20,22 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::thread::{self, JoinHandle};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Keys, Load, NewCall, ToBulk};
+use lanebreak_proto::{Load, NewCall, ToBulk};
 
-use self::bulk::BulkLane;
 pub(crate) use self::express::Command;
-use self::express::ExpressLane;
 pub(crate) use self::mailbox::Mailbox;
+pub(crate) use self::step_mail::StepMail;
+pub(crate) use self::threads::{Threads, start};
+use crate::Stats;
 use crate::builder::Settings;
 use crate::clock::Clock;
-use crate::memory::{Pool, Shelves};
 use crate::metrics::Latencies;
 use crate::names::unresolved;
-use crate::serve::{Queue, Routes};
+use crate::serve::Queue;
 use crate::slot::{Ending, Slot};
 use crate::workers::Workers;
-use crate::{BindError, Role, Stats};
 
 /// What the lanes' threads and the application's share.
 ///
@@ -46,7 +46,8 @@ pub(crate) struct Lanes {
     pub settings: Settings,
     pub clock: Clock,
     pub express: Vec<ExpressShard>,
-    /// As many, or a whole fraction of that. So all the peers of one express thread have the same bulk thread.
+    /// Their number divides that of the express threads, so all the peers of one express thread have the same
+    /// bulk thread.
     bulk: Vec<BulkShard>,
     pub workers: Workers,
     pub queue: Arc<Queue>,
@@ -57,7 +58,7 @@ pub(crate) struct ExpressShard {
     mailbox: Arc<Mailbox<Command>>,
     /// All that the thread has put on the link, for bulk to yield to.
     wire_bytes: CachePadded<AtomicU64>,
-    /// The thread only ever tries this lock.
+    /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
     pub latencies: Arc<Latencies>,
 }
@@ -67,7 +68,7 @@ struct BulkShard {
     mailbox: Mailbox<ToBulk>,
     /// The thread's load, for its siblings.
     load: CachePadded<[AtomicU64; Load::WORDS]>,
-    /// The thread only ever tries this lock.
+    /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
 }
 
@@ -85,15 +86,16 @@ impl BulkShard {
 }
 
 impl Lanes {
-    /// Hands a call, or with `None` the wish for a session, to the thread that serves `peer`.
+    /// Hands a call to the express thread that serves `peer`. With no call, that thread only opens the session.
     pub fn submit(&self, peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
         if let Some((shard, command)) = self.prepare(peer, call, ending) {
             self.command(shard, command);
         }
     }
 
-    /// What [`Self::submit`] would say, and to which shard. `None` if the call has failed already.
-    pub fn prepare(
+    /// The command that starts a call, and the express thread that it is for. If `peer` cannot be reached from this
+    /// endpoint, the call is ended instead.
+    fn prepare(
         &self,
         mut peer: SocketAddr,
         call: Option<NewCall>,
@@ -127,6 +129,7 @@ impl Lanes {
         lanebreak_udp::shard_of(peer, self.express.len())
     }
 
+    /// Whether our sockets speak `peer`'s IP version, and its port can be the first of a pair.
     pub fn can_reach(&self, peer: SocketAddr) -> bool {
         let dual_stack = self.address.is_ipv6() && self.address.ip().is_unspecified();
         (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
@@ -157,93 +160,4 @@ impl Lanes {
         self.express.iter().for_each(|shard| shard.mailbox.close());
         self.bulk.iter().for_each(|shard| shard.mailbox.close());
     }
-}
-
-/// The running threads. They stop when this is dropped.
-pub(crate) struct Threads {
-    lanes: Arc<Lanes>,
-    handles: Mutex<Vec<JoinHandle<()>>>,
-}
-
-impl Threads {
-    /// Returns once the ports are free, unless it is a lane that asks.
-    pub fn stop(&self) {
-        self.lanes.close();
-        let handles = std::mem::take(&mut *self.handles.lock().unwrap_or_else(PoisonError::into_inner));
-        for handle in handles.into_iter().filter(|handle| handle.thread().id() != thread::current().id()) {
-            // A lane that panicked has said so already.
-            let _ = handle.join();
-        }
-    }
-
-    fn spawn(
-        &mut self,
-        name: &str,
-        role: Role,
-        run: impl FnOnce() + Send + 'static,
-    ) -> Result<(), BindError> {
-        /// If one lane fails, the endpoint closes: its calls end, rather than hang.
-        struct CloseAfter(Arc<Lanes>);
-        impl Drop for CloseAfter {
-            fn drop(&mut self) {
-                self.0.close();
-            }
-        }
-        let lanes = CloseAfter(self.lanes.clone());
-        let handle = thread::Builder::new().name(name.into()).spawn(move || {
-            (lanes.0.settings.on_thread_start)(role);
-            lanebreak_udp::tighten_timers();
-            run();
-            drop(lanes);
-        });
-        self.handles
-            .get_mut()
-            .unwrap_or_else(PoisonError::into_inner)
-            .push(handle.map_err(BindError::Threads)?);
-        Ok(())
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.stop();
-    }
-}
-
-/// Binds the sockets and starts the threads.
-pub(crate) fn start(
-    address: SocketAddr,
-    settings: Settings,
-    keys: &Keys,
-    routes: &Routes,
-) -> Result<(Arc<Lanes>, Threads), BindError> {
-    let sockets = sockets::bind(address, &settings)?;
-    let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes));
-    let to_trim = shelves.clone();
-    let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
-        .map_err(BindError::Threads)?;
-    let lanes = Arc::new(Lanes {
-        address: sockets.express[0].0.local_addr(),
-        express: shards(settings.express_threads, ExpressShard::new)?,
-        bulk: shards(settings.bulk_threads, BulkShard::new)?,
-        settings,
-        clock: Clock::start(),
-        workers,
-        queue: Arc::default(),
-    });
-    let mut threads = Threads { lanes: lanes.clone(), handles: Mutex::default() };
-    for (index, sockets) in sockets.express.into_iter().enumerate() {
-        let express = ExpressLane::new(lanes.clone(), index, sockets, keys.clone(), routes.clone());
-        threads.spawn("lb-express", Role::Express(index), move || express.run())?;
-    }
-    for (index, socket) in sockets.bulk.into_iter().enumerate() {
-        let pool = Pool::new(shelves.clone(), lanes.workers.clone());
-        let bulk = BulkLane::new(lanes.clone(), index, socket, pool);
-        threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;
-    }
-    Ok((lanes, threads))
-}
-
-fn shards<T>(count: usize, new: fn() -> io::Result<T>) -> Result<Vec<T>, BindError> {
-    (0..count).map(|_| new().map_err(BindError::Threads)).collect()
 }

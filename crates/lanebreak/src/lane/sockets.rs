@@ -15,9 +15,9 @@ const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// How many free ports to try for one whose neighbour is free too.
 const TRIES: usize = 64;
 
-/// For each thread.
+/// The sockets of each lane's threads.
 pub(super) struct Sockets {
-    /// The second of each is for hellos.
+    /// Each express thread has two on the same port. The kernel puts hellos in the second.
     pub express: Vec<(Socket, Socket)>,
     pub bulk: Vec<Socket>,
 }

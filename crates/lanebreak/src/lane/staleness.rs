@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::Time;
 
-/// Less time than this since the socket was empty is not worth reading the wall clock for.
+/// If the socket was empty this recently, no packet has waited long enough to be worth reading the wall clock for.
 const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(1);
 
 pub(super) struct Staleness {
@@ -21,8 +21,10 @@ impl Staleness {
         self.emptied_at = now;
     }
 
-    /// For the batches that have just been read: from the kernel's stamp to the wait. The stamp is by the wall
-    /// clock, which can be stepped, so it is believed only as far back as the socket was empty.
+    /// A function that gives the wait of a batch that has just been read, from the kernel's stamp on it.
+    ///
+    /// The stamp is by the wall clock, which can be stepped. So no wait counts as longer than the time since the
+    /// socket was last empty.
     pub fn waits(&self, now: Time) -> impl Fn(Option<SystemTime>) -> Duration + use<> {
         let at_most = now - self.emptied_at;
         let read_at = (at_most > NEGLIGIBLE_WAIT).then(SystemTime::now);

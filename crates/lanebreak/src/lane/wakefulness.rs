@@ -17,7 +17,9 @@ const CROWDED_FOR: Duration = Duration::from_millis(100);
 
 pub(super) struct Wakefulness {
     worked_at: Time,
+    /// More work is likely until this time.
     polls_until: Time,
+    /// Until this time the core is taken to be shared with a busy thread.
     crowded_until: Time,
 }
 
@@ -26,7 +28,7 @@ impl Wakefulness {
         Self { worked_at: Time(0), polls_until: Time(0), crowded_until: Time(0) }
     }
 
-    /// Work that follows other work closely is likely to be followed in turn.
+    /// The lane has had work. If that came soon after the last, traffic is dense and more is expected.
     pub fn worked(&mut self, now: Time) {
         if now < std::mem::replace(&mut self.worked_at, now) + POLL_FOR {
             self.expect_work_at(now);
@@ -38,6 +40,7 @@ impl Wakefulness {
         self.polls_until = self.polls_until.max(at + POLL_FOR);
     }
 
+    /// The lane yielded its core `at` this time, and `took` so long to get it back.
     pub fn yielded(&mut self, at: Time, took: Duration) {
         if took > CROWDED_YIELD {
             self.crowded_until = at + CROWDED_FOR;
@@ -45,7 +48,7 @@ impl Wakefulness {
     }
 
     pub fn should_poll(&self, now: Time) -> bool {
-        (self.crowded_until..self.polls_until).contains(&now)
+        now >= self.crowded_until && now < self.polls_until
     }
 }
 

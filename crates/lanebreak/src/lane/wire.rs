@@ -5,16 +5,23 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::{MAX_BATCH_BYTES, Priority, Time, Transmit};
-use lanebreak_udp::{Ecn, Envelope, Socket};
+use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
 use super::Mailbox;
 use super::hellos::Hellos;
 use super::wakefulness::Wakefulness;
 use crate::{Polling, Stats};
 
-/// Waking takes about this long, so a nearer timer is polled for.
+/// Waking takes about this long, so a lane does not sleep if its next timer is nearer than this.
 const WAKING: Duration = Duration::from_micros(20);
 const PUBLISH_EVERY: Duration = Duration::from_millis(1);
+/// The longest that a timer is put off for a socket that is not empty, or for one that is too full to send to.
+pub(super) const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+
+/// How overdue a timer must be to fire after this read. While the socket has more, what seems lost may be in it.
+pub(super) fn timer_delay(inbox: &Inbox) -> Duration {
+    if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY }
+}
 
 pub(super) struct Wire {
     pub socket: Socket,
@@ -67,6 +74,7 @@ impl Wire {
         true
     }
 
+    /// The lane has just handled mail or packets.
     pub fn worked(&mut self, now: Time) {
         self.wakefulness.worked(now);
         self.changed(now);
@@ -92,7 +100,8 @@ impl Wire {
         }
     }
 
-    /// Ends a turn that found nothing to do. `due` gives the lane's next timer; `blocked` is whether a send waits.
+    /// Spins, yields or sleeps after a turn that found nothing to do. `due` gives the lane's next timer. If a send
+    /// is `blocked`, room in the socket ends the sleep too.
     pub fn rest<T>(
         &mut self,
         now: Time,

@@ -5,7 +5,6 @@
 mod lookups;
 
 use std::collections::HashMap;
-use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use std::time::Duration;
@@ -15,59 +14,11 @@ use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Outcome, Refusal, Time};
 use self::lookups::Lookups;
 use crate::CallError;
 use crate::lane::Lanes;
-use crate::slot::{Ending, Slot};
+use crate::slot::Ending;
 
 /// An address that works is looked up again in the background after this long.
 const REFRESH_AFTER: Duration = Duration::from_secs(30);
 const MAX_NAMES: usize = 65_536;
-
-/// Whom to call.
-#[derive(Clone, Copy, Debug)]
-pub enum Peer<'a> {
-    /// The address of its endpoint.
-    Address(SocketAddr),
-    /// `HOST:PORT`.
-    Name(&'a str),
-}
-
-impl fmt::Display for Peer<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Address(address) => address.fmt(f),
-            Self::Name(name) => name.fmt(f),
-        }
-    }
-}
-
-/// Anything that names a peer: a [`SocketAddr`], or text.
-pub trait ToPeer {
-    /// The peer that this names.
-    fn to_peer(&self) -> Peer<'_>;
-}
-
-impl ToPeer for SocketAddr {
-    fn to_peer(&self) -> Peer<'_> {
-        Peer::Address(*self)
-    }
-}
-
-impl ToPeer for str {
-    fn to_peer(&self) -> Peer<'_> {
-        self.parse().map_or(Peer::Name(self), Peer::Address)
-    }
-}
-
-impl ToPeer for String {
-    fn to_peer(&self) -> Peer<'_> {
-        self.as_str().to_peer()
-    }
-}
-
-impl<P: ToPeer + ?Sized> ToPeer for &P {
-    fn to_peer(&self) -> Peer<'_> {
-        (**self).to_peer()
-    }
-}
 
 pub(crate) struct Names {
     lanes: Arc<Lanes>,
@@ -82,9 +33,11 @@ pub(crate) struct Name {
 
 #[derive(Default)]
 struct State {
-    /// With when it was looked up.
+    /// The address in use, and when it was looked up.
     address: Option<(SocketAddr, Time)>,
+    /// The address that was last given up because a call to it failed.
     failed: Option<SocketAddr>,
+    /// A lookup is under way.
     looking: bool,
     waiting: Vec<Waiting>,
 }
@@ -100,16 +53,9 @@ impl Names {
         Self { lookups: Lookups::new(lanes.clone()), lanes, known: RwLock::default() }
     }
 
-    /// Gets a call to the lane that serves `peer`, now or once its name is resolved.
-    pub fn route(&self, peer: Peer<'_>, call: Option<NewCall>, slot: Arc<Slot>) -> Option<Arc<Name>> {
-        let ending = Ending::new(slot);
-        let name = match peer {
-            Peer::Address(address) => {
-                self.lanes.submit(address, call, ending);
-                return None;
-            }
-            Peer::Name(text) => self.name(text),
-        };
+    /// Hands a call to its lane, now or once the name is resolved. Returns the name, to be told if the call fails.
+    pub fn submit(&self, text: &str, call: Option<NewCall>, ending: Ending) -> Arc<Name> {
+        let name = self.name(text);
         let now = self.lanes.clock.now();
         let mut state = name.state();
         let needs_lookup = state.address.is_none_or(|(_, at)| now > at + REFRESH_AFTER)
@@ -125,7 +71,7 @@ impl Names {
         if needs_lookup {
             self.lookups.start(&name);
         }
-        Some(name)
+        name
     }
 
     fn name(&self, text: &str) -> Arc<Name> {
@@ -175,6 +121,7 @@ impl Name {
                 Ok(address) => {
                     let slot = ending.slot().clone();
                     lanes.submit(*address, call, ending);
+                    // A call that was cancelled while it had no address could not tell its lane so.
                     if slot.is_cancelled() {
                         lanes.cancel(&slot);
                     }

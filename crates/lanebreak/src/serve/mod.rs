@@ -2,9 +2,11 @@
 
 mod dispatch;
 mod handler;
+mod job;
 mod request;
 
-pub use self::dispatch::Job;
-pub(crate) use self::dispatch::{Dispatcher, Queue, Routes};
+pub(crate) use self::dispatch::{Dispatcher, Routes};
 pub use self::handler::Handler;
+pub use self::job::Job;
+pub(crate) use self::job::Queue;
 pub use self::request::{Request, Responder};

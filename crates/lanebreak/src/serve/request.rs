@@ -41,7 +41,7 @@ pub struct Request {
     pub(super) peer: SocketAddr,
     pub(super) body: Bytes,
     pub(super) deadline: Instant,
-    /// `None` for a handler that will have returned before the lane could hear of one.
+    /// `None` for a handler that runs in the express lane, which cannot hear of a cancellation until it returns.
     pub(super) cancellation: Option<Arc<Cancellation>>,
 }
 
@@ -115,6 +115,7 @@ impl Drop for Responder {
     fn drop(&mut self) {
         self.cancellation.waker.take();
         if let Some(verdict) = self.unanswered {
+            // A handler that lets go of a cancelled call has stopped as it was asked to, and has not failed.
             let stopped = verdict == Verdict::Panicked && self.is_cancelled() && !std::thread::panicking();
             self.answer(Answer::Verdict(if stopped { Verdict::Interrupted } else { verdict }));
         }

@@ -1,0 +1,42 @@
+//! When the drain of one express thread is over, and who waits for that.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanebreak_proto::Time;
+
+use crate::slot::Ending;
+
+/// A drain goes on for this long after its last call, in case that call's response was lost and is asked for again.
+const LINGER: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Drain {
+    waiters: Vec<Ending>,
+    /// When it ends, if no request is unfinished by then.
+    ends_at: Time,
+}
+
+impl Drain {
+    pub fn add_waiter(&mut self, now: Time, waiter: Ending) {
+        self.waiters.push(waiter);
+        self.ends_at = now + LINGER;
+    }
+
+    /// When [`Self::check`] must be called at the latest.
+    pub fn due(&self) -> Option<Time> {
+        (!self.waiters.is_empty()).then_some(self.ends_at)
+    }
+
+    /// Puts the end off while there are unfinished requests, and tells the waiters once it has come.
+    pub fn check(&mut self, now: Time, unfinished_requests: usize) {
+        if self.waiters.is_empty() {
+            return;
+        }
+        if unfinished_requests > 0 {
+            self.ends_at = now + LINGER;
+        } else if now >= self.ends_at {
+            self.waiters.drain(..).for_each(|waiter| waiter.end(Ok(Bytes::new())));
+        }
+    }
+}

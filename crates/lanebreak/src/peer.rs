@@ -1,0 +1,52 @@
+//! The ways to say whom a call is for.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+/// Whom to call.
+#[derive(Clone, Copy, Debug)]
+pub enum Peer<'a> {
+    /// The address of its endpoint.
+    Address(SocketAddr),
+    /// `HOST:PORT`.
+    Name(&'a str),
+}
+
+impl fmt::Display for Peer<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => address.fmt(f),
+            Self::Name(name) => name.fmt(f),
+        }
+    }
+}
+
+/// Anything that names a peer: a [`SocketAddr`], or text.
+pub trait ToPeer {
+    /// The peer that this names.
+    fn to_peer(&self) -> Peer<'_>;
+}
+
+impl ToPeer for SocketAddr {
+    fn to_peer(&self) -> Peer<'_> {
+        Peer::Address(*self)
+    }
+}
+
+impl ToPeer for str {
+    fn to_peer(&self) -> Peer<'_> {
+        self.parse().map_or(Peer::Name(self), Peer::Address)
+    }
+}
+
+impl ToPeer for String {
+    fn to_peer(&self) -> Peer<'_> {
+        self.as_str().to_peer()
+    }
+}
+
+impl<P: ToPeer + ?Sized> ToPeer for &P {
+    fn to_peer(&self) -> Peer<'_> {
+        (**self).to_peer()
+    }
+}

@@ -1,0 +1,107 @@
+//! A request between the express lane and its handler, where it may wait, and be refused for having waited.
+//!
+//! [`Job::start`] is the one moment at which "not executed" stops being true of it.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Instant;
+
+use bytes::Bytes;
+use lanebreak_proto::{Answer, Verdict};
+use tracing::Instrument;
+
+use super::handler::{Kind, Task};
+use super::request::{Request, Responder};
+use crate::spans;
+
+/// Counts the requests, over all of an endpoint's threads, whose handlers have not started.
+#[derive(Default)]
+pub(crate) struct Queue {
+    requests: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Queue {
+    /// In requests and in bytes.
+    pub fn size(&self) -> (usize, usize) {
+        (self.requests.load(Relaxed), self.bytes.load(Relaxed))
+    }
+}
+
+/// A place in the [`Queue`], which is given up when this is dropped.
+pub(super) struct Place {
+    queue: Arc<Queue>,
+    bytes: usize,
+}
+
+impl Place {
+    pub fn take(queue: &Arc<Queue>, bytes: usize) -> Self {
+        queue.requests.fetch_add(1, Relaxed);
+        queue.bytes.fetch_add(bytes, Relaxed);
+        Self { queue: queue.clone(), bytes }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.queue.requests.fetch_sub(1, Relaxed);
+        self.queue.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// A request on its way to its handler. Until it is started it counts as waiting, and has not been executed.
+/// Dropping it tells its caller so.
+pub struct Job {
+    pub(super) request: Request,
+    pub(super) responder: Responder,
+    pub(super) one_way: bool,
+    /// `None` for a job that starts at once, in the express lane.
+    pub(super) place: Option<Place>,
+}
+
+impl Job {
+    /// What to run the handler with, unless it is too late to (rule D2).
+    pub fn start(self) -> Option<(Request, Responder)> {
+        let Self { request, mut responder, one_way, place } = self;
+        drop(place);
+        let expired = Instant::now() >= request.deadline;
+        if expired || responder.is_cancelled() {
+            responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
+            return None;
+        }
+        responder.unanswered = Some(Verdict::Panicked);
+        if one_way {
+            responder.answer(Answer::Response(Bytes::new()));
+        }
+        Some((request, responder))
+    }
+
+    /// Runs an inline, blocking or deferred handler on this thread.
+    pub(super) fn run(self, kind: &Kind) {
+        let _span = spans::handler(&self.request).entered();
+        match (kind, self.start()) {
+            (Kind::Inline(handler) | Kind::Blocking(handler), Some((request, responder))) => {
+                responder.respond(handler(request))
+            }
+            (Kind::Deferred(handler), Some((request, responder))) => handler(request, responder),
+            _ => {}
+        }
+    }
+
+    /// Runs an async handler, and drops it if the call is cancelled.
+    pub(super) async fn run_as_task(self, handler: Arc<dyn Fn(Request) -> Task + Send + Sync>) {
+        let Some((request, mut responder)) = self.start() else { return };
+        let span = spans::handler(&request);
+        let mut task = span.in_scope(|| handler(request));
+        let reply = poll_fn(|context| match task.as_mut().poll(context) {
+            Poll::Ready(reply) => Poll::Ready(Some(reply)),
+            Poll::Pending => responder.poll_cancelled(context).map(|()| None),
+        });
+        if let Some(reply) = reply.instrument(span).await {
+            responder.respond(reply);
+        }
+    }
+}
