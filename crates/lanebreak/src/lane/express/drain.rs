@@ -15,6 +15,8 @@ pub(super) struct Drain {
     waiters: Vec<Ending>,
     /// When it ends, if no request is unfinished by then.
     ends_at: Time,
+    /// The last check found unfinished requests, so one of them may have been answered only just now.
+    was_busy: bool,
 }
 
 impl Drain {
@@ -33,10 +35,15 @@ impl Drain {
         if self.waiters.is_empty() {
             return;
         }
-        if unfinished_requests > 0 {
+        let is_busy = unfinished_requests > 0;
+        if std::mem::replace(&mut self.was_busy, is_busy) || is_busy {
             self.ends_at = now + LINGER;
         } else if now >= self.ends_at {
             self.waiters.drain(..).for_each(|waiter| waiter.end(Ok(Bytes::new())));
         }
     }
 }
+
+#[cfg(test)]
+#[path = "drain_tests.rs"]
+mod tests;
