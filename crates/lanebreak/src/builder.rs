@@ -30,7 +30,8 @@ pub enum Lane {
 /// What a lane's thread does when it has nothing to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Polling {
-    /// Polls for a fraction of a millisecond if more work is likely, then sleeps. An idle endpoint costs nothing.
+    /// Polls for a fraction of a millisecond if more work is likely, then sleeps. An idle endpoint costs
+    /// nothing.
     #[default]
     Briefly,
     /// Never sleeps. The fastest, for a thread with a core of its own.
@@ -118,7 +119,8 @@ impl Builder {
         self
     }
 
-    /// Runs with no key. Anyone who can reach the port can then call, and anyone on the path can read and forge.
+    /// Runs with no key. Anyone who can reach the port can then call, and anyone on the path can read and
+    /// forge.
     pub fn without_keys(self) -> Self {
         self.keys(Keys::none())
     }
@@ -159,7 +161,8 @@ impl Builder {
 
     /// How many threads one lane has. The express lane's must be a multiple of the bulk lane's.
     ///
-    /// A step is sent by all the express threads at once, so more of them shorten it long before one would be busy.
+    /// A step is sent by all the express threads at once, so more of them shorten it long before one would be
+    /// busy.
     pub fn threads(mut self, lane: Lane, threads: usize) -> Self {
         match lane {
             Lane::Express => self.settings.express_threads = threads,
@@ -175,12 +178,12 @@ impl Builder {
         self
     }
 
-    /// Faults in so much of that memory during [`bind`](Self::bind), and keeps it, for long messages of any size.
-    /// None by default.
+    /// Faults in so much of that memory during [`bind`](Self::bind), and keeps it, for long messages of any
+    /// size. None by default.
     ///
-    /// In a virtual machine the first touch of memory can be slower than the link, and then a burst after a quiet
-    /// time is slow. Allow for five or six of the longest messages, and for those that the program holds on to.
-    /// What does not fit gets fresh memory.
+    /// In a virtual machine the first touch of memory can be slower than the link, and then a burst after a
+    /// quiet time is slow. Allow for five or six of the longest messages, and for those that the program
+    /// holds on to. What does not fit gets fresh memory.
     pub fn reserve_bytes(mut self, bytes: usize) -> Self {
         self.settings.reserve_bytes = bytes;
         self
@@ -219,8 +222,9 @@ impl Builder {
 
     /// Runs `hook` on each express thread whenever it looks for work. It must be quick.
     ///
-    /// [Deferred](Handler::deferred) handlers can be finished from here, say by polling a device's completion queue,
-    /// with no thread of their own. That needs a lane that never sleeps: see [`polling`](Self::polling).
+    /// [Deferred](Handler::deferred) handlers can be finished from here, say by polling a device's completion
+    /// queue, with no thread of their own. That needs a lane that never sleeps: see
+    /// [`polling`](Self::polling).
     pub fn on_poll(mut self, hook: impl Fn() + Send + Sync + 'static) -> Self {
         self.settings.on_poll = Some(Arc::new(move |()| hook()));
         self

@@ -80,7 +80,8 @@ impl<T> Call<T> {
         self.slot.peer.get().copied()
     }
 
-    /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler ran.
+    /// Asks that the call stop, and tells its handler. The result still comes, and says whether the handler
+    /// ran.
     pub fn cancel(&self) {
         if !self.slot.has_ended() {
             self.lanes.cancel(&self.slot);

@@ -20,7 +20,8 @@ use crate::{BindError, Builder, Call, CallError, Handler, Metrics, Peer, Stats, 
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
 ///
-/// Clones are cheap and share everything. The endpoint closes when the last is dropped, or on [`close`](Self::close).
+/// Clones are cheap and share everything. The endpoint closes when the last is dropped, or on
+/// [`close`](Self::close).
 #[derive(Clone)]
 pub struct Endpoint {
     inner: Arc<Inner>,
@@ -55,8 +56,8 @@ impl Endpoint {
         self.inner.lanes.address
     }
 
-    /// Which of a peer's [`lane_threads`](Builder::lane_threads) serves this endpoint, if the peer sees it at `ip`.
-    /// Endpoints that differ in this do not wait for each other there.
+    /// Which of a peer's [`lane_threads`](Builder::lane_threads) serves this endpoint, if the peer sees it at
+    /// `ip`. Endpoints that differ in this do not wait for each other there.
     pub fn thread_at_peer(&self, ip: IpAddr, lane_threads: usize) -> usize {
         lanebreak_udp::shard_of(
             SocketAddr::new(ip.to_canonical(), self.address().port()),
@@ -82,8 +83,8 @@ impl Endpoint {
         self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
     }
 
-    /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put before a
-    /// large buffer without copying that. The handler sees one request.
+    /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put
+    /// before a large buffer without copying that. The handler sees one request.
     #[must_use = "dropping a call cancels it"]
     pub fn call_with_preface(
         &self,
@@ -96,8 +97,9 @@ impl Endpoint {
         self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
     }
 
-    /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with the
-    /// response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let go of it.
+    /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with
+    /// the response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let
+    /// go of it.
     #[must_use = "dropping a call cancels it"]
     pub fn call_into<B: AsMut<[u8]> + Send + 'static>(
         &self,
@@ -136,8 +138,8 @@ impl Endpoint {
         step
     }
 
-    /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result, which
-    /// tells that the handler has started.
+    /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result,
+    /// which tells that the handler has started.
     pub fn send(&self, peer: impl ToPeer, method: impl Into<Method>, message: impl Into<Bytes>) -> Call<()> {
         let call = NewCall { one_way: true, ..self.new_call(method.into(), message.into()) };
         self.submit(peer.to_peer(), Slot::take(), Some(call), |_, _| ()).detached()
@@ -160,8 +162,8 @@ impl Endpoint {
         self.inner.lanes.command_all(|| Command::Route(method, handler.clone()));
     }
 
-    /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the next:
-    /// add the new key, make it the first, remove the old.
+    /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the
+    /// next: add the new key, make it the first, remove the old.
     pub fn set_keys(&self, keys: impl Into<Keys>) {
         let keys = keys.into();
         self.inner.lanes.command_all(|| Command::SetKeys(Box::new(keys.clone())));
@@ -177,7 +179,8 @@ impl Endpoint {
         drains.collect()
     }
 
-    /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers, [`drain`](Self::drain) first.
+    /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,
+    /// [`drain`](Self::drain) first.
     pub fn close(&self) {
         self.inner.threads.stop();
     }

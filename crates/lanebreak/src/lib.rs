@@ -1,7 +1,7 @@
 //! Lanebreak keeps short calls fast while large transfers flood the same hosts.
 //!
-//! An [`Endpoint`] both calls and serves. Every call ends within two seconds, runs at most once, and delivers its
-//! messages whole or not at all. A [`CallError`] says whether the handler ran.
+//! An [`Endpoint`] both calls and serves. Every call ends within two seconds, runs at most once, and delivers
+//! its messages whole or not at all. A [`CallError`] says whether the handler ran.
 //!
 //! ```
 //! use lanebreak::{Endpoint, Handler, Key};

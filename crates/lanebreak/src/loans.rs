@@ -1,8 +1,9 @@
 //! Memory that an application's thread has allocated is freed by that thread, and never by the express lane.
 //!
-//! Freeing memory takes the lock of the heap that it came from. A thread that is making room for a large message can
-//! hold its heap's lock for milliseconds. If the lane waited for that lock, so would every short call of the host. So
-//! the thread keeps a reference to whatever it hands over, and drops that once it is the only reference left.
+//! Freeing memory takes the lock of the heap that it came from. A thread that is making room for a large
+//! message can hold its heap's lock for milliseconds. If the lane waited for that lock, so would every short
+//! call of the host. So the thread keeps a reference to whatever it hands over, and drops that once it is the
+//! only reference left.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -15,7 +16,8 @@ use crate::recycler::Recycler;
 
 /// A longer message needs no loan, because it is the bulk lane that lets go of it.
 const SHORT_BYTES: usize = 8_192;
-/// How many old loans are checked for each new one. It is more than one, so that the list shrinks after a burst.
+/// How many old loans are checked for each new one. It is more than one, so that the list shrinks after a
+/// burst.
 const CHECKS_A_MESSAGE: usize = 2;
 
 thread_local! {
@@ -39,8 +41,8 @@ pub(crate) fn lend(message: Bytes) -> Bytes {
     message
 }
 
-/// A list of commands whose memory is freed by the thread that made it. Commands that the lane has not taken out are
-/// dropped with the bundle, which ends their calls.
+/// A list of commands whose memory is freed by the thread that made it. Commands that the lane has not taken
+/// out are dropped with the bundle, which ends their calls.
 pub(crate) struct Bundle(Arc<Mutex<Vec<Command>>>);
 
 impl Bundle {

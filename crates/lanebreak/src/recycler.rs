@@ -9,8 +9,8 @@ const TRIES: usize = 4;
 
 /// A cell may be kept for long before it is reset, so its users must leave nothing large or scarce in it.
 pub(crate) struct Recycler<T> {
-    /// Cells that nobody else holds. Each was reset when it was given back, which brought its memory into this
-    /// core's cache, so taking one does not wait for another core.
+    /// Cells that nobody else holds. Each was reset when it was given back, which brought its memory into
+    /// this core's cache, so taking one does not wait for another core.
     clean: Vec<Arc<T>>,
     /// Oldest first. Others may still hold them.
     shared: VecDeque<Arc<T>>,

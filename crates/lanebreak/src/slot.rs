@@ -96,8 +96,8 @@ impl Slot {
         self.cancelled.load(SeqCst)
     }
 
-    /// The waiter has gone. Whichever of it and the lane is last empties the slot, since a large response could
-    /// otherwise stay in it for as long as the slot lies unused.
+    /// The waiter has gone. Whichever of it and the lane is last empties the slot, since a large response
+    /// could otherwise stay in it for as long as the slot lies unused.
     pub fn abandon(&self) {
         self.abandoned.store(true, SeqCst);
         self.waker.take();

@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use crate::{Call, CallError, Polling, wait};
 
-/// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the others.
+/// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the
+/// others.
 ///
 /// Any calls can be [collected](Iterator::collect) into a step.
 #[derive(Debug)]
@@ -32,7 +33,8 @@ impl<T> Step<T> {
     }
 
     fn poll_results(&mut self, mut context: Option<&mut Context<'_>>) -> Poll<Vec<Result<T, CallError>>> {
-        // The last call made is likely the last to end. Sleeping on it first saves waking for each of the others.
+        // The last call made is likely the last to end. Sleeping on it first saves waking for each of the
+        // others.
         if let (Some(context), Some(last)) = (context.as_deref_mut(), self.calls.last()) {
             ready!(last.poll_ended(context));
         }

@@ -15,7 +15,8 @@ impl Wake for Unpark {
     }
 }
 
-/// Calls `poll` until it is ready. While this thread is awake it passes no context, so that nobody pays to wake it.
+/// Calls `poll` until it is ready. While this thread is awake it passes no context, so that nobody pays to
+/// wake it.
 pub(crate) fn block_on<T>(polling: Polling, mut poll: impl FnMut(Option<&mut Context<'_>>) -> Poll<T>) -> T {
     let awake = Duration::from_micros(if polling == Polling::Briefly { 200 } else { 2_000 });
     let began = Instant::now();

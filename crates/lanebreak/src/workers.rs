@@ -1,7 +1,7 @@
 //! Threads for whatever must not run in a lane: blocking handlers, name lookups, large buffers.
 //!
-//! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job starts the
-//! next idle one itself, so a lane never waits for a thread to be made.
+//! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job starts
+//! the next idle one itself, so a lane never waits for a thread to be made.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -39,8 +39,9 @@ pub(crate) struct MessageId {
     pub leg: Leg,
 }
 
-/// A message and its other end. Servers name their own sessions, and a bulk lane may serve several express lanes that
-/// cannot compare those names. So a [`MessageId`] alone would let one server stop another's messages.
+/// A message and its other end. Servers name their own sessions, and a bulk lane may serve several express
+/// lanes that cannot compare those names. So a [`MessageId`] alone would let one server stop another's
+/// messages.
 pub(crate) type PeersMessage = (SocketAddr, MessageId);
 
 /// What both ends know of a long message once it has been announced.
@@ -55,7 +56,8 @@ pub(crate) struct LongMessage {
     /// What the express lane carries itself.
     pub head_bytes: usize,
     pub deadline: Time,
-    /// The least that the session has seen. It is older than the message, so no queue of the message's is in it.
+    /// The least that the session has seen. It is older than the message, so no queue of the message's is in
+    /// it.
     pub round_trip: Duration,
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 /// A longer sample tells of a pause, not of the path.
 pub(crate) const MAX_RTT: Duration = Duration::from_millis(50);
 
-/// The most by which a peer's clock is taken to overstate `time`. A round trip less a time that the peer measured is
-/// too short by that much, and a least round trip would keep the error for good.
+/// The most by which a peer's clock is taken to overstate `time`. A round trip less a time that the peer
+/// measured is too short by that much, and a least round trip would keep the error for good.
 pub(crate) fn drift_over(time: Duration) -> Duration {
     time / 8
 }

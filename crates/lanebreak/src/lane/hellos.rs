@@ -1,8 +1,8 @@
 //! Hellos, which wait their turn in a socket of their own.
 //!
-//! A hello costs several times what a call does, and after a restart every peer sends one at once. Even reading them
-//! out of the lane's socket would hold calls up for a millisecond. So the kernel sets them aside, and they are
-//! answered one at a time, between the calls of peers that are in session already.
+//! A hello costs several times what a call does, and after a restart every peer sends one at once. Even
+//! reading them out of the lane's socket would hold calls up for a millisecond. So the kernel sets them
+//! aside, and they are answered one at a time, between the calls of peers that are in session already.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use lanebreak_udp::{Inbox, Socket};
 
 /// Looking for a hello costs a system call, so it is done only this often.
 const LOOK_EVERY: Duration = Duration::from_micros(25);
-/// Once hellos wait this long in the socket, they are answered as fast as the lane has time for. Otherwise a flood
-/// of them would keep every new caller out.
+/// Once hellos wait this long in the socket, they are answered as fast as the lane has time for. Otherwise a
+/// flood of them would keep every new caller out.
 const PATIENCE: Duration = Duration::from_millis(100);
 
 pub(super) struct Hellos {
@@ -55,8 +55,8 @@ impl Hellos {
                 express.handle_packet(now, batch.from, packet);
             }
         }
-        // Calls follow each new session, so opening sessions at full speed would only turn the rush of hellos into
-        // a rush of calls. A hello that opened none brings no such work.
+        // Calls follow each new session, so opening sessions at full speed would only turn the rush of hellos
+        // into a rush of calls. A hello that opened none brings no such work.
         self.may_hurry = express.counters().sessions_opened == sessions || waited > Some(PATIENCE);
         true
     }

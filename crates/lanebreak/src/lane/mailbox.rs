@@ -1,4 +1,5 @@
-//! How work reaches a lane's thread: a queue with no lock, and a doorbell that rings only if the thread sleeps.
+//! How work reaches a lane's thread: a queue with no lock, and a doorbell that rings only if the thread
+//! sleeps.
 
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -47,8 +48,8 @@ impl<T> Mailbox<T> {
     }
 
     pub fn take(&self) -> Option<T> {
-        // The overflow is looked at before the ring. If it has an item, all that its poster had put in the ring
-        // earlier is then sure to be seen, and is taken first.
+        // The overflow is looked at before the ring. If it has an item, all that its poster had put in the
+        // ring earlier is then sure to be seen, and is taken first.
         let overflowed = !self.overflow.is_empty();
         self.ring.pop().or_else(|| overflowed.then(|| self.overflow.pop())?)
     }

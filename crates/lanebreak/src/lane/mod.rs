@@ -39,7 +39,8 @@ use crate::workers::Workers;
 
 /// What the lanes' threads and the application's share.
 ///
-/// Every call counts a reference to it. The alignment keeps that count off the cache lines that polling lanes read.
+/// Every call counts a reference to it. The alignment keeps that count off the cache lines that polling lanes
+/// read.
 #[repr(align(128))]
 pub(crate) struct Lanes {
     pub address: SocketAddr,
@@ -86,15 +87,16 @@ impl BulkShard {
 }
 
 impl Lanes {
-    /// Hands a call to the express thread that serves `peer`. With no call, that thread only opens the session.
+    /// Hands a call to the express thread that serves `peer`. With no call, that thread only opens the
+    /// session.
     pub fn submit(&self, peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
         if let Some((shard, command)) = self.prepare(peer, call, ending) {
             self.command(shard, command);
         }
     }
 
-    /// The command that starts a call, and the express thread that it is for. If `peer` cannot be reached from this
-    /// endpoint, the call is ended instead.
+    /// The command that starts a call, and the express thread that it is for. If `peer` cannot be reached
+    /// from this endpoint, the call is ended instead.
     fn prepare(
         &self,
         mut peer: SocketAddr,

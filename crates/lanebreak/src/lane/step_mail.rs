@@ -1,6 +1,7 @@
 //! Posts the calls of a step together: one item for each express thread that has any of them.
 //!
-//! Each item that is posted to a polling thread costs several cache misses, which a wide step would pay for each call.
+//! Each item that is posted to a polling thread costs several cache misses, which a wide step would pay for
+//! each call.
 
 use std::net::SocketAddr;
 

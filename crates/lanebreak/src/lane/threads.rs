@@ -24,7 +24,8 @@ pub(crate) struct Threads {
 }
 
 impl Threads {
-    /// Returns once the threads have ended and the ports are free. A lane that calls this cannot wait for itself.
+    /// Returns once the threads have ended and the ports are free. A lane that calls this cannot wait for
+    /// itself.
     pub fn stop(&self) {
         self.lanes.close();
         let handles = std::mem::take(&mut *self.handles.lock().unwrap_or_else(PoisonError::into_inner));

@@ -1,8 +1,8 @@
 //! When a lane that polls briefly should poll, and when it should sleep.
 //!
-//! Polling saves the next packet the tens of microseconds that waking takes. But a lane yields between polls, and a
-//! thread that it yields to may keep the core for milliseconds, whereas a sleeper is given the core when it wakes.
-//! So a lane polls only while more work is likely, and only while its core seems to be free.
+//! Polling saves the next packet the tens of microseconds that waking takes. But a lane yields between polls,
+//! and a thread that it yields to may keep the core for milliseconds, whereas a sleeper is given the core
+//! when it wakes. So a lane polls only while more work is likely, and only while its core seems to be free.
 
 use std::time::Duration;
 

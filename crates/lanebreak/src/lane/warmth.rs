@@ -1,8 +1,9 @@
 //! Memory that a polling lane touches before it starts.
 //!
-//! The first touch of a page is a fault. In a VM that is busy faulting in a shard's buffer, a hundred of them have
-//! held an express thread up for 30 ms, just as an incast began. A lane that never sleeps has been set up that way
-//! for its tail latency, so it takes those faults in advance. A lane that sleeps saves the memory instead.
+//! The first touch of a page is a fault. In a VM that is busy faulting in a shard's buffer, a hundred of them
+//! have held an express thread up for 30 ms, just as an incast began. A lane that never sleeps has been set
+//! up that way for its tail latency, so it takes those faults in advance. A lane that sleeps saves the memory
+//! instead.
 
 use std::hint::black_box;
 

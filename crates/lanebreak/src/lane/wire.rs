@@ -15,10 +15,12 @@ use crate::{Polling, Stats};
 /// Waking takes about this long, so a lane does not sleep if its next timer is nearer than this.
 const WAKING: Duration = Duration::from_micros(20);
 const PUBLISH_EVERY: Duration = Duration::from_millis(1);
-/// The longest that a timer is put off for a socket that is not empty, or for one that is too full to send to.
+/// The longest that a timer is put off for a socket that is not empty, or for one that is too full to send
+/// to.
 pub(super) const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
-/// How overdue a timer must be to fire after this read. While the socket has more, what seems lost may be in it.
+/// How overdue a timer must be to fire after this read. While the socket has more, what seems lost may be in
+/// it.
 pub(super) fn timer_delay(inbox: &Inbox) -> Duration {
     if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY }
 }
@@ -100,8 +102,8 @@ impl Wire {
         }
     }
 
-    /// Spins, yields or sleeps after a turn that found nothing to do. `due` gives the lane's next timer. If a send
-    /// is `blocked`, room in the socket ends the sleep too.
+    /// Spins, yields or sleeps after a turn that found nothing to do. `due` gives the lane's next timer. If a
+    /// send is `blocked`, room in the socket ends the sleep too.
     pub fn rest<T>(
         &mut self,
         now: Time,

@@ -1,8 +1,8 @@
 //! Buffers for long messages.
 //!
-//! Fresh memory costs more to fault in than to fill, and freeing it stalls a thread for milliseconds. So a buffer is
-//! a piece of the endpoint's reserve, if it has one with room. Other buffers come back to a shelf when their message
-//! is dropped, a worker keeps a spare one ready, and workers do all freeing.
+//! Fresh memory costs more to fault in than to fill, and freeing it stalls a thread for milliseconds. So a
+//! buffer is a piece of the endpoint's reserve, if it has one with room. Other buffers come back to a shelf
+//! when their message is dropped, a worker keeps a spare one ready, and workers do all freeing.
 
 mod lent;
 mod pages;

@@ -1,7 +1,8 @@
 //! Memory that is faulted in once, at the start, and lent out in pieces of any size.
 //!
-//! The free pieces never touch each other: one that comes back is joined to its neighbours. The lowest that is long
-//! enough is used, so the same bytes serve again while they are in the cache, and the far end stays in one piece.
+//! The free pieces never touch each other: one that comes back is joined to its neighbours. The lowest that
+//! is long enough is used, so the same bytes serve again while they are in the cache, and the far end stays
+//! in one piece.
 
 use std::collections::BTreeMap;
 

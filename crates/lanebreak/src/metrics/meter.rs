@@ -1,7 +1,8 @@
-//! How long calls take. Until somebody asks for metrics, it costs a lane one load for each call and each request.
+//! How long calls take. Until somebody asks for metrics, it costs a lane one load for each call and each
+//! request.
 //!
-//! Each express thread has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and no
-//! instruction that other cores must wait for.
+//! Each express thread has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and
+//! no instruction that other cores must wait for.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

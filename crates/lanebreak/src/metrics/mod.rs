@@ -24,7 +24,8 @@ const FAMILIES: [(&str, &str, &str, &str); 2] = [
 
 /// An endpoint's metrics, always up to date.
 ///
-/// Displayed, it is a page in Prometheus's text format. It is also a collector for a `prometheus_client` registry.
+/// Displayed, it is a page in Prometheus's text format. It is also a collector for a `prometheus_client`
+/// registry.
 #[derive(Clone)]
 pub struct Metrics(Arc<Lanes>);
 

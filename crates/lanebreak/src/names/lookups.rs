@@ -1,8 +1,8 @@
 //! Runs the lookups of names, and holds the calls that wait for them to their deadlines.
 //!
-//! The system's resolver cannot be given a deadline. So each lookup takes a worker for as long as it needs, and one
-//! more worker watches the clock for all of them. These workers are not the endpoint's usual ones, which blocking
-//! handlers may all be holding, perhaps because they wait for a call by name.
+//! The system's resolver cannot be given a deadline. So each lookup takes a worker for as long as it needs,
+//! and one more worker watches the clock for all of them. These workers are not the endpoint's usual ones,
+//! which blocking handlers may all be holding, perhaps because they wait for a call by name.
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

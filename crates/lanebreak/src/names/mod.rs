@@ -1,6 +1,8 @@
-//! Peers by name. Lookups run on workers, never on a lane or the calling thread, and never outlast a call's deadline.
+//! Peers by name. Lookups run on workers, never on a lane or the calling thread, and never outlast a call's
+//! deadline.
 //!
-//! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and moves on.
+//! A name sticks to one of its addresses. After a call to that one fails, the name is looked up again and
+//! moves on.
 
 mod lookups;
 
@@ -53,7 +55,8 @@ impl Names {
         Self { lookups: Lookups::new(lanes.clone()), lanes, known: RwLock::default() }
     }
 
-    /// Hands a call to its lane, now or once the name is resolved. Returns the name, to be told if the call fails.
+    /// Hands a call to its lane, now or once the name is resolved. Returns the name, to be told if the call
+    /// fails.
     pub fn submit(&self, text: &str, call: Option<NewCall>, ending: Ending) -> Arc<Name> {
         let name = self.name(text);
         let now = self.lanes.clock.now();

@@ -26,7 +26,8 @@ pub(super) enum Kind {
 }
 
 impl Handler {
-    /// Runs as a task of the current Tokio runtime. The task is dropped if its call is cancelled or runs out of time.
+    /// Runs as a task of the current Tokio runtime. The task is dropped if its call is cancelled or runs out
+    /// of time.
     ///
     /// # Panics
     ///
@@ -52,8 +53,8 @@ impl Handler {
         Self(Kind::Inline(Arc::new(handler)))
     }
 
-    /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for work that is begun
-    /// at once and finished elsewhere.
+    /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for work that is
+    /// begun at once and finished elsewhere.
     pub fn deferred(handler: impl Fn(Request, Responder) + Send + Sync + 'static) -> Self {
         Self(Kind::Deferred(Arc::new(handler)))
     }

@@ -41,7 +41,8 @@ pub struct Request {
     pub(super) peer: SocketAddr,
     pub(super) body: Bytes,
     pub(super) deadline: Instant,
-    /// `None` for a handler that runs in the express lane, which cannot hear of a cancellation until it returns.
+    /// `None` for a handler that runs in the express lane, which cannot hear of a cancellation until it
+    /// returns.
     pub(super) cancellation: Option<Arc<Cancellation>>,
 }
 
@@ -71,7 +72,8 @@ impl Request {
         self.deadline
     }
 
-    /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then.
+    /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and
+    /// then.
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.as_ref().is_some_and(|cancellation| cancellation.is_set())
             || Instant::now() >= self.deadline

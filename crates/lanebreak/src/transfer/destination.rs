@@ -45,7 +45,8 @@ impl<B: AsMut<[u8]>> InPlace<B> {
         Self { buffer: Divided::new(buffer), held: 0 }
     }
 
-    /// After a call for these bytes has failed, this waits for the lanes to let go. That needs no word from the peer.
+    /// After a call for these bytes has failed, this waits for the lanes to let go. That needs no word from
+    /// the peer.
     fn window(&self, piece: &Range<u64>) -> Window<B> {
         self.buffer.window(piece.start as usize..piece.end as usize)
     }

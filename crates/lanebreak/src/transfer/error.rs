@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use crate::CallError;
 
-/// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never a part.
+/// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
+/// a part.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message documents it")]

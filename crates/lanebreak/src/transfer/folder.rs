@@ -1,6 +1,7 @@
 //! A store on disk. No name can reach outside it, by `..` or by a symbolic link.
 //!
-//! A draft is a hidden file beside its object, locked while it is open, and renamed into place once it is on disk.
+//! A draft is a hidden file beside its object, locked while it is open, and renamed into place once it is on
+//! disk.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;

@@ -1,4 +1,5 @@
-//! The application's hold on a transfer. The work runs on a thread of its own, since it reads and writes files.
+//! The application's hold on a transfer. The work runs on a thread of its own, since it reads and writes
+//! files.
 
 use std::fmt;
 use std::io;

@@ -1,7 +1,8 @@
 //! A transfer's dealings with its peer: which failures to wait out, and whether the peer is still there.
 //!
-//! A piece that times out proves nothing, since the link may only be busy. So whenever the peer has been quiet for a
-//! moment it is pinged, in the express lane, and only a ping that goes unanswered ends the transfer.
+//! A piece that times out proves nothing, since the link may only be busy. So whenever the peer has been
+//! quiet for a moment it is pinged, in the express lane, and only a ping that goes unanswered ends the
+//! transfer.
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,8 +1,9 @@
 //! Objects of any size, moved as a sequence of calls.
 //!
-//! One end [serves](Builder::serve) a [`Store`]; the other [pushes](Endpoint::push) and [pulls](Endpoint::pull). Pieces
-//! collect in a [`Draft`] that nobody else can see until it is whole. A draft that is left over is never trusted: each
-//! piece of it is compared with the source by its hash, so resuming needs no journal and cannot mix two versions.
+//! One end [serves](Builder::serve) a [`Store`]; the other [pushes](Endpoint::push) and
+//! [pulls](Endpoint::pull). Pieces collect in a [`Draft`] that nobody else can see until it is whole. A draft
+//! that is left over is never trusted: each piece of it is compared with the source by its hash, so resuming
+//! needs no journal and cannot mix two versions.
 //!
 //! All of it stands on the public calls. `docs/transfers.md` is the guide.
 

@@ -1,8 +1,9 @@
 //! Policy: how large a piece to send.
 //!
-//! Large pieces cost least, but each is a call and must end within its deadline however many transfers share the link.
-//! So pieces shrink when they are slow, which also bounds what waits at a receiver to about half a second of its link.
-//! Receivers serve the shortest first, so a transfer with smaller pieces than its rivals' is quick and grows to match.
+//! Large pieces cost least, but each is a call and must end within its deadline however many transfers share
+//! the link. So pieces shrink when they are slow, which also bounds what waits at a receiver to about half a
+//! second of its link. Receivers serve the shortest first, so a transfer with smaller pieces than its rivals'
+//! is quick and grows to match.
 
 use std::time::Duration;
 

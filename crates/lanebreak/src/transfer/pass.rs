@@ -1,5 +1,5 @@
-//! One pass over an object, in either direction. When it ends, each byte of the draft has been compared with the
-//! source or moved from it, under one ticket. It holds no more than a few pieces at once.
+//! One pass over an object, in either direction. When it ends, each byte of the draft has been compared with
+//! the source or moved from it, under one ticket. It holds no more than a few pieces at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;

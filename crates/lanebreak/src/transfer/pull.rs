@@ -1,5 +1,5 @@
-//! A pull: find the peer's object, make one pass over a draft here, commit it. If the object is replaced meanwhile,
-//! the pass is made again against the new one.
+//! A pull: find the peer's object, make one pass over a draft here, commit it. If the object is replaced
+//! meanwhile, the pass is made again against the new one.
 
 use std::io;
 use std::ops::Range;

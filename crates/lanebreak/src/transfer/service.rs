@@ -1,5 +1,5 @@
-//! The serving end. A pull leaves nothing here. A push holds a ticket, and only the latest ticket for a name can
-//! touch its draft, so neither a late call nor a rival push can spoil an object.
+//! The serving end. A pull leaves nothing here. A push holds a ticket, and only the latest ticket for a name
+//! can touch its draft, so neither a late call nor a rival push can spoil an object.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -10,8 +10,8 @@ use super::message::{hash, length_of};
 
 /// Objects by name. [`Folder`](super::Folder) and [`Shelf`](super::Shelf) are the usual ones.
 ///
-/// Names come from peers. The methods run on worker threads and may block. An error of the kind `WouldBlock` makes
-/// the transfer wait and ask again; any other ends it.
+/// Names come from peers. The methods run on worker threads and may block. An error of the kind `WouldBlock`
+/// makes the transfer wait and ask again; any other ends it.
 pub trait Store: Send + Sync + 'static {
     /// The object as it is now. It is asked for again for every piece.
     fn source(&self, name: &str) -> io::Result<Source>;

@@ -1,8 +1,8 @@
 //! The express lane: sessions, calls and short messages.
 //!
-//! It is a [`Caller`] and a [`Server`] behind one socket, which know nothing of each other. Nothing here copies,
-//! allocates or frees more than a short message's worth, and the work for one packet or timer does not grow
-//! with the number of peers.
+//! It is a [`Caller`] and a [`Server`] behind one socket, which know nothing of each other. Nothing here
+//! copies, allocates or frees more than a short message's worth, and the work for one packet or timer does
+//! not grow with the number of peers.
 
 mod batch;
 mod caller;
@@ -78,7 +78,8 @@ impl<T> Express<T> {
         self.server.answer(now, id, answer, &mut self.shared);
     }
 
-    /// Replaces the keys. Calls under way finish on their old sessions, if their servers still accept that key.
+    /// Replaces the keys. Calls under way finish on their old sessions, if their servers still accept that
+    /// key.
     pub fn set_keys(&mut self, keys: Keys) {
         self.shared.keys = keys;
     }

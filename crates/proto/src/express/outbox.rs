@@ -6,8 +6,8 @@
 //! 3. The caller's requests leave in the order in which they are [`due`]. That lets a narrow step pass a wide
 //!    one, but only for a time that the wide one can afford.
 //!
-//! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame is
-//! ever held back in the hope that more will come.
+//! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame
+//! is ever held back in the hope that more will come.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -28,8 +28,8 @@ const LOOKAHEAD: usize = 64;
 const BATCH_BYTES: usize = 16_000;
 /// After this many sends in a row by the server, the caller gets one, so that it never starves.
 const ANSWERS_PER_CALL: usize = 15;
-/// A request may be passed by later ones for this long, times the number of calls in its step. That is about as
-/// long as the step would take with the host to itself.
+/// A request may be passed by later ones for this long, times the number of calls in its step. That is about
+/// as long as the step would take with the host to itself.
 const SLACK_PER_CALL: Duration = Duration::from_micros(3);
 const MAX_SLACK: Duration = Duration::from_millis(2);
 /// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
@@ -68,8 +68,8 @@ impl Outbox {
 
     /// Queues a frame, which is cut into several if its data needs more than one packet.
     ///
-    /// With a [`due`] time it passes the frames that are due later. Without one it joins the back of its queue,
-    /// so that a probe does not overtake the request that it asks about.
+    /// With a [`due`] time it passes the frames that are due later. Without one it joins the back of its
+    /// queue, so that a probe does not overtake the request that it asks about.
     pub fn push(
         &mut self,
         channel: &Channel,

@@ -1,8 +1,8 @@
 //! Memory for short messages, used again once the application has dropped them.
 //!
-//! The pool keeps an empty handle to each buffer that it lends. When that is the only handle left, the buffer is
-//! free. So a message that the application keeps pins nothing but itself, and steady traffic allocates nothing.
-//! Buffers that were added for a burst are given up again afterwards, one at a time.
+//! The pool keeps an empty handle to each buffer that it lends. When that is the only handle left, the buffer
+//! is free. So a message that the application keeps pins nothing but itself, and steady traffic allocates
+//! nothing. Buffers that were added for a burst are given up again afterwards, one at a time.
 
 use std::collections::VecDeque;
 
@@ -34,8 +34,8 @@ impl Pool {
             self.shrink(bytes);
         }
         let mut handle = self.reclaim(bytes);
-        // Splitting counts a reference with an atomic instruction. Done after the buffer is filled, that would
-        // have to wait until every byte had been stored.
+        // Splitting counts a reference with an atomic instruction. Done after the buffer is filled, that
+        // would have to wait until every byte had been stored.
         let buffer = handle.split_off(0);
         let (lent, capacity) = self.class(bytes);
         if lent.len() * capacity < CLASS_BYTES {

@@ -51,7 +51,8 @@ impl<T> Shared<T> {
         }
     }
 
-    /// Tells the application that a message from `peer` made no progress for `length`, if that is long enough.
+    /// Tells the application that a message from `peer` made no progress for `length`, if that is long
+    /// enough.
     pub fn stalled(&mut self, peer: SocketAddr, length: Duration) {
         self.events.extend(Stall::worth_telling(peer, length).map(Event::Stall));
     }

@@ -62,8 +62,8 @@ pub(crate) enum Says {
     Missing(Gap, Round),
     /// Server: I have the head, and the answer will take a while.
     Working,
-    /// Server: I had sent the answer before your probe of this round came. It also follows a slow call's answer
-    /// unasked, as round 0 (rule R4).
+    /// Server: I had sent the answer before your probe of this round came. It also follows a slow call's
+    /// answer unasked, as round 0 (rule R4).
     Answered(Round),
     /// Server: there will be no response.
     Verdict(Verdict),

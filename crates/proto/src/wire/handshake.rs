@@ -8,7 +8,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{Terms, kind};
 use crate::crypto::TRAILER_BYTES;
 
-/// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer them.
+/// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer
+/// them.
 pub(crate) const HELLO_BYTES: usize = size_of::<Hello>() + TRAILER_BYTES;
 
 /// How a hello starts in every wire version, so that any two versions can tell that they differ.
@@ -48,7 +49,8 @@ pub(crate) struct Welcome {
     pub terms: Terms,
 }
 
-/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as one.
+/// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as
+/// one.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Reset {
@@ -63,12 +65,13 @@ impl Reset {
     }
 }
 
-/// Hints that a hello had the wrong key or version. It only changes the error that a call gets at its deadline.
+/// Hints that a hello had the wrong key or version. It only changes the error that a call gets at its
+/// deadline.
 pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);
 
-/// The first byte of every hello and of nothing else. With it a driver can put hellos aside, to serve the open
-/// sessions first.
+/// The first byte of every hello and of nothing else. With it a driver can put hellos aside, to serve the
+/// open sessions first.
 pub const HELLO_BYTE: u8 = kind::HELLO;

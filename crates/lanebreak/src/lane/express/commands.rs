@@ -76,8 +76,8 @@ impl ExpressLane {
     }
 }
 
-/// Brings a step's requests into this core's cache, from that of the thread that wrote them. Read together, their
-/// cache misses overlap. Otherwise the sealing of each packet would stall on its own.
+/// Brings a step's requests into this core's cache, from that of the thread that wrote them. Read together,
+/// their cache misses overlap. Otherwise the sealing of each packet would stall on its own.
 fn read_ahead(calls: &[Command]) {
     const LINE_BYTES: usize = 64;
     const MOST_BYTES: usize = 2_048;

@@ -7,7 +7,8 @@ use lanebreak_proto::Time;
 
 use crate::slot::Ending;
 
-/// A drain goes on for this long after its last call, in case that call's response was lost and is asked for again.
+/// A drain goes on for this long after its last call, in case that call's response was lost and is asked for
+/// again.
 const LINGER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]

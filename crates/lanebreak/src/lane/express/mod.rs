@@ -1,6 +1,8 @@
-//! The express thread: commands and packets in, handlers run, packets out. A turn is bounded, and never blocks.
+//! The express thread: commands and packets in, handlers run, packets out. A turn is bounded, and never
+//! blocks.
 //!
-//! This file has the loop. `commands` carries out what other threads ask, and `events` what the protocol asks.
+//! This file has the loop. `commands` carries out what other threads ask, and `events` what the protocol
+//! asks.
 
 mod commands;
 mod drain;
@@ -33,8 +35,8 @@ pub(super) struct ExpressLane {
     lanes: Arc<Lanes>,
     index: usize,
     express: Express<Ending>,
-    /// Our calls, by the keys of their slots, for cancelling them. A handle is not kept in its slot, since writing
-    /// there would take a cache line from the thread that waits for the call.
+    /// Our calls, by the keys of their slots, for cancelling them. A handle is not kept in its slot, since
+    /// writing there would take a cache line from the thread that waits for the call.
     handles: FxHashMap<usize, CallHandle>,
     dispatcher: Dispatcher,
     meter: Meter,
@@ -81,8 +83,8 @@ impl ExpressLane {
         let mut inbox = Inbox::new(BATCHES_PER_TURN);
         let _warmth = warm(lanes.settings.express_polling, &mut inbox);
         if lanes.settings.express_polling == Polling::Briefly {
-            // A short time slice gets a thread its core sooner when it wakes. A lane that never sleeps keeps the
-            // usual one, because threads with different slices do not take even turns when they yield.
+            // A short time slice gets a thread its core sooner when it wakes. A lane that never sleeps keeps
+            // the usual one, because threads with different slices do not take even turns when they yield.
             lanebreak_udp::shorten_time_slice();
         }
         let mut due = None;
@@ -100,11 +102,11 @@ impl ExpressLane {
 
     /// Reads the socket until there are packets or mail, or until `due`.
     ///
-    /// All that a lane does while it is idle is in this small loop. A thread that shares its core finds its caches
-    /// cold each time it runs, and so pays again for every page that it touches.
+    /// All that a lane does while it is idle is in this small loop. A thread that shares its core finds its
+    /// caches cold each time it runs, and so pays again for every page that it touches.
     ///
-    /// Returns the time just before the last read. If the thread lost its core after that, a later time would make
-    /// timers look overdue while their answers lay unread in the socket.
+    /// Returns the time just before the last read. If the thread lost its core after that, a later time would
+    /// make timers look overdue while their answers lay unread in the socket.
     fn listen(&mut self, shard: &ExpressShard, inbox: &mut Inbox, due: Option<Time>) -> Time {
         loop {
             self.lanes.settings.on_poll.iter().for_each(|hook| hook(()));
@@ -124,7 +126,8 @@ impl ExpressLane {
     /// Does all that is to be done after one read. Returns whether there was any work apart from timers.
     fn turn(&mut self, shard: &ExpressShard, inbox: &mut Inbox) -> bool {
         let now = self.turn_began;
-        // Mail first: a route or a drain that was asked for before these packets were sent must apply to them.
+        // Mail first: a route or a drain that was asked for before these packets were sent must apply to
+        // them.
         let mut worked = self.take_commands(shard) | self.take_packets(inbox) | self.has_more_to_send;
         if worked {
             self.flush(shard);
@@ -188,13 +191,13 @@ impl ExpressLane {
         self.has_more_to_send = self.send(shard);
     }
 
-    /// Returns `true` if it stopped early, so that the socket is read again and others' calls do not wait for the
-    /// whole of a wide step of ours.
+    /// Returns `true` if it stopped early, so that the socket is read again and others' calls do not wait for
+    /// the whole of a wide step of ours.
     fn send(&mut self, shard: &ExpressShard) -> bool {
         for _ in 0..BATCHES_PER_TURN {
             let Some(transmit) = self.express.poll_transmit(&mut self.wire.buffer) else { return false };
-            // If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next hop
-            // would drop them too.
+            // If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next
+            // hop would drop them too.
             self.wire.send(&transmit);
             self.wire_bytes += transmit.wire_bytes() as u64;
             shard.wire_bytes.store(self.wire_bytes, Relaxed);

@@ -21,9 +21,9 @@ use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 /// The wait for a welcome when the round trip is not known.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
 
-/// Any server with the cluster's key answers a copy of our hello, and names a new session. Believing that would
-/// end the old session's calls in doubt. So the real server gets this long, or the first wait if that is longer,
-/// to vouch for the old session before a welcome to a new one is believed (rule S6).
+/// Any server with the cluster's key answers a copy of our hello, and names a new session. Believing that
+/// would end the old session's calls in doubt. So the real server gets this long, or the first wait if that
+/// is longer, to vouch for the old session before a welcome to a new one is believed (rule S6).
 const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
 
 /// Ties a welcome to its hello.
@@ -133,8 +133,8 @@ impl<T> Caller<T> {
         self.greetings.remove(&nonce);
 
         if previous == Some(id) {
-            // If we have forgotten the session meanwhile, we no longer know its next number and cannot use it.
-            // Any call that waits then starts another greeting, which asks for a new session.
+            // If we have forgotten the session meanwhile, we no longer know its next number and cannot use
+            // it. Any call that waits then starts another greeting, which asks for a new session.
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.prove(sent_at);
                 shared.counters.sessions_confirmed += 1;

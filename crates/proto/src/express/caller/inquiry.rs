@@ -1,10 +1,12 @@
 //! Policy: when a head is worth another copy (rule R2).
 //!
-//! A copy that has not arrived may be lost, or in a long queue that more copies would lengthen. Only an answer to a
-//! probe that left after it can tell. So probes go in rounds, and the server repeats each probe's round. The first of
-//! a round may cost a copy, the rest only ask, and the first answer ends the round.
+//! A copy that has not arrived may be lost, or may be in a long queue that more copies would lengthen. Only
+//! the answer to a probe that left after the copy can tell which. So a call's probes go in numbered rounds,
+//! and the server's answers repeat the number. The first probe of a round may cost a copy, and the rest only
+//! ask. The first answer with the round's number ends the round, which allows the next copy.
 //!
-//! That answer also times the path. A session's estimate may date from a pause, and no copy would ever correct it.
+//! That answer also times the path. This matters when a session's estimate dates from a pause: a copy times
+//! no round trip, so while everything has to be sent again, nothing else would correct the estimate.
 
 use super::MAX_BACKOFF;
 use crate::rtt::Rtt;
@@ -13,14 +15,14 @@ use crate::units::{Round, Time};
 #[derive(Default)]
 pub(super) struct Inquiry {
     round: Round,
-    /// In this round.
+    /// How many probes have left in this round.
     probes: u8,
     /// When the round's second probe left, which is the first that only asks. Until then, when its first did.
     asked_at: Time,
 }
 
 impl Inquiry {
-    /// The round for a probe, and whether it may cost a copy.
+    /// Counts a probe that leaves now. Returns its round, and whether it may cost a copy.
     pub fn ask(&mut self, now: Time) -> (Round, bool) {
         self.probes = self.probes.saturating_add(1);
         if self.probes <= 2 {
@@ -29,8 +31,10 @@ impl Inquiry {
         (self.round, self.probes == 1)
     }
 
-    /// Whether an answer with this round is newer than every copy. If so, the next round begins, and the session's
-    /// `rtt` begins anew if it would keep probes much further apart than this answer took.
+    /// Whether an answer with this round is newer than every copy. If so, the next round begins.
+    ///
+    /// The session's `rtt` then starts again from the time that the answer took, if it is so much longer than
+    /// that as to keep probes needlessly far apart (rule R5).
     pub fn heed(&mut self, now: Time, round: Round, rtt: &mut Rtt) -> bool {
         let (is_fresh, took) = (round == self.round, now - self.asked_at);
         if is_fresh {

@@ -1,9 +1,10 @@
 //! The calling half of the express lane.
 //!
-//! A call waits until its peer has a session that can be trusted, takes the next number in it, and from then on
-//! belongs to that session (rule O1). The caller drives all recovery of heads: the server only answers.
+//! A call waits until its peer has a session that can be trusted, takes the next number in it, and from then
+//! on belongs to that session (rule O1). The caller drives all recovery of heads: the server only answers.
 //!
-//! This file holds a call's start and end. `greeting` finds sessions, and `flight` follows a call that has left.
+//! This file holds a call's start and end. `greeting` finds sessions, and `flight` follows a call that has
+//! left.
 
 mod flight;
 mod greeting;
@@ -66,7 +67,8 @@ struct Peer {
     /// The session that new calls use.
     session: Option<SessionId>,
     greeting: Option<Box<Greeting>>,
-    /// Calls that have not left, oldest first. One that ends meanwhile is removed only when it gets to the front.
+    /// Calls that have not left, oldest first. One that ends meanwhile is removed only when it gets to the
+    /// front.
     waiting: VecDeque<CallHandle>,
 }
 

@@ -111,8 +111,8 @@ impl Session {
         self.open.iter().map(|&(_, call)| call)
     }
 
-    /// Notes that a call has ended. The server usually learns that from the next request's floor. Acks are sent
-    /// only if a slow call holds the floor below many that have ended (rule O6).
+    /// Notes that a call has ended. The server usually learns that from the next request's floor. Acks are
+    /// sent only if a slow call holds the floor below many that have ended (rule O6).
     pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
         self.position(seq).and_then(|position| self.open.remove(position));
         self.news.forget(seq);

@@ -1,42 +1,48 @@
-//! Policy: how many calls a session may have on their way, that its server has not shown it has (rule R8).
+//! Policy: how many of a session's calls may be on their way at once (rule R8). A call counts from when it
+//! leaves until its server shows that it has it. Further calls wait at the caller.
 //!
-//! Callers that together fill a link should wait at home. In its port they would crowd out each other's calls, and
-//! the probes for those. So the window shrinks for loss, and for a queue before that overflows.
+//! When callers together offer more than a link carries, their calls should wait at the callers. In the
+//! link's port they would crowd out each other's calls, and the probes for those. So the window shrinks after
+//! a loss, and also for a standing queue, before that overflows.
 //!
-//! Callers that all backed off alike would leave the whole backlog with the unluckiest. So the longer a session's
-//! calls have waited at home, the longer a queue it bears, and the others give way first.
+//! If all callers backed off alike, the unluckiest would be left with the whole backlog. So the longer a
+//! session's calls have waited to leave, the longer a queue it bears, and the others give way first.
 
 use std::time::Duration;
 
 use crate::rtt::MAX_RTT;
 use crate::units::{Rate, Seq};
 
-/// So much cannot overrun the server's socket.
+/// The largest window, which is too little to overrun the server's socket.
 const MAX_BYTES: usize = 256 << 10;
-/// On a slow link it is only what that carries in this time and two round trips. More would wait in the host's queue.
+/// On a slow link the largest window is what the link carries in this time and two round trips. More would
+/// only wait in this host's own queue.
 const MAX_TIME: Duration = Duration::from_millis(10);
-/// A queue shrinks it down to this, of which a port holds a hundred.
+/// A queue shrinks the window as far as this. A 1 MB port holds over a hundred such windows.
 const MIN_BYTES: usize = 8 << 10;
-/// A loss may be a bad link, which a smaller window would not mend. So it leaves this, and this rate on a long path.
+/// A loss may come from a bad link, which a smaller window would not mend. So losses shrink the window only
+/// to this size, or to what gives this rate if that is more.
 const LOSS_FLOOR_BYTES: usize = 16 << 10;
 const LOSS_FLOOR_GBPS: f64 = 0.1;
-/// It grows by about this much each time that all of it has been read.
+/// The window grows by about this much each time that a whole window of calls has reached the server.
 const STEP_BYTES: usize = 2 << 10;
-/// What a call costs beyond its head.
+/// What a call is charged beyond the length of its head.
 const CALL_OVERHEAD_BYTES: usize = 256;
-/// It also costs as much as the latest response, up to this, since responses can fill a port too.
+/// A call is also charged the length of the latest response, up to this, since responses can fill a port too.
 const MAX_RESPONSE_CHARGE_BYTES: usize = 2_048;
 
-/// The queue that is borne while no call waits at home.
+/// The tolerance is the queueing delay that a session bears without shrinking its window, while none of its
+/// calls has to wait. This is its usual value.
 const TOLERANCE: Duration = Duration::from_millis(2);
-/// A link that clears a port of this size sooner has no such queue. Its delays are those of busy hosts, and are not
-/// heeded unless there is loss too.
+/// A link that empties a port of this size within `TOLERANCE` cannot have so long a queue. Such delays then
+/// come from busy hosts, and are not heeded unless there is loss too.
 const PORT_BYTES: usize = 1_000_000;
-/// Losses show a shallower port, and lower the tolerance as far as this.
+/// A loss suggests that the port overflows before the delay reaches the tolerance. So losses lower the
+/// tolerance, as far as this.
 const MIN_TOLERANCE: Duration = Duration::from_micros(500);
-/// Each call that is answered raises it again by one part in so many.
+/// Each call that reaches the server raises the tolerance again, by one part in this many.
 const TOLERANCE_RETURNS: u32 = 1_024;
-/// The queue that is borne rises by one tolerance for each such wait at home.
+/// A session whose calls wait this long to leave bears twice its tolerance, and more in proportion.
 const WAIT_PER_TOLERANCE: Duration = Duration::from_millis(40);
 
 pub(super) struct Window {
@@ -46,8 +52,9 @@ pub(super) struct Window {
     unread_bytes: usize,
     /// The length of the latest response.
     pub response_bytes: usize,
-    /// The first call to leave since it last shrank, and the next to leave.
+    /// The first call to leave since the window last shrank.
     shrunk_at: Seq,
+    /// The next call to leave.
     next: Seq,
     /// How long the latest call to leave had waited.
     waited: Duration,
@@ -79,7 +86,7 @@ impl Window {
         self.unread_bytes < self.bytes
     }
 
-    /// Takes room for call `seq`, which has so long a head and has `waited` to leave. Returns how much.
+    /// Takes room for call `seq`, which has `waited` to leave. Returns the bytes to refund later.
     pub fn charge(&mut self, seq: Seq, head_bytes: usize, waited: Duration) -> usize {
         let bytes = head_bytes + CALL_OVERHEAD_BYTES + self.response_bytes.min(MAX_RESPONSE_CHARGE_BYTES);
         self.unread_bytes += bytes;
@@ -98,14 +105,15 @@ impl Window {
         }
     }
 
-    /// Something of call `seq` had to be sent again, on a path whose round trip is at `least` so long.
+    /// Something of call `seq` had to be sent again. `least` is the path's least round trip.
     pub fn on_loss(&mut self, seq: Seq, least: Duration) {
         if self.shrink(seq, Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(least).max(LOSS_FLOOR_BYTES)) {
             self.tolerance = (self.tolerance * 2 / 3).clamp(MIN_TOLERANCE, TOLERANCE);
         }
     }
 
-    /// Call `seq` has taken `round_trip`, and others of late no less.
+    /// Call `seq` has been answered. `round_trip` is the smaller of its own and the session's smoothed round
+    /// trip, so that one slow call does not pass for a standing queue.
     pub fn on_round_trip(&mut self, seq: Seq, round_trip: Duration, least: Duration) {
         // A session with only a few calls out has no part in a queue.
         if self.unread_bytes > MIN_BYTES && round_trip > self.tolerance {
@@ -116,7 +124,8 @@ impl Window {
         }
     }
 
-    /// Takes a third off, but only once for calls that were under way together. Returns whether `seq` counted.
+    /// Takes a third off, but only once for calls that were under way together. Returns whether `seq`
+    /// counted.
     fn shrink(&mut self, seq: Seq, floor_bytes: usize) -> bool {
         let counts = seq >= self.shrunk_at;
         if counts {

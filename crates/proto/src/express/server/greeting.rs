@@ -15,11 +15,11 @@ use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
 
-/// A session that has been silent for this long is no longer vouched for. It will soon be forgotten, and a call
-/// that was sent to it just then would end in doubt.
+/// A session that has been silent for this long is no longer vouched for. It will soon be forgotten, and a
+/// call that was sent to it just then would end in doubt.
 const VOUCH_FOR: Duration = Duration::from_secs(50);
-/// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to a
-/// new session would make the real caller give up the old one's calls. So such a hello is ignored until its
+/// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to
+/// a new session would make the real caller give up the old one's calls. So such a hello is ignored until its
 /// caller has been greeting for this long, which happens only if the caller really has moved.
 const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.

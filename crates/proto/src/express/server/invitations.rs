@@ -1,8 +1,9 @@
 //! Policy: when to tell a caller that its request is missing (rule R7).
 //!
-//! Thousands of calls that overflowed a port together ask after themselves together. Told at once, they would all
-//! come again at once and overflow it again. So `Missing` is an invitation, and works like a grant: only so many
-//! are open, and each request that comes again makes room for the next. That needs no rate and no round trip.
+//! Thousands of calls that overflowed a port together ask after themselves together. Told at once, they would
+//! all come again at once and overflow it again. So `Missing` is an invitation, and works like a grant: only
+//! so many are open, and each request that comes again makes room for the next. That needs no rate and no
+//! round trip.
 
 use std::collections::VecDeque;
 use std::time::Duration;

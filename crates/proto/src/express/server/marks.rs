@@ -1,6 +1,7 @@
 //! Which call numbers of a session may never run again. All of "at most once" is here (rules O2 and O3).
 //!
-//! A mark is never taken back: it is only absorbed by a rising floor, below which every number counts as marked.
+//! A mark is never taken back: it is only absorbed by a rising floor, below which every number counts as
+//! marked.
 
 use std::ops::Range;
 

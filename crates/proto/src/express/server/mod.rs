@@ -209,7 +209,8 @@ impl Server {
         self.common.draining = true;
     }
 
-    /// Hints to recent callers that their sessions are gone, so that they trust no more calls to them (rule S3).
+    /// Hints to recent callers that their sessions are gone, so that they trust no more calls to them
+    /// (rule S3).
     pub fn close<T>(&self, now: Time, shared: &mut Shared<T>) {
         let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + REST_AFTER;
         for (id, session) in self.sessions.iter().filter(|(_, session)| is_in_use(session)) {

@@ -65,8 +65,8 @@ impl Session {
         self.tell(self.calls[at].seq, Gap::NONE, turn);
     }
 
-    /// Saves a call's answer. A caller that was told `Working` seldom probes, and would be slow to find out if
-    /// the answer were lost. So a notice follows the answer (rule R4).
+    /// Saves a call's answer. A caller that was told `Working` seldom probes, and would be slow to find out
+    /// if the answer were lost. So a notice follows the answer (rule R4).
     fn conclude<T>(&mut self, at: usize, stage: Stage, turn: &mut Turn<'_, T>) {
         self.set_stage(at, stage, turn);
         if self.calls[at].told_working {

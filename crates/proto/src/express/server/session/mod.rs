@@ -1,10 +1,10 @@
 //! The calls of one session, at their server.
 //!
-//! A number is marked before anything is done or said about its call (rule O2), and a call has an entry only if
-//! this was the first that was heard of it. Entries come and go; marks stay.
+//! A number is marked before anything is done or said about its call (rule O2), and a call has an entry only
+//! if this was the first that was heard of it. Entries come and go; marks stay.
 //!
-//! This file keeps the entries and frees them. `requests` takes a call from its first frame to the application,
-//! `answers` sends what became of it, and `probes` tells a caller who asks how it stands.
+//! This file keeps the entries and frees them. `requests` takes a call from its first frame to the
+//! application, `answers` sends what became of it, and `probes` tells a caller who asks how it stands.
 
 mod answers;
 mod probes;

@@ -8,14 +8,16 @@ use crate::failure::Verdict;
 use crate::units::{Round, Seq};
 use crate::wire::frame::{Gap, Says};
 
-/// A response is not sent again within this time, so that probes that waited in the socket together get one copy.
+/// A response is not sent again within this time, so that probes that waited in the socket together get one
+/// copy.
 const RESEND_GAP: Duration = Duration::from_micros(50);
-/// A call's first probes may come while its response is only queued. So they are sent no copy longer than this.
+/// A call's first probes may come while its response is only queued. So they are sent no copy longer than
+/// this.
 const MAX_EARLY_COPY_BYTES: usize = 2_048;
 
 impl Session {
-    /// `Missing` and `Answered` can each lead to another copy of a head. They repeat the probe's round, so that
-    /// the caller can tell whether they are newer than the last copy.
+    /// `Missing` and `Answered` can each lead to another copy of a head. They repeat the probe's round, so
+    /// that the caller can tell whether they are newer than the last copy.
     pub(super) fn answer_probe<T>(&mut self, seq: Seq, gap: Gap, round: Round, turn: &mut Turn<'_, T>) {
         if self.lacks(seq).is_some() {
             turn.common.invitations.wait(self.request_id(seq), round);
@@ -26,7 +28,8 @@ impl Session {
         }
     }
 
-    /// Tells the caller how a marked call stands. If it has a response, `gap` is the part of its head to send.
+    /// Tells the caller how a marked call stands. If it has a response, `gap` is the part of its head to
+    /// send.
     pub(super) fn tell<T>(&mut self, seq: Seq, gap: Gap, turn: &mut Turn<'_, T>) {
         let says = match self.position(seq).map(|at| (at, &self.calls[at].stage)) {
             None => Says::Verdict(Verdict::Forgotten),

@@ -94,8 +94,9 @@ impl Session {
             turn.shared.discard(body);
             return self.judge(at, Verdict::Expired, turn);
         }
-        // The caller of a long request was told `Working`, but its own bulk lane now tells it that the request
-        // has arrived. It then probes as for a short call, and needs no notice of the answer (rule R4).
+        // The caller of a long request was told `Working`, but its own bulk lane now tells it that the
+        // request has arrived. It then probes as for a short call, and needs no notice of the answer
+        // (rule R4).
         self.calls[at].told_working = false;
         self.set_stage(at, Stage::Running { cancelled: false }, turn);
         let request =
