@@ -71,9 +71,7 @@ impl BulkLane {
                     self.bulk.handle_stale_packet(now, waited, packet, batch.ecn == Ecn::Ce);
                 }
             }
-            if batches < BATCHES_PER_TURN {
-                staleness.emptied(began);
-            }
+            staleness.on_read(began, &inbox);
             if self.bulk.poll_timeout().is_some_and(|at| began >= at + timer_delay(&inbox)) {
                 self.bulk.handle_timeout(began);
                 self.wire.changed(now);

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::Time;
+use lanebreak_udp::Inbox;
 
 /// If the socket was empty this recently, no packet has waited long enough to be worth reading the wall clock for.
 const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(1);
@@ -21,6 +22,14 @@ impl Staleness {
         self.emptied_at = now;
     }
 
+    /// A read that began at `now` has filled `inbox`. Only the inbox knows whether that was all: after an empty
+    /// read it asks for one batch, however many are waiting.
+    pub fn on_read(&mut self, now: Time, inbox: &Inbox) {
+        if inbox.emptied_socket() {
+            self.emptied(now);
+        }
+    }
+
     /// A function that gives the wait of a batch that has just been read, from the kernel's stamp on it.
     ///
     /// The stamp is by the wall clock, which can be stepped. So no wait counts as longer than the time since the
@@ -33,3 +42,7 @@ impl Staleness {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "staleness_tests.rs"]
+mod tests;

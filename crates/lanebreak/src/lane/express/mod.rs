@@ -176,9 +176,7 @@ impl ExpressLane {
                 self.express.handle_stale_packet(now, waited, batch.from, packet);
             }
         }
-        if inbox.emptied_socket() {
-            self.staleness.emptied(self.turn_began);
-        }
+        self.staleness.on_read(self.turn_began, inbox);
         true
     }
 
