@@ -7,8 +7,9 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-import rules
 from record import Event, Record
+from rules import RULES, drains, ends, errors, moves, once, overload, whole
+from rules.common import Late
 
 
 def with_end(call, **fields):
@@ -22,37 +23,37 @@ def lose_two_in_three(flood):
 
 # How to spoil a subject that a rule found in order.
 DOCTORINGS = {
-    rules.whole_requests: lambda call: setattr(call, "digest", "other"),
-    rules.whole_responses: lambda call: with_end(call, digest="other"),
-    rules.at_most_once: lambda call: setattr(call, "runs", [call, call]),
-    rules.runs_where_sent: lambda call: setattr(call, "runs", [Event(host=call.peer + 1)]),
-    rules.not_executed_is_true: lambda call: setattr(call, "runs", [call]),
-    rules.executed_is_true: lambda call: setattr(call, "runs", []),
-    rules.calls_end: lambda call: with_end(call, t=call.t + 2.001),
-    rules.timeouts_are_kept: lambda call: with_end(call, t=call.timeout.t + call.timeout.seconds + 0.5),
-    rules.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
-    rules.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
-    rules.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
-    rules.no_needless_misses: lambda call: with_end(call, outcome="miss"),
-    rules.restarts_are_ridden_out: lambda call: with_end(call, outcome="failed"),
-    rules.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
-    rules.messages_start: lambda message: setattr(message, "first", message.first + 0.7),
-    rules.messages_move_to_the_end: lambda call: with_end(call, t=call.t + 2.7),
-    rules.most_of_what_fits_finishes: lose_two_in_three,
-    rules.overload_is_refused: lambda call: with_end(call, outcome="unknown"),
-    rules.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
-    rules.objects_are_whole: lambda call: with_end(call, digest="other"),
-    rules.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
-    rules.memory_stays_put: lambda look: setattr(look, "changed", True),
-    rules.payloads_are_sealed: lambda relayed: setattr(relayed, "counts", {"plain": 1}),
-    rules.drains_take_nothing_new: lambda call: setattr(call, "runs", [call]),
-    rules.closes_are_announced: lambda call: with_end(call, outcome="unknown"),
-    rules.successors_take_over: lambda call: with_end(call, outcome="not_executed"),
-    rules.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
-    rules.drains_end: lambda fault: setattr(fault, "held", fault.began + 2.5),
+    whole.whole_requests: lambda call: setattr(call, "digest", "other"),
+    whole.whole_responses: lambda call: with_end(call, digest="other"),
+    once.at_most_once: lambda call: setattr(call, "runs", [call, call]),
+    once.runs_where_sent: lambda call: setattr(call, "runs", [Event(host=call.peer + 1)]),
+    once.not_executed_is_true: lambda call: setattr(call, "runs", [call]),
+    once.executed_is_true: lambda call: setattr(call, "runs", []),
+    ends.calls_end: lambda call: with_end(call, t=call.t + 2.001),
+    ends.timeouts_are_kept: lambda call: with_end(call, t=call.timeout.t + call.timeout.seconds + 0.5),
+    ends.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
+    ends.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
+    errors.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
+    errors.no_needless_misses: lambda call: with_end(call, outcome="miss"),
+    errors.restarts_are_ridden_out: lambda call: with_end(call, outcome="failed"),
+    moves.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
+    moves.messages_start: lambda message: setattr(message, "first", message.first + 0.7),
+    moves.messages_move_to_the_end: lambda call: with_end(call, t=call.t + 2.7),
+    overload.most_of_what_fits_finishes: lose_two_in_three,
+    overload.overload_is_refused: lambda call: with_end(call, outcome="unknown"),
+    overload.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
+    whole.objects_are_whole: lambda call: with_end(call, digest="other"),
+    whole.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
+    whole.memory_stays_put: lambda look: setattr(look, "changed", True),
+    whole.payloads_are_sealed: lambda relayed: setattr(relayed, "counts", {"plain": 1}),
+    drains.drains_take_nothing_new: lambda call: setattr(call, "runs", [call]),
+    drains.closes_are_announced: lambda call: with_end(call, outcome="unknown"),
+    drains.successors_take_over: lambda call: with_end(call, outcome="not_executed"),
+    drains.processes_survive_and_drain: lambda event: vars(event).update(died=["one"], status=1),
+    drains.drains_end: lambda fault: setattr(fault, "held", fault.began + 2.5),
 }
 # A long wait that runs into the outages, which must not excuse it.
-SECOND_DOCTORINGS = {rules.messages_move: lambda gap: vars(gap).update(began=0, t=gap.t + 60)}
+SECOND_DOCTORINGS = {moves.messages_move: lambda gap: vars(gap).update(began=0, t=gap.t + 60)}
 
 
 def catches_doctoring(record, rule, verdicts):
@@ -87,15 +88,15 @@ def describe(record):
     print("  faults:", dict(Counter(fault.action for fault in record.events["fault"])))
     print("  relay:", record.events["relayed"][0].counts)
     print("  transfers resumed:", sum(bool(call.end and call.end.resumed) for call in record.calls))
-    long_calls = [call for call in rules.should_succeed(record) if rules.is_long_on_a_bad_link(record, call)]
-    print("  long calls on bad links, not judged:", dict(Counter(map(rules.unplanned_error, long_calls))))
+    long_calls = [call for call in errors.should_succeed(record) if errors.is_long_on_a_bad_link(record, call)]
+    print("  long calls on bad links, not judged:", dict(Counter(map(errors.unplanned_error, long_calls))))
     lengths = {
-        "gap": [gap.t - gap.began for gap, _ in rules.messages_move(record) if is_clear(gap)],
+        "gap": [gap.t - gap.began for gap, _ in moves.messages_move(record) if is_clear(gap)],
         "drain": [fault.held - fault.began for fault in record.outages if fault.action == "drain"],
         "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
     }
     print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
-    if shares := [round(rules.share_finished(flood), 2) for flood in record.floods if flood.messages]:
+    if shares := [round(overload.share_finished(flood), 2) for flood in record.floods if flood.messages]:
         print("  finished, of what fitted in each flood:", shares)
 
 
@@ -105,10 +106,10 @@ def report(folder):
     kept = any(call.outcome == "ok" for call in record.calls)  # A run in which nothing happened proves nothing.
     print(folder)
     describe(record)
-    for rule in rules.RULES:
+    for rule in RULES:
         verdicts = list(rule(record))
         complaints = [(subject, complaint) for subject, complaint in verdicts if complaint]
-        broken = [pair for pair in complaints if not isinstance(pair[1], rules.Late)]
+        broken = [pair for pair in complaints if not isinstance(pair[1], Late)]
         caught = catches_doctoring(record, rule, verdicts)
         kept &= not broken and caught is not False
         if verdicts:

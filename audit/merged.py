@@ -6,7 +6,7 @@ import sys
 from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 
-from rules import LIMIT, SLACK
+from rules.common import LIMIT, SLACK
 
 SKEW = 0.1  # Between two machines' clocks, and in the times of cuts, which are noted by hand.
 Call = namedtuple("Call", "row start hosts issued ended outcome runs")
