@@ -9,36 +9,36 @@
 
 mod load;
 mod nearness;
+mod seat;
 mod sharing;
 #[cfg(test)]
 mod tests;
+mod traffic;
 
 use std::collections::BTreeMap;
 
-use rustix::thread::{CpuSet, sched_setaffinity};
-use serde::{Deserialize, Serialize};
-
 pub use load::Load;
 pub use nearness::{Vigil, nearest_first};
+pub use seat::{Seat, Waiting, waiting_of};
 
-/// Beyond this many on each core, yielding threads wait too long for a turn. Sleeping is quicker on average from
-/// about a third of it, but its tail is milliseconds.
+/// With more yielding threads than this on a core, each waits too long for its turn. Sleeping is quicker on average
+/// from about a third of this number, but its tail is milliseconds.
 const THREADS_A_CORE: usize = 32;
-/// Where there are more than that, a thread still polls if it has this many visits a second.
+/// When there are too many threads for all to poll, one still does if it has this many visits a second.
 const VISITS_TO_KEEP_POLLING: f64 = 1_000.0;
 /// A thread with this many calls a second, each a visit of its own, cannot share a core and be timed fairly.
 const BUSY_CALLS: f64 = 20_000.0;
-/// The switches of racks with less than this share of all bulk, and this rate, take turns on a core for each so much of it.
+/// A switch is light if it relays less than this share of all bulk, and less than this rate.
 const LIGHT_SWITCH_SHARE: f64 = 0.2;
 const LIGHT_SWITCH_GBPS: f64 = 1.5;
+/// The bulk threads of light switches take turns, on one core for every this much of all bulk that they relay.
 const LIGHT_SWITCHES_SHARE_A_CORE: f64 = 0.4;
-/// One core in so many stays in the pool. Another program that wakes and finds no idle core takes milliseconds from
-/// a polling thread.
+/// At least one core in this many stays in the pool. Another program that wakes and finds no idle core takes
+/// milliseconds from a polling thread.
 const POOL_EVERY: usize = 6;
 /// What one core of the pool is counted on to send, receive and compare.
 const POOL_GBPS_A_CORE: f64 = 8.0;
-
-/// What one core is counted on to compare.
+/// What one core is counted on to compare, if it does nothing else.
 const CHECKER_GBPS_A_CORE: f64 = 16.0;
 
 /// A thread whose place matters. A lane's thread is known by its host or rack, and its number in the lane.
@@ -56,64 +56,29 @@ pub enum Thread {
     Issuer(usize),
 }
 
-/// What a thread does when it has no work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Waiting {
-    /// Polls without pause: the core is its own.
-    Polls,
-    /// Polls, and yields to the others on its core between polls.
-    Yields,
-    /// Sleeps.
-    Sleeps,
-}
-
-/// Where a thread runs, and how it waits there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
-    /// The cores that it may use.
-    pub cores: Vec<usize>,
-    /// How it waits.
-    pub waiting: Waiting,
-}
-
-impl Seat {
-    /// Moves the calling thread here. Threads that it starts afterwards begin here too.
-    pub fn take(&self) {
-        let mut mask = CpuSet::new();
-        self.cores.iter().for_each(|&core| mask.set(core));
-        if let Err(error) = sched_setaffinity(None, &mask) {
-            eprintln!("lanebreak: cannot move a thread to cores {:?}: {error}", self.cores);
-        }
-    }
-}
-
-/// A lane's threads all wait alike: as the least favoured of them must.
-pub fn waiting_of(lane: &[Seat]) -> Waiting {
-    lane.iter().map(|seat| seat.waiting).max().unwrap_or(Waiting::Sleeps)
-}
-
 /// A seat for every thread of a run.
 #[derive(Debug)]
 pub struct Placement {
     seats: BTreeMap<Thread, Seat>,
     pool: Seat,
-    /// The pool's two parts: for the checkers, and for bulk threads.
+    /// The part of the pool for the threads that compare long messages.
     checkers: Seat,
-    movers: Seat,
+    /// The part for the hosts' bulk threads that have no core of their own.
+    pooled_bulk: Seat,
 }
 
 impl Placement {
     /// Every thread sleeps, wherever the kernel puts it.
     pub fn all_sleeping(cores: &[usize]) -> Self {
         let pool = Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps };
-        Self { seats: BTreeMap::new(), checkers: pool.clone(), movers: pool.clone(), pool }
+        Self { seats: BTreeMap::new(), checkers: pool.clone(), pooled_bulk: pool.clone(), pool }
     }
 
     /// Seats the threads of a run with this load. The busiest get the first of `cores`, but threads that poll keep
     /// off the `occupied` ones if they can.
     pub fn new(cores: &[usize], occupied: &[usize], load: &Load) -> Self {
         let mut placement = Self::all_sleeping(cores);
-        // Seats are taken from the pool's end, so the cores that it is sure to keep go first.
+        // Seats are taken from the pool's end, so the first of `cores` go there, and the occupied ones to the front.
         placement.pool.cores.reverse();
         placement.pool.cores.sort_by_key(|core| !occupied.contains(core));
         placement.seat_bulk_threads(load, cores.len() / 3);
@@ -128,8 +93,9 @@ impl Placement {
         placement
     }
 
+    /// Gives each heavy bulk thread a core, and has the light switches share what is left of `cores`.
     fn seat_bulk_threads(&mut self, load: &Load, cores: usize) {
-        let all_gbps = load.hosts_bulk_gbps() / 2.0;
+        let all_gbps = load.bulk_gbps();
         let is_light = |&(thread, gbps): &(Thread, f64)| {
             matches!(thread, Thread::SwitchBulk(..))
                 && gbps < (LIGHT_SWITCH_SHARE * all_gbps).min(LIGHT_SWITCH_GBPS)
@@ -148,7 +114,8 @@ impl Placement {
         let is_seated =
             |thread: &Thread| matches!(thread, Thread::Bulk(..)) && self.seats.contains_key(thread);
         let seated = load.bulk_threads().into_iter().filter(|(thread, _)| is_seated(thread));
-        load.hosts_bulk_gbps() - seated.map(|(_, gbps)| gbps).sum::<f64>()
+        // Every byte is handled twice: by the host that sends it, and by the one that receives it.
+        2.0 * load.bulk_gbps() - seated.map(|(_, gbps)| gbps).sum::<f64>()
     }
 
     fn seat_express_threads(&mut self, load: &Load, mut cores: usize) {
@@ -166,6 +133,7 @@ impl Placement {
         sharing::share(threads, cores).iter().for_each(|sharers| self.give_core(sharers));
     }
 
+    /// Takes a core out of the pool for these threads.
     fn give_core(&mut self, threads: &[Thread]) {
         let core = self.pool.cores.pop().expect("some cores are always left to the pool");
         let waiting = if threads.len() == 1 { Waiting::Polls } else { Waiting::Yields };
@@ -175,19 +143,16 @@ impl Placement {
     /// Keeps checkers and bulk threads apart. Left to choose, a kernel may wake a checker on the core of a sender, which
     /// then loses milliseconds with ten cores idle beside it.
     fn divide_pool(&mut self, load: &Load) {
-        let wanted = 1 + (load.hosts_bulk_gbps() / 2.0 / CHECKER_GBPS_A_CORE) as usize;
+        let wanted = 1 + (load.bulk_gbps() / CHECKER_GBPS_A_CORE) as usize;
         let cores = &self.pool.cores;
         let at = wanted.min(cores.len() / 2);
-        (self.checkers.cores, self.movers.cores) = (cores[..at.max(1)].to_vec(), cores[at..].to_vec());
+        (self.checkers.cores, self.pooled_bulk.cores) = (cores[..at.max(1)].to_vec(), cores[at..].to_vec());
     }
 
     /// The seat of this thread.
     pub fn seat(&self, thread: Thread) -> &Seat {
-        self.seats.get(&thread).unwrap_or(if matches!(thread, Thread::Bulk(..)) {
-            &self.movers
-        } else {
-            &self.pool
-        })
+        let otherwise = if matches!(thread, Thread::Bulk(..)) { &self.pooled_bulk } else { &self.pool };
+        self.seats.get(&thread).unwrap_or(otherwise)
     }
 
     /// The seats of the `count` threads in one lane of one host or switch.

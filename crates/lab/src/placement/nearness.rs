@@ -16,11 +16,11 @@ use super::{Seat, Waiting};
 /// A distance is the quickest of so many bursts, of so many round trips.
 const BURSTS: usize = 3;
 const TRIPS: usize = 16;
-/// An idle machine needs a small part of this. On a busy one, nearness hardly matters.
+/// The survey is given up after this long. An idle machine needs far less, and on a busy one nearness hardly matters.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// Keeps every core awake, with a thread that yields to any other, until it is dropped. A hypervisor moves a core
-/// that sleeps, and what was measured would not last until the run's own threads were polling.
+/// Keeps every core awake until it is dropped, with a thread that yields to any other. A hypervisor may move a core
+/// that sleeps, so without this the distances could change before the run's own threads had begun to poll.
 pub struct Vigil(Arc<Survey>);
 
 impl Drop for Vigil {
@@ -29,11 +29,10 @@ impl Drop for Vigil {
     }
 }
 
-/// The cores, in an order in which each is as near as can be to all before it.
+/// The cores, in an order in which each is as near as can be to all before it. If the survey runs out of time,
+/// they keep the order that they had.
 pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, Vigil) {
-    let (cells, (turn, is_over)) =
-        (cores.iter().map(|_| CachePadded::default()).collect(), Default::default());
-    let survey = Arc::new(Survey { cells, turn, is_over, deadline: Instant::now() + PATIENCE });
+    let survey = Arc::new(Survey::new(cores.len()));
     let start = |(own, &core)| {
         let (survey, (tell, told)) = (survey.clone(), mpsc::channel());
         thread::spawn(move || {
@@ -52,7 +51,7 @@ pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, Vigil) {
     (order, Vigil(survey))
 }
 
-/// Begins with the most central, and adds the one that is nearest to those chosen.
+/// Orders the rows of a table of distances: the most central first, and then always the nearest to those before.
 pub(super) fn gather(distances: &[Vec<Duration>]) -> Vec<usize> {
     let (mut chosen, mut left) = (Vec::new(), Vec::from_iter(0..distances.len()));
     while !left.is_empty() {
@@ -74,6 +73,15 @@ struct Survey {
 }
 
 impl Survey {
+    fn new(threads: usize) -> Self {
+        Self {
+            cells: (0..threads).map(|_| CachePadded::default()).collect(),
+            turn: AtomicUsize::new(0),
+            is_over: AtomicBool::new(false),
+            deadline: Instant::now() + PATIENCE,
+        }
+    }
+
     /// The distances from thread `own`, unless time ran out.
     fn take_part(&self, own: usize) -> Option<Vec<Duration>> {
         self.echo_until_turn(own, own)?;
