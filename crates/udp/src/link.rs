@@ -33,7 +33,7 @@ pub fn link_of(local: IpAddr) -> Option<Link> {
     let local = local.to_canonical();
     let name = if local.is_loopback() { b"lo".to_vec() } else { interface_with(local)? };
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok()?;
-    // SAFETY: a request holds only integers and raw pointers.
+    // SAFETY: a request holds only integers and raw pointers, for which all zeros is a valid value.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
     request.ifr_name.iter_mut().zip(&name).for_each(|(to, from)| *to = *from as _);
     // SAFETY: the call fills in `request`, after which `ifru_mtu` is its meaningful variant.

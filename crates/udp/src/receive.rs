@@ -23,6 +23,7 @@ const MAX_SLOTS: usize = 64;
 pub struct Inbox {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
+    /// How many batches the last receive brought, and how many it asked for.
     filled: usize,
     asked: usize,
 }
@@ -123,9 +124,11 @@ impl Inbox {
 
 impl Socket {
     /// Replaces the contents of `inbox` with some of what has arrived, and returns the number of batches: 0 if none.
+    ///
+    /// A short count does not mean that the socket is empty. [`Inbox::emptied_socket`] tells that.
     pub fn receive(&self, inbox: &mut Inbox) -> io::Result<usize> {
-        // After a poll that found nothing, the next batch is most likely alone. Asking for more would delay it by
-        // a second attempt, and every empty poll by making the headers.
+        // After a poll that found nothing, the next batch is most likely alone, so only one is asked for. Asking for
+        // more would delay it while the kernel looked for a second, and would make every empty poll build the headers.
         inbox.asked = if std::mem::take(&mut inbox.filled) == 0 { 1 } else { inbox.slots.len() };
         if inbox.asked == 1 {
             inbox.filled = self.receive_one(&mut inbox.slots[0], &mut inbox.bytes[..SLOT_BYTES])?.into();

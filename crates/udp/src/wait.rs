@@ -32,8 +32,8 @@ impl Doorbell {
     }
 }
 
-/// Sleeps until `socket` has something to read (or room to send, if `writable`), or `second` has, `doorbell` rings, or
-/// `timeout` passes. Clears the doorbell. May return early, as on a signal.
+/// Sleeps until `socket` or `second` has something to read, `doorbell` rings, or `timeout` passes. If `writable`, room
+/// to send on `socket` ends the sleep too. Clears the doorbell. May return early, as on a signal.
 pub fn wait(
     socket: &impl AsFd,
     second: Option<&Socket>,

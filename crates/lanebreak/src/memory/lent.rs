@@ -13,7 +13,7 @@ use crate::workers::Workers;
 pub(crate) struct Lent<B: Send + 'static> {
     buffer: Option<B>,
     capacity: usize,
-    /// `None` once the buffer is in it.
+    /// Where the buffer goes when the response is whole. `None` once it has.
     slot: Option<Arc<Slot>>,
     length: usize,
     workers: Workers,

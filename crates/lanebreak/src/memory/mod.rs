@@ -33,10 +33,12 @@ pub(crate) struct Shelves {
 #[derive(Default)]
 struct State {
     reserve: Reserve,
-    /// By the logarithm of their size. The last was used most recently, and is the warmest.
+    /// A shelf for each power of two, with the time at which each block was put there. The last on a shelf was used
+    /// most recently, and is the warmest.
     blocks: [Vec<(Block, Instant)>; 32],
-    /// For which sizes a spare is being made.
+    /// For which shelves a spare is being made.
     ordered: [bool; 32],
+    /// Of all the blocks.
     bytes: usize,
 }
 
@@ -59,23 +61,24 @@ impl Shelves {
         let old = |(_, since): &mut (Block, Instant)| since.elapsed() > KEEP_FOR;
         let freed: Vec<_> = state.blocks.iter_mut().flat_map(|shelf| shelf.extract_if(.., old)).collect();
         state.bytes -= freed.iter().map(|(block, _)| block.len()).sum::<usize>();
+        // The blocks are unmapped as this function returns, and the lanes must not wait for the lock meanwhile.
         drop(state);
     }
 
     /// Room that is ready for a message, and whether to make a spare block for the next one like it.
     fn take(&self, bytes: usize) -> (Option<Room>, bool) {
-        let (size, mut guard) = (size_of_block(bytes), self.state());
+        let (shelf, mut guard) = (shelf_for(bytes), self.state());
         let state = &mut *guard;
         let room = state.reserve.take(bytes).map(Room::Reserved).or_else(|| {
-            let (block, _) = state.blocks[size].pop()?;
+            let (block, _) = state.blocks[shelf].pop()?;
             state.bytes -= block.len();
             Some(Room::Block(block))
         });
-        let wants_spare = 1 << size >= LARGE_BYTES
-            && state.blocks[size].is_empty()
-            && !state.ordered[size]
+        let wants_spare = bytes.next_power_of_two() >= LARGE_BYTES
+            && state.blocks[shelf].is_empty()
+            && !state.ordered[shelf]
             && !state.reserve.has_room_for(bytes);
-        state.ordered[size] |= wants_spare;
+        state.ordered[shelf] |= wants_spare;
         (room, wants_spare)
     }
 
@@ -83,10 +86,10 @@ impl Shelves {
         let mut spare = new_block(bytes.next_power_of_two());
         fault_in(&mut spare[..bytes]);
         self.put(Room::Block(spare));
-        self.state().ordered[size_of_block(bytes)] = false;
+        self.state().ordered[shelf_for(bytes)] = false;
     }
 
-    /// Gives a block back if there is no place for it.
+    /// Puts room back for the next message. Returns a block that there is no place for, which the caller must free.
     fn put(&self, room: Room) -> Option<Block> {
         let mut state = self.state();
         match room {
@@ -94,7 +97,7 @@ impl Shelves {
             Room::Block(block) if state.bytes + block.len() > self.limit_bytes => return Some(block),
             Room::Block(block) => {
                 state.bytes += block.len();
-                state.blocks[size_of_block(block.len())].push((block, Instant::now()));
+                state.blocks[shelf_for(block.len())].push((block, Instant::now()));
             }
         }
         None
@@ -105,8 +108,8 @@ impl Shelves {
     }
 }
 
-/// The logarithm of the smallest block that holds so much.
-fn size_of_block(bytes: usize) -> usize {
+/// The shelf with the smallest blocks that hold so much.
+fn shelf_for(bytes: usize) -> usize {
     bytes.next_power_of_two().ilog2() as usize
 }
 

@@ -28,7 +28,7 @@ pub(super) fn new_block(capacity: usize) -> Block {
     }
 }
 
-/// Spoils what it held.
+/// Takes the page faults of `memory` now, by writing to each page. That spoils what it held.
 pub(crate) fn fault_in(memory: &mut [u8]) {
     memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
 }

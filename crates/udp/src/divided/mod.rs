@@ -24,12 +24,14 @@ struct Shared<B> {
 }
 
 struct State<B> {
-    /// A raw box, since moving a `Box` would claim all access to what `memory` points into. Null once taken.
+    /// From `Box::into_raw`, or null once taken. It is not kept as a `Box`, since moving one asserts sole access to
+    /// its contents, and `memory` may point into those.
     buffer: *mut B,
     lent: Vec<Range<usize>>,
 }
 
-// SAFETY: `memory` is plain bytes, which only windows reach. The buffer itself is only ever moved out or dropped.
+// SAFETY: `memory` is plain bytes, which only windows reach, and no two windows overlap. No thread ever gets a `&B`:
+// the buffer is only moved out or dropped, and `B: Send` allows both on any thread.
 unsafe impl<B: Send> Send for Shared<B> {}
 // SAFETY: as above, and `state` is behind its lock.
 unsafe impl<B: Send> Sync for Shared<B> {}
@@ -79,7 +81,7 @@ impl<B> Shared<B> {
 }
 
 impl<B> State<B> {
-    /// Only when there is no window, and no way left to make one.
+    /// Call this only when there is no window, and no way left to make one.
     fn take_buffer(&mut self) -> Option<B> {
         let buffer = std::mem::replace(&mut self.buffer, std::ptr::null_mut());
         // SAFETY: it came from `Box::into_raw`, and nothing points into it any more.

@@ -18,6 +18,7 @@ const MIN_REORDER: Duration = Duration::from_micros(50);
 
 #[derive(Debug)]
 pub(super) struct Delays {
+    /// Replaces the learned waits, in experiments.
     fixed: Option<Duration>,
     /// The least round trip ever seen to anyone.
     least: Duration,
@@ -43,13 +44,15 @@ impl Delays {
     }
 
     /// The base round trip of a path whose first grant took `rtt`, and whose session has seen `session_rtt`.
-    /// A queue must not be taken for distance, or the budget would let it grow.
+    /// A queue must not be taken for distance, or the budget would let it grow. So what queues usually add is taken
+    /// off, and the result is kept near the session's round trip, which no queue of this message's can be in.
     pub fn first_base(&self, rtt: Duration, session_rtt: Duration) -> Duration {
         let unqueued = rtt.saturating_sub(self.queueing.smoothed()).max(self.least);
         unqueued.min(rtt).min(session_rtt + SLOWER_THAN_SESSION)
     }
 
-    /// Takes the time that a grant took in all, and without its sender's part, on a path of `base` round trip.
+    /// Takes an answer to a grant, on a path of `base` round trip. It took `total` in all, and `rtt` without the time
+    /// that it waited in the two hosts.
     pub fn on_answer(&mut self, total: Duration, rtt: Duration, base: Duration) {
         self.least = self.least.min(rtt);
         self.queueing.sample(rtt - base);
@@ -60,6 +63,7 @@ impl Delays {
         self.arrived_at[priority.level()] = now;
     }
 
+    /// Chunks were given up for being overtaken. The wait shrinks, until some turn up after all.
     pub fn on_loss(&mut self) {
         self.reorder = (self.reorder - self.reorder / 16).max(MIN_REORDER);
     }
@@ -79,7 +83,7 @@ impl Delays {
         self.fixed.unwrap_or(self.reorder)
     }
 
-    /// How long to wait for a sender, at `base` round trip, that has let `strikes` waits pass already.
+    /// How long to wait for a sender at `base` round trip. The wait doubles for each of its `strikes`.
     pub fn silence(&self, base: Option<Duration>, strikes: u32) -> Duration {
         let base = base.unwrap_or(FIRST_RTT);
         let first = self.fixed.unwrap_or(self.waiting.upper().max(MIN_SILENCE).max(base / 2));
