@@ -12,6 +12,9 @@ pub(crate) const MIN_MTU: usize = 576;
 pub(crate) const MAX_MTU: usize = 9_216;
 /// The most of a message that may ever be sent without a grant.
 pub(crate) const MAX_HEAD_BYTES: usize = 40_000;
+/// The least of a long message that its head holds. Thousands of such heads fit in a port, and fifty delay a short call
+/// by a few microseconds.
+const MIN_PREFIX_BYTES: usize = 64;
 
 /// Facts about the host. Both lanes of an endpoint get the same.
 #[derive(Clone, Debug)]
@@ -45,9 +48,9 @@ impl Default for Config {
 pub struct Tuning {
     /// Peers may send us a message of this length whole, without a grant.
     pub short_bytes: usize,
-    /// Of a longer message they may send this many packets.
+    /// Of a longer message they may send this many full packets. With none, they send its first 64 bytes.
     pub prefix_packets: usize,
-    /// Unscheduled data rides priority 7, one lower for each of these that its message is longer than.
+    /// A message's unscheduled part rides priority 7, one lower for each of these that it is longer than.
     pub cutoffs: [u16; 3],
     /// Grant this many bytes at once instead of learning how many.
     pub fixed_budget_bytes: Option<usize>,
@@ -59,7 +62,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             short_bytes: 8_192,
-            prefix_packets: 1,
+            prefix_packets: 0,
             cutoffs: [2_048, 8_192, u16::MAX],
             fixed_budget_bytes: None,
             fixed_resend: None,
@@ -117,7 +120,7 @@ impl Config {
         wire::Terms {
             packet_bytes: (packet_bytes as u16).into(),
             short_bytes: (self.tuning.short_bytes as u16).into(),
-            prefix_bytes: (prefix_bytes.min(MAX_HEAD_BYTES) as u16).into(),
+            prefix_bytes: (prefix_bytes.clamp(MIN_PREFIX_BYTES, MAX_HEAD_BYTES) as u16).into(),
             cutoffs: self.tuning.cutoffs.map(Into::into),
         }
     }

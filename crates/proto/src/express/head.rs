@@ -83,7 +83,7 @@ impl Outgoing {
             again: lacking.is_some(),
         };
         let may_be_starved = piece.again && now >= self.left_at + STARVED_AFTER;
-        let priority = if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.length) };
+        let priority = if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) };
         shared.counters.heads_resent += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }

@@ -147,8 +147,9 @@ impl Terms {
         if whole { length } else { self.prefix_bytes.get().into() }
     }
 
-    pub fn priority(&self, length: usize) -> Priority {
-        Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| length > cutoff.get().into()).count())
+    /// The level for a head. A long message's does not go by the message, or it would wait wherever that has to.
+    pub fn priority(&self, head_bytes: usize) -> Priority {
+        Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| head_bytes > cutoff.get().into()).count())
     }
 }
 

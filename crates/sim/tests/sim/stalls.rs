@@ -5,11 +5,15 @@ use lanebreak_workload::{History, Host, Row, Topology, US, Workload, scenarios};
 use rayon::prelude::*;
 
 fn run_without_stalls(workload: &Workload, seed: u64) -> History {
+    run_with_stalls_up_to(100.0, workload, seed)
+}
+
+fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> History {
     let history =
         simulate(workload, Options { seed, stand_ins: true, ..Options::default() }, |_| ()).unwrap();
     assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
     let stall_ms = history.counters.longest_stall_ms.unwrap();
-    assert!(stall_ms <= 100.0, "{stall_ms} ms with seed {seed}");
+    assert!(stall_ms <= limit_ms, "{stall_ms} ms with seed {seed}");
     history
 }
 
@@ -18,6 +22,25 @@ fn run_without_stalls(workload: &Workload, seed: u64) -> History {
 fn callers_that_fill_a_link_with_short_calls_share_the_wait() {
     let scenario = scenarios::find("saturate").unwrap();
     (1..=5_u64).into_par_iter().for_each(|seed| _ = run_without_stalls(&scenario.build(seed, 1.0), seed));
+}
+
+/// Rules M3, G5 and G10. The link is overbooked by what the nudges take, so this misses the aim and keeps the rule.
+#[test]
+fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
+    let cases = [(500, 30_000, 250.0), (2_000, 10_000, 400.0)];
+    cases.into_par_iter().flat_map(|case| [(case, false), (case, true)]).for_each(|(case, pulled)| {
+        let (count, bytes, limit_ms) = case;
+        let mut workload = scenarios::find("saturate").unwrap().build(1, 1.0);
+        let at = workload.trace.iter().position(|row| row.request_bytes > Row::SHORT_BYTES).unwrap();
+        let start_ns = workload.trace[at].start_ns;
+        let long = |row: u32| match pulled {
+            true => Row::new(start_ns, Host(0), Host(1 + row % 79), 100, bytes),
+            false => Row::new(start_ns, Host(1 + row % 79), Host(0), bytes, 100),
+        };
+        workload.trace.splice(at..=at, (0..count).map(long));
+        let drops = run_with_stalls_up_to(limit_ms, &workload, 1).counters.switch_drops;
+        assert!(drops < 3_000, "{drops} drops beside {count} long messages");
+    });
 }
 
 /// Rules G5 and R6.

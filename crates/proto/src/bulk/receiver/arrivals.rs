@@ -81,6 +81,7 @@ impl Receiver {
             path.on_answer(now, issued);
         }
         message.knocks.on_data();
+        (path.answered_at, message.misses) = (now, 0);
         self.delays.on_data(now, header.priority());
         if arrival == Arrival::Late(None) && message.is_answering() {
             self.delays.on_reordering();
@@ -95,10 +96,14 @@ impl Receiver {
         let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
         if header.priority() < Priority::TOP && !is_stale {
             (path.heard_at, message.strikes) = (now, 0);
+            self.gate.open();
             if self.some_await_a_try {
                 self.follow_a_try(now);
             }
         } else if message.strikes > 0 {
+            if header.priority() == Priority::TOP {
+                self.gate.on_top_answer(now);
+            }
             self.try_scheduled_soon(now, key);
         }
         if header.is_nudge() {
@@ -147,7 +152,7 @@ impl Receiver {
         if packet.header.kind == kind::READY {
             message.unpark(number);
             let Some(path) = self.paths.get_mut(&message.identity.peer) else { return Ok(()) };
-            path.heard_at = now;
+            (path.heard_at, path.answered_at) = (now, now);
             if message.knocks.on_ready(number) {
                 message.ledger.void_from(GrantNumber(0));
                 message.nudge_at = message.nudge_at.min(now);

@@ -19,6 +19,7 @@ impl Receiver {
         self.settle_all();
         self.paced_until = Time::NEVER;
         if self.messages.is_empty() {
+            self.gate.open();
             return self.admission.spoil_sample();
         }
         if let Some(&(rank, key)) = self.candidates.first()
@@ -29,11 +30,21 @@ impl Receiver {
         self.budget.set_share(self.demand().share(shared.siblings.inbound));
         self.send_nudges(now, shared);
         while let Some(&(_, key)) = self.candidates.first()
+            && self.passes_gate(now)
             && self.grant_to(now, key, shared)
         {}
-        if self.wanting == 0 {
+        if self.wanting == 0 || self.gate.is_shut() {
             self.admission.spoil_sample();
         }
+    }
+
+    /// While the scheduled levels are shut, a grant has to wait for the next try.
+    fn passes_gate(&mut self, now: Time) -> bool {
+        let passes = !self.gate.is_shut() || now >= self.gate.next_try();
+        if !passes {
+            self.paced_until = self.paced_until.min(self.gate.next_try());
+        }
+        passes
     }
 
     /// Gives the best candidate one grant, or takes it off the list. Returns whether another could have one now.
@@ -46,7 +57,7 @@ impl Receiver {
         let chunk_bytes = message.identity.layout.chunk_bytes;
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
-        let is_doubted = path.heard_at < self.doubt_at;
+        let is_doubted = path.heard_at < self.doubt_at || self.gate.is_shut();
         // Marks cut both the budget and the path's part of it. Together they could leave one chunk a round trip,
         // which would be a trickle.
         let window = if is_doubted { 0 } else { path.window(sender_bytes).max(2 * chunk_bytes) };
@@ -75,6 +86,9 @@ impl Receiver {
         }
         let ask = Ask { count, priority: self.level_for(key), nudge: false, patience: self.patience(key) };
         let granted = self.messages[key].grant(now, ask, shared);
+        if self.gate.is_shut() {
+            self.gate.on_try(now);
+        }
         if let Some((rate, _)) = pace {
             self.grant_pacer.charge(now, granted, rate);
         }

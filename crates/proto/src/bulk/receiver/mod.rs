@@ -17,6 +17,7 @@ mod budget;
 mod buffers;
 mod delays;
 mod delivery;
+mod gate;
 mod grants;
 mod inbound;
 mod knocks;
@@ -40,6 +41,7 @@ use self::admission::Admission;
 use self::books::Booked;
 use self::budget::Budget;
 use self::delays::Delays;
+use self::gate::Gate;
 use self::inbound::{Inbound, NUDGE_AFTER};
 use self::path::Path;
 use self::storage::Storage;
@@ -81,9 +83,8 @@ pub(super) struct Receiver {
     wanting: usize,
     /// When credit was last taken back. A sender that has not been heard from since may be silent for the same reason.
     doubt_at: Time,
-    /// When a nudge last tried the scheduled levels while they seemed shut.
-    tried_scheduled_at: Time,
-    /// Some message would have tried them too, but had to wait for the result of that try.
+    gate: Gate,
+    /// Some message would have tried the scheduled levels, but had to wait for the result of another's try.
     some_await_a_try: bool,
     /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
     /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
@@ -116,7 +117,7 @@ impl Receiver {
             wanting: 0,
             leader: None,
             doubt_at: Time(0),
-            tried_scheduled_at: Time(0),
+            gate: Gate::default(),
             some_await_a_try: false,
             lower_levels_clogged: false,
             pressure: 0,
@@ -148,7 +149,7 @@ impl Receiver {
         let lead = self.nudge_lead(shared.config.mtu);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now, tag.0));
         path.messages += 1;
-        path.heard_at = now;
+        (path.heard_at, path.answered_at) = (now, now);
         let key = self.messages.insert(Inbound::new(
             now,
             identity,

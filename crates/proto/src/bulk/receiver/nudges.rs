@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::gate::SHUT_AFTER;
 use super::inbound::{Ask, NUDGE_AFTER};
 use super::path::NUDGE_RUN;
 use super::{InboundKey, Receiver};
@@ -36,10 +37,9 @@ const BURST_PACKETS: u32 = 16;
 const KNOCK_BYTES: usize = 512;
 /// A run of one sender's nudges takes no longer than this at their rate.
 const MAX_RUN_TIME: Duration = Duration::from_millis(2);
-/// With no scheduled data for this long, short calls may be filling the link.
-const SHUT_AFTER: Duration = Duration::from_millis(10);
-/// Whatever is then sent at a scheduled level sits in the port's buffer, so only this often is anything.
-const TRY_SHUT_EVERY: Duration = Duration::from_millis(16);
+/// While short calls fill the link, they fall behind by all the time that nudges take of it. The pace is then the one
+/// at which they have fallen one sweep behind after this long, so that neither kind waits much longer than the other.
+const SHUT_FOR: Duration = Duration::from_secs(1);
 
 impl Receiver {
     fn nudge_rate(&self, mtu: usize) -> Rate {
@@ -50,7 +50,9 @@ impl Receiver {
         let usual = link.times(USUAL_PART).min(a_second(USUAL_A_SECOND));
         let cap = if self.messages.len() > SWAMPED_MESSAGES { SWAMPED_A_SECOND } else { MAX_A_SECOND };
         let most = self.budget.measured_rate().unwrap_or(link).times(MAX_PART).min(a_second(cap));
-        Rate::of(bytes, SWEEP).min(most).max(usual).max(least)
+        let rate = Rate::of(bytes, SWEEP).min(most).max(usual);
+        let fair = || link.times(link.time_for(bytes).div_duration_f64(SHUT_FOR).sqrt());
+        if self.gate.is_shut() { rate.min(fair()) } else { rate }.max(least)
     }
 
     /// How much earlier than usual a new message is first due. Thousands that came together would else be due
@@ -179,9 +181,9 @@ impl Receiver {
 
     /// Whether a nudge may try the scheduled levels. If so, it is taken to.
     fn may_try_scheduled(&mut self, now: Time) -> bool {
-        let may_try = self.scheduled_levels_seem_open(now) || now >= self.tried_scheduled_at + TRY_SHUT_EVERY;
+        let may_try = self.scheduled_levels_seem_open(now) || now >= self.gate.next_try();
         if may_try {
-            self.tried_scheduled_at = now;
+            self.gate.on_try(now);
         }
         may_try
     }

@@ -37,6 +37,8 @@ pub(super) struct Path {
     pub base_rtt: Option<Duration>,
     /// When it last announced a message or delivered scheduled data.
     pub heard_at: Time,
+    /// When it last did that, or answered at the top level.
+    pub answered_at: Time,
     /// Falls while its packets carry congestion marks, so that credit moves to senders whose paths are clear.
     share: f64,
     grid: Grid,
@@ -60,6 +62,7 @@ impl Path {
             buffers: 0,
             base_rtt: None,
             heard_at: now,
+            answered_at: now,
             share: 1.0,
             grid: Grid::new(NUDGE_GRID, random),
             nudges_clear_at: now,

@@ -84,9 +84,9 @@ impl Receiver {
         let message = &self.messages[key];
         if message.ledger.oldest().is_none() && now >= message.nudge_at {
             let path = self.paths.get(&message.identity.peer);
-            let sender_lives = path.is_some_and(|path| path.heard_at > message.progress_at);
+            let sender_lives = path.is_some_and(|path| path.answered_at > message.progress_at);
             let tries = if sender_lives { PROMPT_RETRIES } else { UNHEARD_RETRIES };
-            self.queue_nudge(now, key, (1..=tries).contains(&message.strikes));
+            self.queue_nudge(now, key, message.tries_scheduled || (1..=tries).contains(&message.misses));
         }
         self.settle(key);
     }
@@ -99,10 +99,14 @@ impl Receiver {
         let level = message.ledger.oldest().map_or(Priority::TOP, |grant| grant.priority);
         if message.ledger.credit() > 0 && self.delays.served_at(level) <= silent_since {
             self.budget.on_silence();
+            if level < Priority::TOP && self.delays.served_at(Priority::TOP_SCHEDULED) <= silent_since {
+                self.gate.on_silence(silent_since);
+            }
         }
         shared.counters.credit_reclaimed += u64::from(message.ledger.credit() > 0);
         message.ledger.void_from(GrantNumber(0));
         message.strikes += 1;
+        message.misses += 1;
         message.nudge_at = now;
     }
 }
