@@ -16,6 +16,7 @@ use crate::units::{Rate, Time};
 const HEADROOM_BYTES: usize = 256_000;
 /// A socket this large does not limit the budget. It has to hold only what queues in it, not all that is in flight.
 const AMPLE_SOCKET_BYTES: usize = 2 << 20;
+/// The window before anything is known. Lanes that begin together get half each.
 const FIRST_BYTES: usize = 96_000;
 const MIN_PACKETS: usize = 4;
 /// About one batch.
@@ -184,6 +185,9 @@ impl Budget {
 
     pub fn set_share(&mut self, share: f64) {
         self.share = share;
+        if self.base_rtt.is_none() {
+            self.window = self.window.min(self.own_part(FIRST_BYTES).max(FIRST_BYTES / 2));
+        }
     }
 
     pub fn set_short_of_time(&mut self, short_of_time: bool) {
@@ -216,6 +220,8 @@ impl Budget {
 
     /// A grant made at `issued` has been answered, `delay` later than on its path's `base` round trip.
     pub fn on_answer(&mut self, now: Time, issued: Time, base: Duration, delay: Duration) {
+        // The first answer ends a round, but it left ahead of the queue that the first window makes.
+        self.round.limited &= self.base_rtt.is_some();
         let mean_base = self.base_rtt.map_or(base, |old| (old * 7 + base) / 8);
         self.base_rtt = Some(mean_base);
         self.round.least_delay = Some(self.round.least_delay.map_or(delay, |least| least.min(delay)));
