@@ -31,7 +31,7 @@ pub(super) struct Inbound {
     /// How often its grants have been given up for silence since data last came at a scheduled level. While it has
     /// any strikes, it gets only nudges.
     pub strikes: u32,
-    /// Those of the waits that have passed since its last new byte, at any level.
+    /// The same count, but since data last came at any level.
     pub misses: u32,
     pub knocks: Knocks,
     /// Its sender has answered at the top level, and its next nudge is to try a scheduled one.

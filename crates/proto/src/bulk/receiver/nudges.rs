@@ -15,33 +15,41 @@ use crate::bulk::Shared;
 use crate::bulk::plan::relist;
 use crate::units::{Priority, Rate, Time};
 
-/// The nudges of a few messages go at this part of the link.
+/// While few messages wait, their nudges go at this part of the link's rate,
 const USUAL_PART: f64 = 0.125;
-/// But no faster than this many a second. A lone one costs the threads on its way a third of what a full batch does.
+/// but no more than this many a second. A lone nudge costs the threads on its way a third of what a full batch does.
 const USUAL_A_SECOND: usize = 30_000;
-/// Those of many share sends, and go as fast as it takes to reach them all in this time.
+
+/// A sweep is one nudge for each message. When many wait, their nudges share sends, and the pace rises so that a
+/// sweep takes this long.
 const SWEEP: Duration = Duration::from_millis(48);
-/// That may be this part of what really arrives, which a slow host keeps below the link's rate.
+/// It rises to no more than this part of what really arrives, which a slow host keeps below the link's rate,
 const MAX_PART: f64 = 1.0 / 3.0;
-/// Nor are there then more than this many a second, since the thread may be what the backlog waits for.
+/// and to no more than this many a second, since this thread may be what the backlog is waiting for.
 const MAX_A_SECOND: usize = 70_000;
-/// With more messages than this, even that cannot keep stalls short. Trying would cost calls their deadlines, which is worse.
+/// With more messages than this, even that pace cannot keep stalls short. Trying would cost calls their deadlines,
+/// which is worse, so the limit is then lower.
 const SWAMPED_MESSAGES: usize = 6_000;
 const SWAMPED_A_SECOND: usize = 45_000;
-/// But more of both, if the sweep would otherwise take longer than this.
+
+/// Whatever those limits say, no sweep takes longer than this,
 const LONGEST_SWEEP: Duration = Duration::from_millis(250);
-/// A link that has carried only nudges measures as slow as they are, which must not slow them further.
+/// and one is reckoned at this many bytes at least. A link that has carried only nudges measures as slow as they
+/// are, and that must not slow them further.
 const MIN_SWEEP_BYTES: usize = 24_000;
+
+/// How many nudges may go ahead of their pace.
 const BURST_PACKETS: u32 = 16;
-/// What a knock counts for against that rate. Only one in a row can bring a chunk.
+/// What a knock counts for against the pace. That is less than a chunk, since most knocks bring only a `READY`.
 const KNOCK_BYTES: usize = 512;
-/// A run of one sender's nudges takes no longer than this at their rate.
+/// A run of one sender's nudges takes no longer than this at their pace.
 const MAX_RUN_TIME: Duration = Duration::from_millis(2);
 /// While short calls fill the link, they fall behind by all the time that nudges take of it. The pace is then the one
 /// at which they have fallen one sweep behind after this long, so that neither kind waits much longer than the other.
 const SHUT_FOR: Duration = Duration::from_secs(1);
 
 impl Receiver {
+    /// The pace of nudges, as the rate of the chunks that they ask for.
     fn nudge_rate(&self, mtu: usize) -> Rate {
         let bytes = self.messages.len() * mtu;
         let least = Rate::of(bytes.max(MIN_SWEEP_BYTES), LONGEST_SWEEP);
@@ -55,13 +63,13 @@ impl Receiver {
         if self.gate.is_shut() { rate.min(fair()) } else { rate }.max(least)
     }
 
-    /// How much earlier than usual a new message is first due. Thousands that came together would else be due
-    /// together, and the last would wait for a whole sweep on top.
+    /// How much earlier than usual a new message is first due. Otherwise thousands that came together would be
+    /// due together, and the last of them would wait for a whole sweep on top of the usual time.
     pub(super) fn nudge_lead(&self, mtu: usize) -> Duration {
         self.nudge_rate(mtu).time_for(self.messages.len() * mtu).min(NUDGE_AFTER * 3 / 4)
     }
 
-    /// Puts a message in line. One whose last turn brought nothing may `keep_place`.
+    /// Puts a message at the back of the line for nudges, or at the front if it may `keep_place` from its last turn.
     pub(super) fn queue_nudge(&mut self, now: Time, key: InboundKey, keep_place: bool) {
         let message = &mut self.messages[key];
         let peer = message.identity.peer;
@@ -84,6 +92,7 @@ impl Receiver {
         }
     }
 
+    /// Brings a sender's place among those that wait for a run of nudges up to date.
     fn line_up(&mut self, now: Time, peer: SocketAddr) {
         let Some(path) = self.paths.get_mut(&peer) else { return };
         let new = path.next_nudge_turn(now);
@@ -140,7 +149,9 @@ impl Receiver {
         if message.knocks.is_knocking() { KNOCK_BYTES } else { bytes }
     }
 
-    /// A scheduled level, unless short calls may be filling the link and the message has no time for a second try.
+    /// The level for a message's next nudge. That is a scheduled one while those seem open and its last nudge was
+    /// answered. Otherwise it is the top level, where short calls cannot starve it. But a message that still has time
+    /// for another nudge may spend every other one on trying the scheduled levels.
     fn nudge_level(&mut self, now: Time, key: InboundKey) -> Priority {
         let seem_open = self.scheduled_levels_seem_open(now);
         let message = &mut self.messages[key];
@@ -151,7 +162,8 @@ impl Receiver {
         if scheduled { Priority::TOP_SCHEDULED } else { Priority::TOP }
     }
 
-    /// A sender that was silent has answered, at the top level or very late. The scheduled levels may be shut or full.
+    /// A sender that was silent has answered, but at the top level or very late. That does not show that scheduled
+    /// data gets through, so the message's next nudge comes early and finds out.
     pub(super) fn try_scheduled_soon(&mut self, now: Time, key: InboundKey) {
         if self.may_try_scheduled(now) {
             let message = &self.messages[key];
@@ -179,7 +191,7 @@ impl Receiver {
         now < self.delays.served_at(Priority::TOP_SCHEDULED) + SHUT_AFTER
     }
 
-    /// Whether a nudge may try the scheduled levels. If so, it is taken to.
+    /// Whether a nudge may try the scheduled levels now. If it may, that try is counted as made.
     fn may_try_scheduled(&mut self, now: Time) -> bool {
         let may_try = self.scheduled_levels_seem_open(now) || now >= self.gate.next_try();
         if may_try {

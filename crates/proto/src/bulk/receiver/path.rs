@@ -15,12 +15,13 @@ const MIN_SHARE: f64 = 1.0 / 16.0;
 const NUDGE_GRID: Duration = Duration::from_millis(14);
 /// The most that go in one run.
 pub(super) const NUDGE_RUN: usize = 32;
-/// So many nudges may be unanswered. Beyond that, one goes for each answer, or in each `NUDGE_FORGIVEN_AFTER`.
-/// A sender or a network that has fallen behind is so never given more than it works off.
+/// This many nudges may be unanswered. Beyond that, one goes for each answer, and one in each `NUDGE_FORGIVEN_AFTER`.
+/// So a sender or a network that has fallen behind is never given much more than it works off.
 const UNANSWERED_NUDGES: usize = 2 * NUDGE_RUN;
 const NUDGE_FORGIVEN_AFTER: Duration = Duration::from_millis(2);
 
 pub(super) struct Path {
+    /// How many messages it has on their way.
     pub messages: usize,
     /// Its messages that could use a grant now, best first.
     pub wanting: BTreeSet<(Rank, InboundKey)>,
@@ -30,6 +31,7 @@ pub(super) struct Path {
     pub due_nudges: VecDeque<(Time, InboundKey)>,
     /// Its place among the senders that wait for a run of nudges.
     pub nudge_turn: Option<Time>,
+    /// Sums over its messages, as in [`Booked`](super::books::Booked).
     pub credit_bytes: usize,
     pub held_bytes: usize,
     pub buffers: usize,
@@ -44,6 +46,7 @@ pub(super) struct Path {
     grid: Grid,
     /// When the unanswered nudges will all have been forgiven.
     nudges_clear_at: Time,
+    /// When the present round trip began, and the packets and marks that have arrived in it.
     round_began: Time,
     packets: u32,
     marked: u32,
@@ -109,7 +112,7 @@ impl Path {
         self.marked += u32::from(marked);
     }
 
-    /// A grant made at `issued` has been answered.
+    /// A grant made at `issued` has been answered. If that ends a round, its marks adjust the share (rule B3).
     pub fn on_answer(&mut self, now: Time, issued: Time) {
         if issued >= self.round_began {
             let marked_part = f64::from(self.marked) / f64::from(self.packets.max(1));

@@ -11,13 +11,15 @@ use crate::bulk::Shared;
 use crate::timers::TIMERS_PER_TURN;
 use crate::units::{GrantNumber, Priority, Time};
 
-/// A level that has been silent for less may just have a long queue. Leaving it would starve that queue for good.
+/// A lower level counts as clogged once nothing has arrived on it for this long. After less it may just have a long
+/// queue, and grants that moved to a higher level would starve that queue for good.
 const CLOGGED_AFTER: Duration = Duration::from_millis(5);
-/// Nor does a younger message's silence show that: all of its first grants may be lost in the rush of a wave's start.
+/// The silence of a message younger than this shows no clog: all of its first grants may be lost as a wave begins.
 const FIRST_TRIES: Duration = Duration::from_millis(15);
-/// The queue for nudges can take a quarter of a second. So a message whose turn brought nothing keeps its place for
-/// this many tries, or for only the second many if its sender has not been heard from.
+/// The line for nudges can take a quarter of a second. So a message whose nudge brought nothing goes to the front
+/// again, up to this many times.
 const PROMPT_RETRIES: u32 = 12;
+/// It gets fewer such tries if its sender has not been heard from since, and so may be dead.
 const UNHEARD_RETRIES: u32 = 2;
 
 impl Receiver {
@@ -48,18 +50,13 @@ impl Receiver {
         Some((since, self.delays.silence(self.base_rtt(message), message.strikes)))
     }
 
+    /// Does what is due for a message whose timer has fired.
     fn check(&mut self, now: Time, key: InboundKey, shared: &mut Shared) {
-        let message = &mut self.messages[key];
-        if now >= message.identity.deadline {
+        if now >= self.messages[key].identity.deadline {
             self.remove(now, key, shared);
             return;
         }
-        let lost = message.ledger.lose_overtaken(now, self.delays.reorder());
-        if lost > 0 {
-            shared.counters.chunks_lost += lost as u64;
-            self.budget.on_loss(lost * message.identity.layout.chunk_bytes, self.delays.reorder());
-            self.delays.on_loss();
-        }
+        self.lose_overtaken(now, key, shared);
         if let Some((since, wait)) =
             self.silence(&self.messages[key]).filter(|&(since, wait)| now >= since + wait)
         {
@@ -69,18 +66,34 @@ impl Receiver {
             // What a sibling lane receives is not seen here, and may ride any level.
             let may_be_passed = shared.siblings.inbound.bytes > 0 && priority < Priority::TOP_SCHEDULED;
             if is_starved || (may_be_passed && now < since + CLOGGED_AFTER) {
-                // Its chunks are most likely in the port, behind higher levels.
+                // Its chunks are most likely in the port, behind higher levels, so it waits as long again.
+                // `settle` would set the timer back to the wait that is already over.
                 let booking = message.booking();
                 self.timers.set(key, &mut message.due, (now + wait).min(message.identity.deadline));
                 return self.book(key, booking);
             }
             let was_passed = may_be_passed || self.delays.was_passed(priority, since);
-            let is_shut = now
-                >= (self.delays.served_at(priority) + CLOGGED_AFTER)
-                    .max(message.identity.began + FIRST_TRIES);
-            self.lower_levels_clogged |= was_passed && is_shut;
+            let is_unserved = now >= self.delays.served_at(priority) + CLOGGED_AFTER;
+            let is_past_first_tries = now >= message.identity.began + FIRST_TRIES;
+            self.lower_levels_clogged |= was_passed && is_unserved && is_past_first_tries;
             self.reclaim(now, key, since, shared);
         }
+        self.queue_nudge_if_due(now, key);
+        self.settle(key);
+    }
+
+    /// Gives up the chunks that later ones overtook, if they have had their time to arrive out of order (rule G6).
+    fn lose_overtaken(&mut self, now: Time, key: InboundKey, shared: &mut Shared) {
+        let message = &mut self.messages[key];
+        let lost = message.ledger.lose_overtaken(now, self.delays.reorder());
+        if lost > 0 {
+            shared.counters.chunks_lost += lost as u64;
+            self.budget.on_loss(lost * message.identity.layout.chunk_bytes, self.delays.reorder());
+            self.delays.on_loss();
+        }
+    }
+
+    fn queue_nudge_if_due(&mut self, now: Time, key: InboundKey) {
         let message = &self.messages[key];
         if message.ledger.oldest().is_none() && now >= message.nudge_at {
             let path = self.paths.get(&message.identity.peer);
@@ -88,9 +101,9 @@ impl Receiver {
             let tries = if sender_lives { PROMPT_RETRIES } else { UNHEARD_RETRIES };
             self.queue_nudge(now, key, message.tries_scheduled || (1..=tries).contains(&message.misses));
         }
-        self.settle(key);
     }
 
+    /// Gives up all the open grants of a message whose sender is silent (rule G7).
     fn reclaim(&mut self, now: Time, key: InboundKey, silent_since: Time, shared: &mut Shared) {
         let message = &mut self.messages[key];
         if message.ledger.credit() > 1 {
