@@ -12,7 +12,7 @@ use super::pool::Pool;
 use crate::handoff::{Leg, Order};
 use crate::parts::Parts;
 use crate::ranges::Ranges;
-use crate::units::{Priority, Seq, Time};
+use crate::units::{Priority, Rate, Seq, Time};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
 use crate::wire::{Dropped, Terms};
 
@@ -21,6 +21,9 @@ const MAX_PIECES: usize = 64;
 /// A copy rides the top level only once the first try is this old (rule M3). Copies that passed first tries which are
 /// merely queued would hold those up, until every head was sent twice.
 const STARVED_AFTER: Duration = Duration::from_millis(10);
+/// On a slow link it is the time that so long a queue takes, up to a limit.
+const QUEUE_BYTES: usize = 1_000_000;
+const MAX_STARVED_AFTER: Duration = Duration::from_millis(40);
 
 /// A head that is kept until the other end is known to have it.
 #[derive(Debug)]
@@ -82,10 +85,21 @@ impl Outgoing {
             age: now - self.ready_at,
             again: lacking.is_some(),
         };
-        let may_be_starved = piece.again && now >= self.left_at + STARVED_AFTER;
-        let priority = if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) };
+        let priority = self.level(now, channel, shared.config.link);
         shared.counters.heads_resent += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
+    }
+
+    /// Queues a frame that can lead to a copy. It follows the head at its level, so that it finds the head missing
+    /// only if that is lost, and not if it is merely queued.
+    pub fn follow<T>(&self, now: Time, frame: Frame, channel: &Channel, shared: &mut Shared<T>) {
+        shared.outbox.push(channel, frame, Bytes::new(), self.level(now, channel, shared.config.link), None);
+    }
+
+    fn level(&self, now: Time, channel: &Channel, link: Option<Rate>) -> Priority {
+        let queue = link.map_or(STARVED_AFTER, |link| link.time_for(QUEUE_BYTES));
+        let may_be_starved = now >= self.left_at + queue.clamp(STARVED_AFTER, MAX_STARVED_AFTER);
+        if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) }
     }
 }
 

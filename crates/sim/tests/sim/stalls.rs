@@ -51,7 +51,35 @@ fn ten_thousand_messages_that_come_together_all_keep_moving() {
     run_without_stalls(&workload, 1);
 }
 
-/// Rule M3. These ride a lower level than their probes, and come in bursts that queue for half a millisecond.
+/// Rule M3. Each of 399 sessions has too few calls to learn that its answers are queued, and not lost.
+#[test]
+fn copies_of_heads_that_are_only_queued_do_not_overflow_a_busy_port() {
+    [false, true].into_par_iter().for_each(|pulled| {
+        let mut workload = Workload::new(Topology::new(10, 40, 1.0, 10.0));
+        workload.trace.extend((0..12_000).map(|row: u32| {
+            let (start_ns, peer) = (u64::from(row / 40) * 3_160 * US, Host(1 + row % 399));
+            match pulled {
+                true => Row::new(start_ns, Host(0), peer, 100, 8_000),
+                false => Row::new(start_ns, peer, Host(0), 8_000, 100),
+            }
+        }));
+        assert_eq!(run_without_stalls(&workload, 1).counters.switch_drops, 0);
+    });
+}
+
+/// Rules G7 and G9. The link needs 1.55 s for these, so there is no time for chunks that are sent twice.
+#[test]
+fn one_sender_serves_hundreds_of_receivers_in_time() {
+    let mut workload = Workload::new(Topology::new(8, 40, 1.0, 10.0));
+    workload.trace.extend((1..=300).map(|host| Row::new(0, Host(0), Host(host), 600_000, 100)));
+    workload.trace.extend(
+        (0..3_000)
+            .map(|row: u32| Row::new(u64::from(row) * 500 * US, Host(1 + row % 319), Host(0), 500, 500)),
+    );
+    run_without_stalls(&workload, 1);
+}
+
+/// Rule M3. These ride below the top level, and come in bursts that queue for half a millisecond.
 #[test]
 fn heads_that_their_probes_overtake_are_not_all_sent_twice() {
     let mut workload = Workload::new(Topology::new(2, 40, 1.0, 10.0));

@@ -131,8 +131,10 @@ impl Receiver {
             None => self.delays.first_base(rtt, identity.round_trip),
         };
         path.base_rtt = Some(base);
-        // A nudge passes the queues that other grants wait in, so it says nothing about them.
-        if !header.is_nudge() {
+        // A nudge passes the queues that other grants wait in, so the budget learns nothing from it.
+        if header.is_nudge() {
+            self.delays.on_nudge_answer(now - issued, base);
+        } else {
             self.delays.on_answer(now - issued, rtt, base);
             self.budget.on_answer(now, issued, base, rtt - base);
         }

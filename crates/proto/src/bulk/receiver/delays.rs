@@ -59,6 +59,15 @@ impl Delays {
         self.waiting.sample(total.saturating_sub(base));
     }
 
+    /// A grant would have waited at least as long as a nudge did. A receiver that is answered only by nudges, and went
+    /// on expecting them sooner, would ask twice for each and so lengthen the queue that makes them late.
+    pub fn on_nudge_answer(&mut self, total: Duration, base: Duration) {
+        let waited = total.saturating_sub(base).min(MAX_SILENCE);
+        if waited > self.waiting.smoothed() {
+            self.waiting.sample(waited);
+        }
+    }
+
     pub fn on_data(&mut self, now: Time, priority: Priority) {
         self.arrived_at[priority.level()] = now;
     }

@@ -63,7 +63,9 @@ impl Bursts {
         let earned = SMALL_FOR.mul_f64(wire_bytes as f64 / SMALL_FOR_BYTES as f64);
         self.small_until = (self.small_until.max(now) + earned).clamp(now + SMALL_FOR, now + MAX_SMALL_FOR);
         let burst = SMALL_BURST.max(pace.time_for(mtu));
+        // What bulk itself owes, for nudges that did not wait, is in the link's queue and cannot be forgiven.
+        let owed_until = self.pacer.ready_at(Duration::ZERO);
         self.pacer.charge(now, wire_bytes, pace);
-        self.pacer.forgive_beyond(self.began_at + burst * MAX_YIELD_BURSTS);
+        self.pacer.forgive_beyond(owed_until.max(self.began_at + burst * MAX_YIELD_BURSTS));
     }
 }

@@ -24,7 +24,7 @@ use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
 use crate::handoff::{MessageId, Report};
 use crate::timers::{TIMERS_PER_TURN, Timers};
-use crate::units::{SessionId, Time};
+use crate::units::{Round, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader};
@@ -161,7 +161,8 @@ impl Server {
             if let Some(&(_, id)) = self.common.notices.front().filter(|&&(at, _)| at <= now) {
                 self.common.notices.pop_front();
                 if let Some(session) = self.sessions.get(&id.session) {
-                    session.give_notice(id.seq, &mut shared.outbox);
+                    let mut turn = Turn { now, shared, common: &mut self.common };
+                    session.say_answered(id.seq, Round::default(), &mut turn);
                 }
             } else if let Some(id) = self.timers.pop(now, |id| Some(self.sessions.get(&id)?.due)) {
                 self.review_session(now, id, shared);

@@ -19,7 +19,7 @@ use crate::parts::Parts;
 use crate::rtt::drift_over;
 use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::Dropped;
-use crate::wire::frame::{Gap, Piece, Says};
+use crate::wire::frame::{Frame, Gap, Piece, Says};
 
 /// Sending a head this small again costs no more than asking whether it arrived, and saves a round trip.
 const RESEND_UNASKED_BYTES: usize = 512;
@@ -158,7 +158,11 @@ impl Flight {
             Reply::Arriving(head) => Says::Probe(head.gap(), round),
             Reply::InBulk { .. } => Says::Probe(Gap::NONE, round),
         };
-        shared.outbox.say(&session.channel, self.seq, says);
+        if let (Reply::Silence, Says::Probe(..)) = (&self.reply, says) {
+            self.request.follow(now, Frame { seq: self.seq, says }, &session.channel, shared);
+        } else {
+            shared.outbox.say(&session.channel, self.seq, says);
+        }
     }
 
     /// Moves on from what the server had said before.

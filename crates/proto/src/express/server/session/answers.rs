@@ -6,11 +6,10 @@ use super::{Session, Turn};
 use crate::MAX_MESSAGE_BYTES;
 use crate::express::Answer;
 use crate::express::head::Outgoing;
-use crate::express::outbox::Outbox;
 use crate::express::server::served::{Served, Stage};
 use crate::failure::{MAX_ERROR_BYTES, Verdict};
 use crate::handoff::Leg;
-use crate::units::{Round, Seq};
+use crate::units::Seq;
 use crate::wire::frame::{Gap, Piece, Says};
 
 /// How long after a slow call's answer its caller is told that there has been one (rule R4).
@@ -71,13 +70,6 @@ impl Session {
         self.set_stage(at, stage, turn);
         if self.calls[at].told_working {
             turn.common.notices.push_back((turn.now + NOTICE_AFTER, self.request_id(self.calls[at].seq)));
-        }
-    }
-
-    /// Sends that notice, unless the caller has shown meanwhile that it has the answer.
-    pub fn give_notice(&self, seq: Seq, outbox: &mut Outbox) {
-        if self.position(seq).is_some() {
-            outbox.say(&self.channel, seq, Says::Answered(Round::default()));
         }
     }
 }

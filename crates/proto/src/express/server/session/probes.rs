@@ -6,7 +6,7 @@ use super::{Session, Turn};
 use crate::express::server::served::Stage;
 use crate::failure::Verdict;
 use crate::units::{Round, Seq};
-use crate::wire::frame::{Gap, Says};
+use crate::wire::frame::{Frame, Gap, Says};
 
 /// A response is not sent again within this time, so that probes that waited in the socket together get one
 /// copy.
@@ -22,9 +22,21 @@ impl Session {
         if self.lacks(seq).is_some() {
             turn.common.invitations.wait(self.request_id(seq), round);
         } else if self.position(seq).is_some_and(|at| withholds_copy(&self.calls[at].stage, gap, round)) {
-            turn.shared.outbox.say(&self.channel, seq, Says::Answered(round));
+            self.say_answered(seq, round, turn);
         } else {
             self.tell(seq, gap, turn);
+        }
+    }
+
+    /// Tells the caller that an answer has been sent, unless it has shown meanwhile that it has that.
+    pub fn say_answered<T>(&self, seq: Seq, round: Round, turn: &mut Turn<'_, T>) {
+        let says = Says::Answered(round);
+        match self.position(seq).map(|at| &self.calls[at].stage) {
+            Some(Stage::Responded { response, .. }) => {
+                response.follow(turn.now, Frame { seq, says }, &self.channel, turn.shared);
+            }
+            Some(_) => turn.shared.outbox.say(&self.channel, seq, says),
+            None => {}
         }
     }
 
