@@ -10,8 +10,7 @@ mod flight;
 mod greeting;
 mod inquiry;
 mod news;
-#[cfg(test)]
-mod news_tests;
+
 mod patience;
 mod session;
 mod window;

@@ -63,3 +63,7 @@ impl News {
         true
     }
 }
+
+#[cfg(test)]
+#[path = "news_tests.rs"]
+mod tests;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::news::News;
+use super::News;
 use crate::units::{Seq, Time};
 
 const WAIT: Duration = Duration::from_nanos(100);
