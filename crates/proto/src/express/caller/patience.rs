@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::MAX_BACKOFF;
-use crate::rtt::Rtt;
+use crate::rtt::{MAX_RTT, Rtt};
 use crate::units::{Grid, SessionId, Time};
 
 const MIN_FLOOR_NS: u64 = 100_000;
@@ -38,7 +38,9 @@ impl Patience {
         // Where loss is rare, a probe that goes unanswered too is most likely in a queue, which more would lengthen.
         let later_floor_ns = (self.floor_ns * self.floor_ns / MIN_FLOOR_NS).min(MAX_FLOOR_NS);
         let floor = Duration::from_nanos(if probes == 0 { self.floor_ns } else { later_floor_ns });
-        let first = rtt.upper().max(rtt.smoothed() * 2).max(floor);
+        // On a host that is far behind, the estimate can reach 150 ms. Uncapped, a few losses in a row would
+        // then stall a call for half a second.
+        let first = rtt.upper().max(rtt.smoothed() * 2).clamp(floor, MAX_RTT);
         self.back_off(self.fixed.unwrap_or(first), probes)
     }
 

@@ -36,3 +36,12 @@ fn needless_probes_teach_patience_and_a_few_real_losses_undo_it() {
     assert!(first_wait_after(needless()) > first_wait_after([]));
     assert!(first_wait_after(needless().chain([Lesson::Loss; 20])) < first_wait_after([]));
 }
+
+/// Rule R5.
+#[test]
+fn a_host_that_was_far_behind_is_not_waited_for_longer_than_any_path_takes() {
+    let mut rtt = Rtt::new(10 * US);
+    (0..3).for_each(|_| rtt.sample(10 * MAX_RTT));
+    assert!(rtt.upper() > 2 * MAX_RTT);
+    assert_eq!(Patience::new(None, 1).before_probe(rtt, 0), MAX_RTT);
+}

@@ -26,6 +26,8 @@ const LOSS_FLOOR_BYTES: usize = 16 << 10;
 const LOSS_FLOOR_GBPS: f64 = 0.1;
 /// The window grows by about this much each time that a whole window of calls has reached the server.
 const STEP_BYTES: usize = 2 << 10;
+/// If that takes longer than this, it grows by a step for each such time.
+const STEP_TIME: Duration = Duration::from_millis(10);
 /// What a call is charged beyond the length of its head.
 const CALL_OVERHEAD_BYTES: usize = 256;
 /// A call is also charged the length of the latest response, up to this, since responses can fill a port too.
@@ -44,16 +46,20 @@ const MIN_TOLERANCE: Duration = Duration::from_micros(500);
 const TOLERANCE_RETURNS: u32 = 1_024;
 /// A session whose calls wait this long to leave bears twice its tolerance, and more in proportion.
 const WAIT_PER_TOLERANCE: Duration = Duration::from_millis(40);
+/// Whatever calls wait beyond this, they may as well wait in the queue. A delay that is not the session's own
+/// doing, as on a busy host, would otherwise keep them back for twenty times its length.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 
 pub(super) struct Window {
     bytes: usize,
     max_bytes: usize,
+    step_bytes: usize,
     /// Charged for calls that the server has not shown it has.
     unread_bytes: usize,
     /// The length of the latest response.
     pub response_bytes: usize,
     /// The first call to leave since the window last shrank.
-    shrunk_at: Seq,
+    first_since_shrink: Seq,
     /// The next call to leave.
     next: Seq,
     /// How long the latest call to leave had waited.
@@ -72,9 +78,10 @@ impl Window {
         Self {
             bytes: max_bytes,
             max_bytes,
+            step_bytes: STEP_BYTES,
             unread_bytes: 0,
             response_bytes: 0,
-            shrunk_at: Seq(0),
+            first_since_shrink: Seq(0),
             next: Seq(0),
             waited: Duration::ZERO,
             tolerance: max_tolerance,
@@ -98,7 +105,7 @@ impl Window {
     pub fn refund(&mut self, bytes: usize) {
         self.unread_bytes -= bytes;
         if self.bytes < self.max_bytes {
-            self.bytes = self.max_bytes.min(self.bytes + STEP_BYTES * bytes / self.bytes);
+            self.bytes = self.max_bytes.min(self.bytes + self.step_bytes * bytes / self.bytes);
         }
         if self.tolerance < self.max_tolerance {
             self.tolerance = self.max_tolerance.min(self.tolerance + self.tolerance / TOLERANCE_RETURNS);
@@ -115,9 +122,11 @@ impl Window {
     /// Call `seq` has been answered. `round_trip` is the smaller of its own and the session's smoothed round
     /// trip, so that one slow call does not pass for a standing queue.
     pub fn on_round_trip(&mut self, seq: Seq, round_trip: Duration, least: Duration) {
+        self.step_bytes = (STEP_BYTES as f32 * round_trip.div_duration_f32(STEP_TIME).max(1.0)) as usize;
         // A session with only a few calls out has no part in a queue.
         if self.unread_bytes > MIN_BYTES && round_trip > self.tolerance {
-            let borne = self.tolerance.mul_f32(1.0 + self.waited.div_duration_f32(WAIT_PER_TOLERANCE));
+            let borne = self.tolerance.mul_f32(1.0 + self.waited.div_duration_f32(WAIT_PER_TOLERANCE))
+                + self.waited.saturating_sub(LONG_WAIT);
             if round_trip > least * 2 + borne {
                 self.shrink(seq, MIN_BYTES);
             }
@@ -127,9 +136,9 @@ impl Window {
     /// Takes a third off, but only once for calls that were under way together. Returns whether `seq`
     /// counted.
     fn shrink(&mut self, seq: Seq, floor_bytes: usize) -> bool {
-        let counts = seq >= self.shrunk_at;
+        let counts = seq >= self.first_since_shrink;
         if counts {
-            self.shrunk_at = self.next;
+            self.first_since_shrink = self.next;
             self.bytes = floor_bytes.clamp(self.bytes - self.bytes / 3, self.bytes);
         }
         counts

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use super::*;
 
 const MS: Duration = Duration::from_millis(1);
@@ -47,4 +49,34 @@ fn losses_leave_more_on_a_long_path() {
         window.bytes
     });
     assert!(far > 3 * near);
+}
+
+/// Rule R8. On a busy virtual machine, calls take 50 ms whether the window is large or small.
+#[test]
+fn a_delay_that_a_smaller_window_does_not_cure_keeps_no_call_waiting_for_long() {
+    const LEAST: Duration = Duration::from_millis(2);
+    const ROUND_TRIP_MS: u32 = 50;
+    const CALL_EVERY_MS: u32 = 2;
+    let mut window = Window::new(None, LEAST);
+    let (mut under_way, mut longest_wait) = (VecDeque::<(u32, Seq, usize)>::new(), Duration::ZERO);
+    for now_ms in 0..5_000_u32 {
+        while let Some(&(back_ms, seq, bytes)) = under_way.front()
+            && back_ms == now_ms
+        {
+            under_way.pop_front();
+            if seq.0 % 1_000 == 100 {
+                window.on_loss(seq, LEAST);
+            }
+            window.on_round_trip(seq, ROUND_TRIP_MS * MS, LEAST);
+            window.refund(bytes);
+        }
+        while let Some(waited_ms) = now_ms.checked_sub(window.next.0 as u32 * CALL_EVERY_MS)
+            && window.has_room()
+        {
+            longest_wait = longest_wait.max(waited_ms * MS);
+            let seq = window.next;
+            under_way.push_back((now_ms + ROUND_TRIP_MS, seq, window.charge(seq, 2_048, waited_ms * MS)));
+        }
+    }
+    assert!(longest_wait < 250 * MS, "{longest_wait:?}");
 }
