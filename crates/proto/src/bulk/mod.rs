@@ -124,8 +124,9 @@ impl Bulk {
             self.receiver.grant(now, shared);
             self.sender.signal(now, shared);
         }
-        let transmit =
-            shared.write_control(buffer).or_else(|| self.sender.write_data(now, buffer, shared))?;
+        let control = shared.write_control(buffer);
+        control.inspect(|control| self.sender.count_control(now, control.wire_bytes(), shared));
+        let transmit = control.or_else(|| self.sender.write_data(now, buffer, shared))?;
         shared.counters.packets_sent += transmit.packets() as u64;
         Some(transmit)
     }

@@ -88,3 +88,13 @@ fn heads_that_their_probes_overtake_are_not_all_sent_twice() {
     let history = run_without_stalls(&workload, 1);
     assert!(history.counters.details["heads_resent"] < 1_600);
 }
+
+/// Rule G9. The grants for what comes in take more of the link than the pace leaves over.
+#[test]
+fn a_host_that_fills_its_link_both_ways_does_not_queue_its_grants() {
+    let mut workload = Workload::new(Topology::new(2, 40, 0.1, 1.0));
+    let both_ways =
+        |host| [(host, 0), (0, host)].map(|(from, to)| Row::new(0, Host(from), Host(to), 325_000, 100));
+    workload.trace.extend((30..80).flat_map(both_ways));
+    run_without_stalls(&workload, 1);
+}

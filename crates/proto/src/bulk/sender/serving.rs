@@ -64,10 +64,21 @@ impl Sender {
 
     /// Leaves the link to what the express lane has sent, if bulk is using it.
     pub fn yield_link(&mut self, now: Time, wire_bytes: usize, shared: &Shared) {
-        let is_sending = self.has_work() || self.bursts.are_flowing(now);
-        if let Some(pace) = self.pace(shared).filter(|_| wire_bytes > 0 && is_sending) {
+        if let Some(pace) = self.pace_in_use(now, shared).filter(|_| wire_bytes > 0) {
             self.bursts.on_express_traffic(now, wire_bytes, pace, shared.config.mtu);
         }
+    }
+
+    /// Likewise to this lane's own grants and signals. They can take more than the pace leaves over, and would then
+    /// wait in a queue of our data.
+    pub fn count_control(&mut self, now: Time, wire_bytes: usize, shared: &Shared) {
+        if let Some(pace) = self.pace_in_use(now, shared) {
+            self.bursts.on_sent(now, wire_bytes, pace);
+        }
+    }
+
+    fn pace_in_use(&self, now: Time, shared: &Shared) -> Option<Rate> {
+        (self.has_work() || self.bursts.are_flowing(now)).then(|| self.pace(shared))?
     }
 
     /// This lane's part of the link. `None` if the link's rate is not known, and nothing is paced.
