@@ -36,7 +36,7 @@ sockets, and did not time single short calls, where the measurements that led to
 
 No difference. A prefix shorter than the message saves no round trip, so this is as it should be. **One packet stays**, since
 the announcement has to be a packet anyway, and `Tuning::prefix_packets` lets a receiver choose. With none, thousands of long
-messages announced at once would load the port less; that was not measured.
+messages announced at once would load the port less; that was not measured. (It [was later](stalls-without-faults.md#a-port-full-of-what-cannot-leave), and the prefix is now 64 bytes.)
 
 ## The budget
 

@@ -18,10 +18,10 @@ use crate::wire::{Dropped, Terms};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
-/// A copy rides the top level only once the first try is this old (rule M3). Copies that passed first tries which are
-/// merely queued would hold those up, until every head was sent twice.
+/// A copy, or a frame that can lead to one, rides the top level only once the first try is this old (rule M3). Passing
+/// first tries which are merely queued would hold those up, until every head was sent twice.
 const STARVED_AFTER: Duration = Duration::from_millis(10);
-/// On a slow link it is the time that so long a queue takes, up to a limit.
+/// On a slow link the wait is instead as long as a queue of this size takes, up to a limit.
 const QUEUE_BYTES: usize = 1_000_000;
 const MAX_STARVED_AFTER: Duration = Duration::from_millis(40);
 

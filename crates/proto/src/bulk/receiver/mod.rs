@@ -5,6 +5,7 @@
 //! - [`grants`] hands out credit, and [`buffers`] finds a message its memory when its turn comes.
 //! - [`arrivals`] takes what senders send.
 //! - [`recovery`] takes back credit that has gone unanswered, and [`nudges`] keeps messages without any moving.
+//! - [`gate`] holds credit back while short calls leave no room for it.
 //! - [`admission`] plans by deadline, and refuses what cannot fit.
 //!
 //! Whatever changes a message ends by calling [`Receiver::settle`] in [`books`], which brings the totals, the lists
