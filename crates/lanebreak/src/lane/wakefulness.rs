@@ -47,6 +47,11 @@ impl Wakefulness {
         }
     }
 
+    /// When the lane will sleep, unless more work comes.
+    pub fn sleeps_at(&self) -> Time {
+        if self.worked_at < self.crowded_until { self.worked_at } else { self.polls_until }
+    }
+
     pub fn should_poll(&self, now: Time) -> bool {
         now >= self.crowded_until && now < self.polls_until
     }

@@ -31,3 +31,14 @@ fn a_lane_that_lost_its_core_by_yielding_does_not_poll_for_a_while() {
     lane.yielded(us(2_000), Duration::from_millis(3));
     assert!(!lane.should_poll(us(5_000)) && lane.should_poll(us(102_000)));
 }
+
+#[test]
+fn a_lane_knows_when_it_will_sleep() {
+    let mut lane = Wakefulness::new();
+    lane.worked(us(1_000));
+    assert!(lane.sleeps_at() <= us(1_000));
+    lane.worked(us(1_100));
+    assert_eq!(lane.sleeps_at(), us(1_250));
+    lane.yielded(us(1_100), CROWDED_YIELD * 2);
+    assert!(lane.sleeps_at() <= us(1_100));
+}

@@ -34,8 +34,8 @@ pub(super) struct Wire {
     dscp: [u8; Priority::COUNT],
     polling: Polling,
     pub wakefulness: Wakefulness,
-    /// When the published numbers should next be brought up to date, if they are stale.
-    pub publish_at: Option<Time>,
+    /// When the lane's numbers first came to differ from the published ones.
+    changed_at: Option<Time>,
     failed_sends: u64,
 }
 
@@ -54,7 +54,7 @@ impl Wire {
             dscp,
             polling,
             wakefulness: Wakefulness::new(),
-            publish_at: None,
+            changed_at: None,
             failed_sends: 0,
         }
     }
@@ -84,12 +84,19 @@ impl Wire {
 
     /// The lane's numbers may have changed, though there is no reason to expect more work soon.
     pub fn changed(&mut self, now: Time) {
-        self.publish_at.get_or_insert(now + PUBLISH_EVERY);
+        self.changed_at.get_or_insert(now);
+    }
+
+    /// When the published numbers should be brought up to date. A lane does that before it sleeps, since waking
+    /// up for it would cost as much as serving a call.
+    pub fn publish_at(&self) -> Option<Time> {
+        let latest = self.changed_at? + PUBLISH_EVERY;
+        Some(if self.polling == Polling::Briefly { latest.min(self.wakefulness.sleeps_at()) } else { latest })
     }
 
     /// Publishes the lane's numbers if it is time to, and nobody is reading them.
     pub fn publish(&mut self, now: Time, place: &Mutex<Stats>, stats: impl FnOnce() -> Stats) {
-        if self.publish_at.is_some_and(|at| now >= at)
+        if self.publish_at().is_some_and(|at| now >= at)
             && let Ok(mut place) = place.try_lock()
         {
             *place = Stats {
@@ -98,7 +105,7 @@ impl Wire {
                 failed_sends: self.failed_sends,
                 ..stats()
             };
-            self.publish_at = None;
+            self.changed_at = None;
         }
     }
 
@@ -114,7 +121,7 @@ impl Wire {
         match self.polling {
             Polling::Forever => {}
             Polling::Briefly if !self.wakefulness.should_poll(now) => {
-                let left = due().into_iter().chain(self.publish_at).min().map(|at| at - now);
+                let left = due().into_iter().chain(self.publish_at()).min().map(|at| at - now);
                 if left.is_none_or(|left| left > WAKING) {
                     mailbox.sleep(&self.socket, self.hellos.as_ref().map(Hellos::socket), blocked, left);
                 }

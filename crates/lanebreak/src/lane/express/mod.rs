@@ -159,7 +159,7 @@ impl ExpressLane {
     }
 
     fn next_timer(&mut self) -> Option<Time> {
-        [self.express.poll_timeout(), self.drain.due(), self.wire.publish_at].into_iter().flatten().min()
+        [self.express.poll_timeout(), self.drain.due(), self.wire.publish_at()].into_iter().flatten().min()
     }
 
     /// Gives the packets that have been read to the protocol. Returns whether there were any.
