@@ -28,10 +28,3 @@ pub use scheduling::{shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use socket::{Options, Socket};
 pub use wait::{Doorbell, wait};
-
-/// x
-pub fn xpolicy(batch: bool) {
-    let p = libc::sched_param { sched_priority: 0 };
-    // SAFETY: x
-    unsafe { libc::sched_setscheduler(0, if batch { libc::SCHED_BATCH } else { libc::SCHED_OTHER }, &p) };
-}

@@ -172,9 +172,6 @@ impl Load {
     }
 
     /// The threads that some short call waits for, with the visits that pass through each, busiest first.
-    pub(super) fn only_serves(&self, h: usize) -> bool {
-        self.tally.issued[h].short_calls == 0
-    }
     pub(super) fn express_threads(&self) -> Vec<(Thread, u64)> {
         let mut threads = Vec::new();
         for (rack, visits) in urgent(&self.tally.racks) {

@@ -23,7 +23,7 @@ pub use seat::{Seat, Waiting, waiting_of};
 
 /// With more yielding threads than this on a core, each waits too long for its turn. Sleeping is quicker on average
 /// from about a third of this number, but its tail is milliseconds.
-const THREADS_A_CORE: usize = 320;
+const THREADS_A_CORE: usize = 32;
 /// When there are too many threads for all to poll, one still does if it has this many visits a second.
 const VISITS_TO_KEEP_POLLING: f64 = 1_000.0;
 /// A thread with this many calls a second, each a visit of its own, cannot share a core and be timed fairly.
@@ -126,41 +126,7 @@ impl Placement {
             threads.retain(|&(_, visits)| load.per_second(visits) >= VISITS_TO_KEEP_POLLING);
             threads.truncate(cores * THREADS_A_CORE);
         }
-        let env = |k: &str, d: usize| std::env::var(k).map_or(d, |y| y.parse().unwrap());
-        let y = env("Y", 999);
-        let is_server = |&(t, v): &(Thread, u64)| {
-            matches!(t, Thread::Express(h, _) if load.only_serves(h)) && load.per_second(v) < 5000.0
-        };
-        let groups = if env("K", 0) == 0 {
-            sharing::share(&threads, cores)
-        } else {
-            let (servers, others): (Vec<_>, Vec<_>) = threads.iter().partition(|t| is_server(t));
-            let mut g = sharing::share(&others, cores - env("K", 0));
-            g.extend(sharing::share(&servers, cores - g.len()));
-            g
-        };
-        for sharers in groups {
-            self.give_core(&sharers);
-            let mut any = false;
-            for thread in sharers
-                .iter()
-                .filter(|t| matches!(t, Thread::Express(..) | Thread::SwitchExpress(..)))
-                .skip(y)
-                .filter(|t| threads.iter().any(|x| x.0 == **t && is_server(x)))
-            {
-                any = true;
-                self.seats.get_mut(thread).unwrap().waiting = Waiting::Sleeps;
-            }
-            if any && y == 0 {
-                let seat = Seat { waiting: Waiting::Yields, ..self.seats[&sharers[0]].clone() };
-                std::thread::spawn(move || {
-                    seat.take();
-                    loop {
-                        std::thread::yield_now()
-                    }
-                });
-            }
-        }
+        self.share_cores(&threads, cores);
     }
 
     fn share_cores(&mut self, threads: &[(Thread, u64)], cores: usize) {

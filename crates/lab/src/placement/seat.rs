@@ -26,7 +26,6 @@ pub struct Seat {
 impl Seat {
     /// Moves the calling thread here. Threads that it starts afterwards begin here too.
     pub fn take(&self) {
-        lanebreak_udp::xpolicy(self.cores.len() == 1 && self.waiting == Waiting::Sleeps);
         let mut mask = CpuSet::new();
         self.cores.iter().for_each(|&core| mask.set(core));
         if let Err(error) = sched_setaffinity(None, &mask) {

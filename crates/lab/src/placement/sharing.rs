@@ -6,11 +6,10 @@
 
 /// Splits threads, given with their visits and busiest first, into at most `cores` groups.
 pub fn share<T: Copy>(threads: &[(T, u64)], cores: usize) -> Vec<Vec<T>> {
-    let y: usize = std::env::var("Y").map_or(999, |y| y.parse().unwrap()).max(1);
     let mut groups = vec![(0, Vec::new()); cores.min(threads.len())];
     for &(thread, visits) in threads {
         let added_cost =
-            |(visits_there, sharers): &(u64, Vec<T>)| visits_there + visits * sharers.len().min(y) as u64;
+            |(visits_there, sharers): &(u64, Vec<T>)| visits_there + visits * sharers.len() as u64;
         if let Some((visits_there, sharers)) = groups.iter_mut().min_by_key(|group| added_cost(group)) {
             *visits_there += visits;
             sharers.push(thread);
