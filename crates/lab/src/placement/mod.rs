@@ -26,6 +26,8 @@ pub use seat::{Seat, Waiting, waiting_of};
 const THREADS_A_CORE: usize = 32;
 /// When there are too many threads for all to poll, one still does if it has this many visits a second.
 const VISITS_TO_KEEP_POLLING: f64 = 1_000.0;
+/// A host's thread with fewer visits a second than this is one of the crowd, which takes turns on a few cores.
+const LIGHT_VISITS: f64 = 2_000.0;
 /// A thread with this many calls a second, each a visit of its own, cannot share a core and be timed fairly.
 const BUSY_CALLS: f64 = 20_000.0;
 /// A switch is light if it relays less than this share of all bulk, and less than this rate.
@@ -106,7 +108,8 @@ impl Placement {
         let light_share = light.iter().map(|(_, gbps)| gbps / all_gbps).sum::<f64>();
         let wanted = (light_share / LIGHT_SWITCHES_SHARE_A_CORE).ceil() as usize;
         let weighed: Vec<_> = light.iter().map(|&(thread, gbps)| (thread, (gbps * 1e9) as u64)).collect();
-        self.share_cores(&weighed, wanted.min(cores.saturating_sub(heavy.len())));
+        let cores = wanted.min(cores.saturating_sub(heavy.len()));
+        sharing::share(&weighed, cores).iter().for_each(|sharers| self.give_core(sharers));
     }
 
     /// What the hosts' bulk threads that have no core of their own send and receive.
@@ -126,11 +129,12 @@ impl Placement {
             threads.retain(|&(_, visits)| load.per_second(visits) >= VISITS_TO_KEEP_POLLING);
             threads.truncate(cores * THREADS_A_CORE);
         }
-        self.share_cores(&threads, cores);
-    }
-
-    fn share_cores(&mut self, threads: &[(Thread, u64)], cores: usize) {
-        sharing::share(threads, cores).iter().for_each(|sharers| self.give_core(sharers));
+        let is_light = |&(thread, visits): &(Thread, u64)| {
+            !matches!(thread, Thread::SwitchExpress(..)) && load.per_second(visits) < LIGHT_VISITS
+        };
+        sharing::share_with_crowd(&threads, is_light, cores)
+            .iter()
+            .for_each(|sharers| self.give_core(sharers));
     }
 
     /// Takes a core out of the pool for these threads.

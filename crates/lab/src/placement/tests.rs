@@ -117,6 +117,17 @@ fn thousands_of_idle_hosts_sleep_and_have_the_whole_machine_to_do_it_on() {
 }
 
 #[test]
+fn hundreds_of_servers_get_a_third_of_the_cores_and_share_them_with_no_switch() {
+    let mut workload = built_in("steps");
+    workload.topology.racks = 8;
+    let rows = workload.trace.iter_mut().enumerate().filter(|(_, row)| row.is_short());
+    rows.for_each(|(number, row)| row.dst = Host(1 + number as u32 % 319));
+    let placement = place(&workload, &Vec::from_iter(0..32));
+    assert!((1..320).all(|host| sharers(&placement, Thread::Express(host, 0)) <= 32));
+    assert!((0..8).all(|rack| sharers(&placement, Thread::SwitchExpress(rack, 0)) <= 3));
+}
+
+#[test]
 fn among_many_racks_the_callers_switch_gets_the_most_and_every_switch_polls() {
     let mut workload = built_in("steps");
     workload.topology.racks = 8;
