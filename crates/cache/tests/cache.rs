@@ -1,5 +1,8 @@
 //! The client and the server together, on loopback. The Python tests kill real processes as well.
 
+#[path = "../../lanebreak/tests/common/address.rs"]
+mod address;
+
 use std::time::Duration;
 
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
@@ -123,7 +126,7 @@ async fn a_dead_server_costs_only_its_own_keys_and_is_not_waited_for_twice() {
 
 #[tokio::test]
 async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
-    let (first, keys) = (server("127.0.0.1:0", 10 * MB), keys(9));
+    let (first, keys) = (server(&address::own_address().to_string(), 10 * MB), keys(9));
     let client = client(&[&first]);
     store(&client, &keys, 50_000).await;
     first.close();

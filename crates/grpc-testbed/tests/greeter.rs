@@ -1,8 +1,11 @@
 //! The programs that `docs/grpc.md` quotes.
 
+#[path = "../../lanebreak/tests/common/address.rs"]
+mod address;
+
 use std::process::Command;
 
-use lanebreak::{Endpoint, KEY_FILE_VARIABLE, Key};
+use lanebreak::{KEY_FILE_VARIABLE, Key};
 
 #[test]
 fn the_guide_quotes_the_programs() {
@@ -19,10 +22,10 @@ fn the_guide_quotes_the_programs() {
 fn the_client_is_greeted_by_the_server() {
     let keys = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&keys, Key::generate().to_hex()).unwrap();
-    let free = Endpoint::builder().without_keys().bind("127.0.0.1:0").unwrap().address();
+    let free = address::own_address();
     let command = |program| {
         let mut command = Command::new(program);
-        command.env(KEY_FILE_VARIABLE, keys.path()).arg(format!("127.0.0.1:{}", free.port()));
+        command.env(KEY_FILE_VARIABLE, keys.path()).arg(free.to_string());
         command
     };
     let mut server = command(env!("CARGO_BIN_EXE_greeter-server")).spawn().unwrap();

@@ -1,5 +1,6 @@
 """Real processes to test against, all holding one key."""
 
+import itertools
 import os
 import re
 import subprocess
@@ -12,13 +13,20 @@ import lanebreak
 
 BINARY = os.environ.get("LANEBREAK_BINARY", "target/debug/lanebreak")
 PEER = str(Path(__file__).with_name("peer.py"))
+HOSTS = itertools.cycle(range(1, 255))
+
+
+def own_address():
+    """It stays free while its server is down: no other test has the IP, and the port is not ephemeral."""
+    high, low = divmod(os.getpid() % 65_536, 256)
+    return f"127.{high}.{low}.{next(HOSTS)}:17400"
 
 
 class Server:
     """A process that says where it listens. It comes back at the same address if it is started again."""
 
     def __init__(self, *command):
-        self.command, self.address = command, "127.0.0.1:0"
+        self.command, self.address = command, own_address()
         self.start()
 
     def start(self):

@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
+use crate::address::own_address;
 use crate::support::*;
 
 /// At the slow rate, a copy takes 8 s.
@@ -55,7 +56,8 @@ fn mistakes_get_errors_that_say_how_to_mend_them() {
 #[test]
 fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
     let site = Site::new();
-    let ((server, peer), sent) = (site.serve("127.0.0.1:0", ""), site.write_random("file", LENGTH));
+    let ((server, peer), sent) =
+        (site.serve(&own_address().to_string(), ""), site.write_random("file", LENGTH));
     let mut copy = site.start(&format!("cp file {peer}/file {SLOW}"));
     wait_for_draft(&site, "served");
     drop(server);

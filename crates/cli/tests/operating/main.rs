@@ -1,5 +1,7 @@
 //! The commands that an operator uses, as real processes.
 
+#[path = "../../../lanebreak/tests/common/address.rs"]
+mod address;
 mod copying;
 mod doctor;
 mod documents;

@@ -1,5 +1,7 @@
 //! `lanebreak proxy`: real processes between stock gRPC clients and servers.
 
+#[path = "../../../lanebreak/tests/common/address.rs"]
+mod address;
 mod faults;
 mod history;
 mod interop;

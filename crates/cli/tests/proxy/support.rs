@@ -1,8 +1,6 @@
 use std::io::{BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
 
 use lanebreak::{KEY_FILE_VARIABLE, Key};
 use lanebreak_grpc_testbed::talk_client::TalkClient;
@@ -13,14 +11,9 @@ use tokio::runtime::{Builder, Runtime};
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint, Server};
 
-pub type Client = TalkClient<Channel>;
+pub use crate::address::own_address;
 
-/// A loopback address that no other test has, so that a port stays free while its process is down.
-pub fn own_address() -> SocketAddr {
-    static TAKEN: AtomicU8 = AtomicU8::new(1);
-    let [.., high, low] = std::process::id().to_be_bytes();
-    (Ipv4Addr::new(127, high, low, TAKEN.fetch_add(1, Relaxed)), 17_400).into()
-}
+pub type Client = TalkClient<Channel>;
 
 pub fn key_file() -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();

@@ -1,5 +1,7 @@
 //! tonic's generated code, between real endpoints on loopback.
 
+#[path = "../../../lanebreak/tests/common/address.rs"]
+mod address;
 mod endings;
 mod streams;
 mod unary;
@@ -43,7 +45,8 @@ impl Pair {
     fn with(settings: impl FnOnce(Server) -> Server) -> Self {
         let witness = Witness::default();
         let server = settings(Server::new(witness.service()));
-        let (serving, calling) = (serve(&server, "127.0.0.1:0"), builder().bind("127.0.0.1:0").unwrap());
+        let (serving, calling) =
+            (serve(&server, address::own_address()), builder().bind("127.0.0.1:0").unwrap());
         Self { witness, server, serving, calling }
     }
 

@@ -2,18 +2,14 @@ use std::sync::mpsc;
 
 use lanebreak::{BindError, Doubt, Failure, Refusal, Responder};
 
+use crate::address::own_address;
 use crate::*;
 
 /// A server whose `hold` calls are answered by whoever takes their responders.
 fn holding_server() -> (Endpoint, mpsc::Receiver<Responder>) {
     let (sender, responders) = mpsc::channel();
-    (
-        bind(
-            echo_builder()
-                .handle("hold", Handler::deferred(move |_, responder| sender.send(responder).unwrap())),
-        ),
-        responders,
-    )
+    let hold = Handler::deferred(move |_, responder| sender.send(responder).unwrap());
+    (echo_builder().handle("hold", hold).bind(own_address()).unwrap(), responders)
 }
 
 #[test]
@@ -66,7 +62,7 @@ fn a_restart_ends_the_calls_it_cut_off_as_unknown_and_the_next_succeeds() {
 
 #[test]
 fn a_server_that_closes_in_good_order_costs_its_successor_no_call() {
-    let (server, client) = (bind(echo_builder()), bind(echo_builder()));
+    let (server, client) = (echo_builder().bind(own_address()).unwrap(), bind(echo_builder()));
     let address = server.address();
     client.call(address, "echo", "").wait().unwrap();
     drop(server);

@@ -1,5 +1,7 @@
 //! The public API, between real endpoints on loopback.
 
+#[path = "../common/address.rs"]
+mod address;
 mod calls;
 mod handlers;
 mod lifecycle;

@@ -1,5 +1,7 @@
 //! Transfers, between real endpoints on loopback.
 
+#[path = "../common/address.rs"]
+mod address;
 mod folders;
 mod gate;
 mod load;

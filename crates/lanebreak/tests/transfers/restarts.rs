@@ -1,5 +1,6 @@
 use std::fs;
 
+use crate::address::own_address;
 use crate::*;
 
 const LENGTH: usize = 40 * MB;
@@ -15,7 +16,7 @@ fn crash(server: Endpoint, gate: &Gate) -> std::net::SocketAddr {
 #[test]
 fn a_push_rides_out_a_quick_restart_of_its_server() {
     let (there, gate, client) = (TempDir::new().unwrap(), Gate::new(), bind(builder()));
-    let server = serve(gate.before(folder(&there)));
+    let server = builder().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
     let mut push = client.push(server.address(), "a", object(LENGTH, 1));
     let _server = builder().serve(folder(&there)).bind(crash(server, &gate)).unwrap();
     push.wait().unwrap();
@@ -28,7 +29,7 @@ fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new
     let (gate, client) = (Gate::new(), bind(builder()));
     let [old, new] = [shelf(), shelf()];
     [&old, &new].into_iter().for_each(|shelf| shelf.insert("a", object(LENGTH, 1)));
-    let server = serve(gate.before(old));
+    let server = builder().serve(gate.before(old)).bind(own_address()).unwrap();
     let mut pull = client.pull(server.address(), "a");
     let (address, silent_since) = (crash(server, &gate), Instant::now());
     assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
