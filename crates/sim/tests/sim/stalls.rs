@@ -53,7 +53,7 @@ fn ten_thousand_messages_that_come_together_all_keep_moving() {
 
 /// Rule M3. Each of 399 sessions has too few calls to learn that its answers are queued, and not lost.
 #[test]
-fn copies_of_heads_that_are_only_queued_do_not_overflow_a_busy_port() {
+fn large_heads_that_are_only_queued_at_a_busy_port_are_not_sent_again() {
     [false, true].into_par_iter().for_each(|pulled| {
         let mut workload = Workload::new(Topology::new(10, 40, 1.0, 10.0));
         workload.trace.extend((0..12_000).map(|row: u32| {
@@ -63,7 +63,12 @@ fn copies_of_heads_that_are_only_queued_do_not_overflow_a_busy_port() {
                 false => Row::new(start_ns, peer, Host(0), 8_000, 100),
             }
         }));
-        assert_eq!(run_without_stalls(&workload, 1).counters.switch_drops, 0);
+        let counters = run_without_stalls(&workload, 1).counters;
+        // Heads of 100 bytes may be sent again, since that costs no more than asking. Those of 8,000 may not.
+        // With nothing dropped, the copies that did not arrive as requests are responses.
+        let requests = counters.details["requests_repeated"];
+        let large_copies = if pulled { counters.details["heads_resent"] - requests } else { requests };
+        assert_eq!((counters.switch_drops, large_copies), (0, 0), "pulled: {pulled}");
     });
 }
 
