@@ -125,7 +125,9 @@ impl Bulk {
             self.sender.signal(now, shared);
         }
         let control = shared.write_control(buffer);
-        control.inspect(|control| self.sender.count_control(now, control.wire_bytes(), shared));
+        if let Some(control) = &control {
+            self.sender.count_control(now, control.wire_bytes(), shared);
+        }
         let transmit = control.or_else(|| self.sender.write_data(now, buffer, shared))?;
         shared.counters.packets_sent += transmit.packets() as u64;
         Some(transmit)

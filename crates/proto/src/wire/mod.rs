@@ -147,7 +147,8 @@ impl Terms {
         if whole { length } else { self.prefix_bytes.get().into() }
     }
 
-    /// The level for a head. A long message's does not go by the message, or it would wait wherever that has to.
+    /// The level for a head, by its own length. If it went by its message's, a long message's head would wait
+    /// behind short calls, and the receiver would not learn that there is anything to nudge.
     pub fn priority(&self, head_bytes: usize) -> Priority {
         Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| head_bytes > cutoff.get().into()).count())
     }

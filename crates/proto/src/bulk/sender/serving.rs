@@ -69,8 +69,8 @@ impl Sender {
         }
     }
 
-    /// Likewise to this lane's own grants and signals. They can take more than the pace leaves over, and would then
-    /// wait in a queue of our data.
+    /// Counts this lane's own grants and signals against the pace, if bulk is using the link. They can take
+    /// more than the pace leaves over, and would otherwise wait in a queue of our data.
     pub fn count_control(&mut self, now: Time, wire_bytes: usize, shared: &Shared) {
         if let Some(pace) = self.pace_in_use(now, shared) {
             self.bursts.on_sent(now, wire_bytes, pace);
