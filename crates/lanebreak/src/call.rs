@@ -59,11 +59,12 @@ impl<T> Call<T> {
     ///
     /// If the result has been taken already.
     pub fn wait(mut self) -> Result<T, CallError> {
-        assert!(!self.result_taken, "a call gives its result only once");
         wait::block_on(self.lanes.settings.express_polling, |context| self.poll_result(context))
     }
 
     /// The result, once, if the call has ended. Until then this costs one atomic load.
+    ///
+    /// Once it has given the result, waiting for the call panics, whether by `wait`, by `await` or in a step.
     pub fn try_result(&mut self) -> Option<Result<T, CallError>> {
         let result = self.slot.take_result()?;
         self.result_taken = true;
@@ -96,6 +97,7 @@ impl<T> Call<T> {
 
     /// Like [`Future::poll`], but with no context it asks for no wake-up.
     pub(crate) fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, CallError>> {
+        assert!(!self.result_taken, "a call gives its result only once");
         if let Some(context) = context {
             ready!(self.poll_ended(context));
         }

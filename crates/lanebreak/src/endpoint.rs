@@ -126,12 +126,17 @@ impl Endpoint {
         let start = |(peer, method, request): (P, M, B)| {
             let (peer, call, slot) =
                 (peer.to_peer(), self.new_call(method.into(), request.into()), Slot::take());
-            let Peer::Address(address) = peer else {
-                return self.submit(peer, slot, Some(call), |response, _| response);
+            let (name, address) = match peer {
+                Peer::Address(address) => (None, address),
+                Peer::Name(text) => match self.inner.names.resolved(text) {
+                    Some((name, address)) => (Some(name), address),
+                    // The others do not wait for its lookup.
+                    None => return self.submit(peer, slot, Some(call), |response, _| response),
+                },
             };
             let span = spans::call(peer, &call);
             mail.add(address, call, Ending::new(slot.clone()));
-            Call::new(slot, lanes.clone(), None, |response, _| response).within(span)
+            Call::new(slot, lanes.clone(), name, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
         mail.post();

@@ -61,8 +61,7 @@ impl Names {
         let name = self.name(text);
         let now = self.lanes.clock.now();
         let mut state = name.state();
-        let needs_lookup = state.address.is_none_or(|(_, at)| now > at + REFRESH_AFTER)
-            && !std::mem::replace(&mut state.looking, true);
+        let needs_lookup = state.fresh_address(now).is_none() && !std::mem::replace(&mut state.looking, true);
         match state.address {
             Some((address, _)) => self.lanes.submit(address, call, ending),
             None => {
@@ -75,6 +74,13 @@ impl Names {
             self.lookups.start(&name);
         }
         name
+    }
+
+    /// The name and its address, if that is known and needs no lookup.
+    pub fn resolved(&self, text: &str) -> Option<(Arc<Name>, SocketAddr)> {
+        let name = self.name(text);
+        let address = name.state().fresh_address(self.lanes.clock.now())?;
+        Some((name, address))
     }
 
     fn name(&self, text: &str) -> Arc<Name> {
@@ -153,6 +159,10 @@ impl Name {
 }
 
 impl State {
+    fn fresh_address(&self, now: Time) -> Option<SocketAddr> {
+        self.address.filter(|&(_, at)| now <= at + REFRESH_AFTER).map(|(address, _)| address)
+    }
+
     /// The present address if it is still listed, else the one after that which failed, else the first.
     fn choose(&self, addresses: &[SocketAddr]) -> SocketAddr {
         let position =

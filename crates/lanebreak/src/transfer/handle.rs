@@ -103,7 +103,6 @@ impl<T> Transfer<T> {
     ///
     /// If the result has been taken already, and the transfer not [resumed](Self::resume) since.
     pub fn wait(&mut self) -> Result<T, TransferError> {
-        assert!(self.failed.is_none(), "a transfer gives its result only once");
         wait::block_on(Polling::Briefly, |context| self.poll_result(context))
     }
 
@@ -126,6 +125,7 @@ impl<T> Transfer<T> {
     }
 
     fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, TransferError>> {
+        assert!(self.failed.is_none(), "a transfer gives its result only once");
         if let Some(context) = context {
             self.job.waiter.register(context.waker());
         }

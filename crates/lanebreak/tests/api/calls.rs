@@ -80,13 +80,36 @@ async fn a_step_gives_every_result_in_order_even_if_some_fail() {
 #[test]
 fn waiting_for_a_result_that_was_taken_panics_rather_than_hangs() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
-    let mut call = client.call(server.address(), "echo", "");
-    while call.try_result().is_none() {
-        std::thread::yield_now();
+    let ways_to_wait: [fn(lanebreak::Call); 3] = [
+        |call| _ = call.wait(),
+        |call| _ = tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(call),
+        |call| _ = lanebreak::Step::from_iter([call]).wait(),
+    ];
+    for wait in ways_to_wait {
+        let mut call = client.call(server.address(), "echo", "");
+        while call.try_result().is_none() {
+            std::thread::yield_now();
+        }
+        let waiter = std::thread::spawn(move || wait(call));
+        eventually("the wait ends", || waiter.is_finished());
+        assert!(waiter.join().is_err());
     }
-    let waiter = std::thread::spawn(move || call.wait());
-    eventually("the wait ends", || waiter.is_finished());
-    assert!(waiter.join().is_err());
+}
+
+#[test]
+fn the_calls_of_a_step_to_a_resolved_name_leave_together() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let name = format!("localhost:{}", server.address().port());
+    client.call(&name, "echo", "").wait().unwrap();
+    let dispatched = || server.stats().counters.requests_dispatched;
+    eventually("the first call is counted", || dispatched() == 1);
+
+    let calls = (0..3).map(|_| {
+        std::thread::sleep(Duration::from_millis(20));
+        assert_eq!(dispatched(), 1, "a call left before its step was complete");
+        (&name, "echo", "")
+    });
+    assert!(client.step(calls).wait().iter().all(Result::is_ok));
 }
 
 #[test]
