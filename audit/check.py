@@ -33,6 +33,7 @@ DOCTORINGS = {
     ends.timeouts_are_kept: lambda call: with_end(call, t=call.timeout.t + call.timeout.seconds + 0.5),
     ends.silence_is_noticed: lambda call: with_end(call, t=call.end.t + 2.5),
     ends.handlers_are_stopped: lambda call: setattr(call, "stopped", None),
+    ends.lent_buffers_are_dropped: lambda call: setattr(call, "dropped", None),
     errors.no_needless_errors: lambda call: with_end(call, outcome="unknown"),
     errors.no_needless_misses: lambda call: with_end(call, outcome="miss"),
     errors.restarts_are_ridden_out: lambda call: with_end(call, outcome="failed"),

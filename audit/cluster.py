@@ -17,7 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 NATIVE, CLI = ROOT / "target/release/lanebreak-audit", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "audit/clients"
-NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge", "tuned-rolling"]
+NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tuned-named"]
 HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]

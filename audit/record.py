@@ -30,7 +30,7 @@ class Record:
         self.calls = sorted(self.events["send"], key=lambda call: call.t)
         for call in self.calls:
             call.runs = by_id.pop(("run", call.id), [])
-            for name in "end", "read", "cut_short", "reply", "cancel", "timeout", "stopped", "touched":
+            for name in "end", "read", "cut_short", "reply", "cancel", "timeout", "stopped", "touched", "lent", "dropped":
                 setattr(call, name, by_id.get((name, call.id), [None])[0])
             call.outcome = call.end and call.end.outcome
         self.stray_runs = [run for (name, _), runs in by_id.items() if name == "run" for run in runs]

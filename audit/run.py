@@ -4,10 +4,11 @@
 import argparse
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import check
-from cluster import CLI, CLIENTS, LAYERS, NATIVE_LAYERS, PYTHON, ROOT, Cluster
+from cluster import CLI, CLIENTS, LAYERS, NATIVE, NATIVE_LAYERS, PYTHON, ROOT, Cluster
 
 
 def prepare(layers):
@@ -15,6 +16,14 @@ def prepare(layers):
     if set(layers) - set(NATIVE_LAYERS):
         subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
         subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", ROOT, "grpcio"], check=True)
+
+
+def play_scenes():
+    """In namespaces of their own, where the scenes are the only name server."""
+    with tempfile.NamedTemporaryFile("w", buffering=1) as resolver:
+        resolver.write("nameserver 127.0.0.1\n")
+        script = 'ip link set lo up && mount --bind "$0" /etc/resolv.conf && exec "$1" scenes'
+        return subprocess.run(["unshare", "-Urnm", "sh", "-c", script, resolver.name, NATIVE]).returncode == 0
 
 
 def main():
@@ -28,7 +37,7 @@ def main():
 
     if not arguments.no_build:
         prepare(arguments.layers)
-    kept = True
+    kept = "tuned-named" not in arguments.layers or play_scenes()
     for layer, script in ("python", "edges.py"), ("python", "probes.py"), ("grpc", "grpc_edges.py"):
         kept &= layer not in arguments.layers or subprocess.run([PYTHON, CLIENTS / script, CLI]).returncode == 0
     for layer in arguments.layers:

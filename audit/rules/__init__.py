@@ -17,6 +17,7 @@ RULES = [
     ends.timeouts_are_kept,
     ends.silence_is_noticed,
     ends.handlers_are_stopped,
+    ends.lent_buffers_are_dropped,
     errors.no_needless_errors,
     errors.no_needless_misses,
     errors.restarts_are_ridden_out,

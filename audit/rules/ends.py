@@ -1,6 +1,6 @@
 """Ends: every call, handler and transfer ends in time."""
 
-from .common import CALLS, LIMIT, SLACK, end_time, overdue
+from .common import CALLS, GONE, LIMIT, SLACK, end_time, overdue
 
 
 def calls_end(record):
@@ -46,3 +46,12 @@ def handlers_are_stopped(record):
                 if call.timeout:
                     due = min(due, began + call.timeout.seconds + SLACK)
                 yield call, overdue(record, hosts, due, (call.stopped or record.finish).t, "stopped")
+
+
+def lent_buffers_are_dropped(record):
+    """The documents give no time for it, so a failed call's buffer gets as long again as a call."""
+    for call in record.calls:
+        if call.lent and call.end and call.outcome != "ok":
+            due = call.end.t + LIMIT
+            if due < record.finish.t and not record.outages_of([call.host], call.end.t, due, [*GONE, "pause"]):
+                yield call, overdue(record, [call.host], due, (call.dropped or record.finish).t, "dropped")

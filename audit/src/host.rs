@@ -9,11 +9,12 @@ use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, HandlerError, Method,
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+use crate::callee::Callee;
 use crate::plan::{Class, Plan, next_id, payload};
 use crate::record::{digest, note, now};
 use crate::tuned::{is_tuned, tune};
 use crate::watch::{Lent, watch};
-use crate::{real_address, relayed_address, setting, transfers};
+use crate::{real_address, setting, transfers};
 
 const SHORT: usize = 8192;
 
@@ -93,10 +94,10 @@ async fn call(mut endpoint: Endpoint, peer: u8, class: Class, impatience: Option
         endpoint = endpoint.with_timeout(limit);
         note("timeout", json!({ "id": id, "seconds": limit.as_secs_f64() }));
     }
-    let (address, rng) = (relayed_address(peer), &mut Rng::with_seed(id));
+    let (address, rng) = (Callee::of(peer, id), &mut Rng::with_seed(id));
     let room = Plan::of(id).response.len();
     if is_tuned() && room > SHORT && rng.bool() {
-        let call = endpoint.call_into(address, Method(id), request, Lent(id, vec![0; room]));
+        let call = endpoint.call_into(address, Method(id), request, Lent::new(id, room));
         let result = outwait(id, call, impatience).await;
         end(id, now(), result.map(|(buffer, length)| Bytes::copy_from_slice(&buffer.1[..length])));
     } else {
@@ -132,7 +133,7 @@ async fn step(endpoint: Endpoint, peers: Vec<u8>) {
     let calls =
         Vec::from_iter(peers.into_iter().map(|peer| (peer, begin("step", peer, Class::Short, false))));
     let parts =
-        calls.iter().map(|(peer, (id, request))| (relayed_address(*peer), Method(*id), request.clone()));
+        calls.iter().map(|(peer, (id, request))| (Callee::of(*peer, *id), Method(*id), request.clone()));
     let results = endpoint.step(parts).await;
     let ended = now();
     calls.iter().zip(results).for_each(|((_, (id, _)), result)| end(*id, ended, result));
@@ -140,7 +141,7 @@ async fn step(endpoint: Endpoint, peers: Vec<u8>) {
 
 async fn one_way(endpoint: Endpoint, peer: u8) {
     let (id, request) = begin("one-way", peer, Class::Any, false);
-    let result = endpoint.send(relayed_address(peer), Method(id), request).await;
+    let result = endpoint.send(Callee::of(peer, id), Method(id), request).await;
     end(id, now(), result.map(|()| Bytes::new()));
 }
 

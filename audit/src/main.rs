@@ -1,9 +1,11 @@
 //! The native processes of the audit. `audit/run.py` starts them, and gives them orders on standard input.
 
+mod callee;
 mod host;
 mod plan;
 mod record;
 mod relay;
+mod scenes;
 mod stranger;
 mod transfers;
 mod tuned;
@@ -19,6 +21,7 @@ fn main() -> anyhow::Result<()> {
     match std::env::args().nth(1).as_deref() {
         Some("host") => host::run(),
         Some("relay") => relay::run(),
+        Some("scenes") => scenes::run(),
         _ => anyhow::bail!("start this with audit/run.py"),
     }
 }

@@ -48,7 +48,7 @@ pub async fn keep_copying(endpoint: Endpoint, mut rng: Rng) {
         if is_tuned() {
             let impatient = rng.bool();
             let id = begin("pull", impatient);
-            let mut pull = endpoint.pull_into(address, &name, Lent(id, vec![0; 48 * MB]));
+            let mut pull = endpoint.pull_into(address, &name, Lent::new(id, 48 * MB));
             if impatient {
                 sleep(Duration::from_millis(rng.u64(..30))).await;
                 pull.cancel();

@@ -18,7 +18,14 @@ pub fn watch(id: u64, what: &'static str, memory: impl AsRef<[u8]> + Send + 'sta
 }
 
 /// A buffer for the library to fill, which is watched from the moment that it is dropped.
-pub struct Lent(pub u64, pub Vec<u8>);
+pub struct Lent(u64, pub Vec<u8>);
+
+impl Lent {
+    pub fn new(id: u64, length: usize) -> Self {
+        note("lent", json!({ "id": id }));
+        Self(id, vec![0; length])
+    }
+}
 
 impl AsMut<[u8]> for Lent {
     fn as_mut(&mut self) -> &mut [u8] {
@@ -28,6 +35,7 @@ impl AsMut<[u8]> for Lent {
 
 impl Drop for Lent {
     fn drop(&mut self) {
+        note("dropped", json!({ "id": self.0 }));
         watch(self.0, "lent", std::mem::take(&mut self.1));
     }
 }
