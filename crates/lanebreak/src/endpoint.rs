@@ -155,7 +155,8 @@ impl Endpoint {
         self.submit(peer.to_peer(), Slot::take(), None, |_, _| ()).detached()
     }
 
-    /// Every address behind a name, such as a Kubernetes headless service. It blocks while it looks them up.
+    /// Every address behind a name, such as a Kubernetes headless service. It blocks while it looks them up,
+    /// for at most [`MAX_TIMEOUT`].
     /// A call by name goes to one of these, and moves on to the next after it fails.
     pub fn resolve(&self, name: &str) -> Result<Vec<SocketAddr>, CallError> {
         self.inner.names.look_up(name)
@@ -174,7 +175,8 @@ impl Endpoint {
         self.inner.lanes.command_all(|| Command::SetKeys(Box::new(keys.clone())));
     }
 
-    /// Answers new requests "not executed" from now on. It ends when every call that had begun has ended.
+    /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
+    /// begun, in case that answer is lost and asked for again. It does not wait for this endpoint's own calls.
     pub fn drain(&self) -> Step<()> {
         let drains = (0..self.inner.lanes.express.len()).map(|shard| {
             let slot = Slot::take();

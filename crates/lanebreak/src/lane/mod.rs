@@ -158,6 +158,10 @@ impl Lanes {
         self.express.iter().map(|shard| shard.wire_bytes.load(Relaxed)).sum()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.express[0].mailbox.is_closed()
+    }
+
     fn close(&self) {
         self.express.iter().for_each(|shard| shard.mailbox.close());
         self.bulk.iter().for_each(|shard| shard.mailbox.close());

@@ -5,10 +5,13 @@
 //! which blocking handlers may all be holding, perhaps because they wait for a call by name.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
-use super::{Name, look_up, unresolved};
+use lanebreak_proto::{Failure, MAX_TIMEOUT};
+
+use super::{Name, look_up, too_slow, unresolved};
 use crate::lane::Lanes;
 use crate::workers::Workers;
 
@@ -36,17 +39,13 @@ impl Lookups {
     /// Looks `name` up in the background, and settles it. Its lock must not be held.
     pub fn start(self: &Arc<Self>, name: &Arc<Name>) {
         if let Err(error) = self.try_start(name.clone()) {
-            let why = format!("no thread could be started for the lookup: {error}");
-            name.settle(Err(unresolved(&name.text, &why)), &self.lanes);
+            name.settle(Err(no_worker(&name.text, &error)), &self.lanes);
         }
     }
 
     fn try_start(self: &Arc<Self>, name: Arc<Name>) -> io::Result<()> {
         let State { workers, names } = &mut *self.state();
-        let workers = match workers {
-            Some(workers) => workers,
-            None => workers.insert(Workers::start(self.lanes.settings.on_thread_start.clone(), || ())?),
-        };
+        let workers = self.started(workers)?;
         if names.is_empty() {
             // Jobs start in order, so the watcher has its worker before the lookups can take them all.
             let lookups = self.clone();
@@ -56,6 +55,23 @@ impl Lookups {
         let lanes = self.lanes.clone();
         workers.run(move || name.settle(look_up(&name.text, &lanes), &lanes));
         Ok(())
+    }
+
+    /// Looks a name up, and waits for that no longer than a call would.
+    pub fn wait_for(&self, text: &str) -> Result<Vec<SocketAddr>, Failure> {
+        let (found, result) = mpsc::channel();
+        let (owned, lanes) = (text.to_owned(), self.lanes.clone());
+        self.started(&mut self.state().workers)
+            .map_err(|error| no_worker(text, &error))?
+            .run(move || _ = found.send(look_up(&owned, &lanes)));
+        result.recv_timeout(MAX_TIMEOUT).unwrap_or_else(|_| Err(too_slow(text)))
+    }
+
+    fn started<'a>(&self, workers: &'a mut Option<Workers>) -> io::Result<&'a Workers> {
+        Ok(match workers {
+            Some(workers) => workers,
+            None => workers.insert(Workers::start(self.lanes.settings.on_thread_start.clone(), || ())?),
+        })
     }
 
     fn watch(&self) {
@@ -69,11 +85,15 @@ impl Lookups {
             // Ending a call wakes the application, which must be free to start another lookup.
             let names = state.names.clone();
             drop(state);
-            names.iter().for_each(|name| name.expire(self.lanes.clock.now()));
+            names.iter().for_each(|name| name.expire(&self.lanes));
         }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn no_worker(text: &str, error: &io::Error) -> Failure {
+    unresolved(text, &format!("no thread could be started for the lookup: {error}"))
 }

@@ -98,7 +98,9 @@ impl Names {
     }
 
     pub fn look_up(&self, text: &str) -> Result<Vec<SocketAddr>, CallError> {
-        look_up(text, &self.lanes).map_err(|failure| CallError { peer: None, failure })
+        let is_address = text.parse::<SocketAddr>().is_ok();
+        let found = if is_address { look_up(text, &self.lanes) } else { self.lookups.wait_for(text) };
+        found.map_err(|failure| CallError { peer: None, failure })
     }
 }
 
@@ -140,14 +142,18 @@ impl Name {
         }
     }
 
-    /// Ends the waiting calls that are out of time or cancelled.
-    fn expire(&self, now: Time) {
-        let is_over = |waiting: &mut Waiting| now >= waiting.deadline || waiting.ending.slot().is_cancelled();
+    /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed.
+    fn expire(&self, lanes: &Lanes) {
+        let (now, is_closed) = (lanes.clock.now(), lanes.is_closed());
+        let is_over = |waiting: &mut Waiting| {
+            is_closed || now >= waiting.deadline || waiting.ending.slot().is_cancelled()
+        };
         let over: Vec<_> = self.state().waiting.extract_if(.., is_over).collect();
         for Waiting { ending, .. } in over {
             let failure = match ending.slot().is_cancelled() {
                 true => Failure::NotExecuted(Refusal::Cancelled),
-                false => unresolved(&self.text, "the lookup took too long"),
+                false if is_closed => Failure::NotExecuted(Refusal::Closed),
+                false => too_slow(&self.text),
             };
             ending.end(Err(failure));
         }
@@ -182,6 +188,10 @@ fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Failure> {
     } else {
         Ok(addresses)
     }
+}
+
+fn too_slow(text: &str) -> Failure {
+    unresolved(text, "the lookup took too long")
 }
 
 pub(crate) fn unresolved(peer: &str, why: &str) -> Failure {
