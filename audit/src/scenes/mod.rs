@@ -13,11 +13,13 @@ use lanebreak::{Builder, Endpoint, Handler};
 
 type Scene = fn(bool) -> Result<String>;
 
-const SCENES: [(&str, Scene); 6] = [
+const SCENES: [(&str, Scene); 8] = [
     ("new_names_pass_blocked_handlers", names::new_names_pass_blocked_handlers),
     ("bad_names_end_and_never_run", names::bad_names_end_and_never_run),
     ("a_lookup_counts_against_the_limit", names::a_lookup_counts_against_the_limit),
     ("a_lookup_can_be_given_up", names::a_lookup_can_be_given_up),
+    ("a_close_ends_a_lookup", names::a_close_ends_a_lookup),
+    ("a_transfer_gives_up_its_lookup", names::a_transfer_gives_up_its_lookup),
     ("a_drain_outlasts_a_lost_answer", drain::a_drain_outlasts_a_lost_answer),
     ("stats_are_fresh", stats::stats_are_fresh),
 ];

@@ -140,3 +140,23 @@ pub fn a_lookup_can_be_given_up(spoilt: bool) -> Result<String> {
     ensure!(runs.load(Relaxed) == 0, "one ran after all");
     Ok(format!("ended within {:.0?}", ends.map(|(_, longest)| longest)))
 }
+
+pub fn a_close_ends_a_lookup(spoilt: bool) -> Result<String> {
+    let (server, caller) = (bind(echoing())?, bind(echoing())?);
+    let call = caller.call(new_name(&server, Some(600)), "echo", "");
+    if !spoilt {
+        caller.close();
+    }
+    Ok(format!("ended within {:.0?}", results([call].into_iter(), SLACK)?.1))
+}
+
+pub fn a_transfer_gives_up_its_lookup(spoilt: bool) -> Result<String> {
+    let (server, caller, began) = (bind(echoing())?, bind(echoing())?, Instant::now());
+    let name = new_name(&server, Some(4_000));
+    if spoilt {
+        _ = std::net::ToSocketAddrs::to_socket_addrs(&name);
+    }
+    let (result, took) = (caller.pull(name, "object").wait(), began.elapsed());
+    ensure!(result.is_err() && took <= LIMIT, "it took {took:?}");
+    Ok(format!("failed after {took:.3?}"))
+}
