@@ -20,12 +20,7 @@ fn sigterm_lets_a_call_that_has_begun_finish_and_refuses_the_next() {
     let begun = client.ping(peer, vec![7; 2_000_000]);
     eventually("the response is on its way", || client.stats().counters.bulk_bytes_received > 0);
     server.signal(Signal::TERM);
-    // Back to back, pings are several times what this link carries, and the response would rightly be refused.
-    let ping = || {
-        thread::sleep(std::time::Duration::from_millis(1));
-        client.ping(peer, "").wait()
-    };
-    let refusal = std::iter::repeat_with(ping).find_map(Result::err).unwrap();
+    let refusal = std::iter::repeat_with(|| client.ping(peer, "").wait()).find_map(Result::err).unwrap();
     assert_eq!(refusal.failure, Failure::NotExecuted(Refusal::Draining));
     assert!(begun.wait().unwrap() == vec![7; 2_000_000]);
     assert!(server.wait().success());
