@@ -127,3 +127,47 @@ and is as strict. It had not written that change. **Its answer to both is yes.**
 
 A first trial on a crowded machine showed a weakness of both. The held GIL made 14 and 18 timeouts late, and all but one were put down to waiting for a core.
 A probe now tests the GIL directly. The only other change to the audit since `4a42ebe` was to a comment.
+
+## The audit at `ea77a6f`
+
+Each layer was run once with each of two seeds, on the library of `ea77a6f` and 16 cores. Seed 47, with which an earlier version had failed, had 45 s a layer and
+those cores to itself; the simulator ran on the other 16. Seed 83 was new, and had 30 s a layer on a busy machine, at times two layers at once.
+Together they had 1,710,953 calls and transfers, 76 kills, 79 pauses, 98 drains and 107 cuts of one way or both. No miss had to be put down to the scheduler.
+
+No message had a wrong byte, no call ran twice, and no outcome was false.
+
+1. **Early refusal costs about 30% of an overloaded link.** The floods finished 55 to 79% of what the relay could have carried in 1.9 s at its mean rate, and typically 70%.
+   That is [the stated price](../docs/protocol.md#a-admission) for a receiver that does not know its link's rate. No survivor expired, and the last ended by 1.47 s.
+2. **Amid faults, refusals can still be late.** With no faults the latest of 1,329 came at 0.85 s; earlier versions had about 4 in 100 late at worst. In the other layers, where no rule times them,
+   44 of 742 took over a second, and up to 1.9 s. Each of those met a bad link or an outage, and was truly *not executed*.
+3. **`tuned-rolling` failed with seed 47, because its rule was wrong**, and was not run again. One call of 13,897 ended *unknown* after a close. It had waited 1.82 s for the successor, as
+   promised, and its handler there answered 2 ms after the timer. A second reader agreed, found the first mend too wide, and narrowed it to a call that reached
+   the successor promptly and timed out in its handler. The same record then passes. A record from before endpoints announced a close failed the first mend, with 11 calls of 96.
+
+The longest call took 1.919 s, leaving out those whose caller was itself paused at the deadline. In the floods no message waited over 137 ms for its first byte, and away from outages none waited over 140 ms for its next.
+Seed 83 had been started once before, and was stopped ahead of its first layer to make way for a measurement.
+The audit also read the [change to the Python driver](#the-change-to-the-python-driver) that followed an earlier failure, and found it right and as strict.
+
+## The audit at `fe41851`
+
+It added `tuned-named`, `lent_buffers_are_dropped` and the scenes. Six Rust layers were run for 20 s each with seed 101: 530,586 calls and transfers, and no rule broken.
+Its scenes found more:
+
+- **Fixed in `a9ce325`:** `close` did not end a call that was waiting for its name, and a transfer's lookup had no limit: one took 10 s. Each now has a scene.
+- **Now documented:** `drain` does not wait for the endpoint's own calls.
+- **Stands:** 700 lookups that hang can starve a good new name, until its call ends *not executed* at 1.9 s.
+
+## Three more changes to tests
+
+The audit at `2fc0566` read these. It had written none of them.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| `a210a6e` | Servers that are restarted get an address of their own, after one's port was taken while it was down | Right, and as strict: only addresses change |
+| `3d2d61c` | No large head may be sent again while it is only queued | Stricter: the same load and seed, the old assertion, and one more |
+| `2fc0566` | The test of SIGTERM pings a millisecond apart, after its long response was once refused on a crowded machine | **Looser, and the test was not wrong.** Undone in `87738e1` |
+
+The reason given for the last was that pings back to back overload the stated 20 Mbit/s. They do take nearly all of it while they last, but the whole load fitted.
+With the signal held back for 0.3 s there were 11,000 to 37,000 pings a second. In 6 runs of 12 the response arrived, by 1.28 s of its 1.9. In the other six it was refused, after 0.14 to 0.30 s,
+and each time it was the caller that counted a message shed. That caller has no stated rate, and had only seen the link at its slowest.
+Pings a millisecond apart hide this: ten runs with the signal up to 0.6 s late all passed. They are also seldom in flight at the moment when the drain begins.
