@@ -134,6 +134,11 @@ impl<K: Copy + Ord> Plan<K> {
         self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
     }
 
+    /// Whether every message is a misfit.
+    pub fn keeps_nothing(&self, rate: Rate) -> bool {
+        self.left_out(rate, CAUTION).count() == self.claims.len()
+    }
+
     /// The messages that are due by `contested_until`, have reached their last look, and do not fit at `rate`.
     pub fn misfits_at_last_look(&self, rate: Rate, contested_until: Time) -> Vec<K> {
         let is_due = |claim: &&Claim<K>| {

@@ -113,3 +113,18 @@ fn refusals_come_early_on_a_link_that_keeps_changing_its_rate() {
         assert!(finished >= 15 && last_refusal < EARLY, "seed {seed}");
     }
 }
+
+#[test]
+fn a_lone_message_outlasts_a_slow_start_and_is_still_refused_early_if_that_lasts() {
+    for (slow_for_ms, finishes) in [(300, true), (2_000, false)] {
+        let mut network = network(None);
+        let (began, call) = (network.now, network.call(1, 0, SINK, payload(30 * SHARD_BYTES)));
+        for ms in (0..1_000).step_by(10) {
+            network.port_rate = Rate::from_gbps(if ms < slow_for_ms { 0.1 } else { 1.0 });
+            network.run(10 * MS);
+            network.sent.clear();
+        }
+        assert_eq!(network.finish(call).is_ok(), finishes);
+        assert!(network.ended_at(call) - began < EARLY);
+    }
+}

@@ -104,8 +104,13 @@ impl Receiver {
         shared: &mut Shared,
     ) {
         let Admission { overload, capacity, .. } = &mut self.admission;
-        let is_proved =
-            overload.is_proved(self.budget.base_rtt().unwrap_or_default(), self.delays.queueing());
+        // With no stated rate, a sender that is slow for a moment looks like a slow link. If no message would gain
+        // by the refusals, waiting to see only makes them later.
+        let may_wait =
+            || shared.config.link.is_none() && !overload.is_beyond_doubt() && plan.keeps_nothing(best);
+        let is_proved = overload
+            .is_proved(self.budget.base_rtt().unwrap_or_default(), self.delays.queueing())
+            && !may_wait();
         // A lane that is refusing goes on trimming even if its plan fits, or it would grow into the slack that a
         // sibling's refusals have made.
         let is_overloaded = overload.is_refusing(now) || (is_proved && !plan.fits(best));

@@ -48,6 +48,11 @@ impl Overload {
         self.late_for >= learning.clamp(MIN_PROOF, MAX_PROOF)
     }
 
+    /// Whether plans have been late for as long as any proof takes.
+    pub fn is_beyond_doubt(&self) -> bool {
+        self.late_for >= MAX_PROOF
+    }
+
     /// Messages have been refused, of which the last was due at `deadline`.
     pub fn on_refusals(&mut self, now: Time, deadline: Time) {
         (self.late_for, self.refusing_until) = (Duration::ZERO, now + LINGERS);
