@@ -229,3 +229,17 @@ fn keys_rotate_without_a_failed_call() {
     }
     network.assert_nothing_is_left();
 }
+
+/// Rule D1.
+#[test]
+fn a_call_whose_server_comes_in_its_last_moments_does_not_leave() {
+    for (down_for, leaves) in [(1_780 * MS, true), (1_850 * MS, false)] {
+        let mut network = Network::new(2);
+        network.hosts[1].frozen = true;
+        let call = network.call(0, 1, HOLD, payload(10));
+        network.run(down_for);
+        network.hosts[1].frozen = false;
+        let outcome = network.finish(call).unwrap_err().outcome();
+        assert_eq!(outcome, if leaves { Outcome::Unknown } else { Outcome::NotExecuted });
+    }
+}

@@ -10,7 +10,6 @@ mod flight;
 mod greeting;
 mod inquiry;
 mod news;
-
 mod patience;
 mod session;
 mod window;
@@ -38,6 +37,9 @@ use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 
 /// The longest wait between two tries of anything, so that a healed path is noticed soon.
 const MAX_BACKOFF: Duration = Duration::from_millis(40);
+/// A call does not leave with less than one part in this many of its time left (rule D1). It would most likely end
+/// in doubt, and by staying it ends "not executed".
+const TOO_LATE_PARTS: u32 = 32;
 
 slotmap::new_key_type! {
     /// Names a call of our own. It is harmless to use after the call has ended.
@@ -151,7 +153,9 @@ impl<T> Caller<T> {
             peer.waiting.pop_front();
             session.touch(now, &mut self.timers);
             let result = match std::mem::replace(&mut call.stage, Stage::Connecting) {
-                Stage::Waiting(new) if now < call.deadline => {
+                Stage::Waiting(new)
+                    if now + (call.deadline - new.issued) / TOO_LATE_PARTS < call.deadline =>
+                {
                     call.stage =
                         Stage::Sent(Flight::launch(now, handle, new, call.deadline, session, shared));
                     let at = now + self.patience.before_probe(session.rtt, 0);
