@@ -60,5 +60,7 @@ The step is the slowest of about 22 such paths. The link alone needs 33 us each 
 - **Calling from the lane's own thread** (c46589d), so that nothing is handed over: 7.6 us against 8.3, beside a bare echo's 4.2. We had guessed that the two hand-overs were half of
   what Lanebreak adds. The socket options are another 0.3 us, the ciphers 0.4 and clocks about as much. The other 2 us are spread over some fifty functions, so 1.5x a bare echo is out of this design's reach.
 
+[A later entry](turns-on-a-shared-core.md) looks at the tail.
+
 Not built: a process that watches all of a core's sockets and hands the core to the host that has work. It might save 20 us a step. But it would need a hook in the library that only the lab could use,
 and it would make the lab look better without making the transport better.

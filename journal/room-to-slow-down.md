@@ -59,3 +59,12 @@ With the median, six runs finished 29 or 30 and refused the rest within 210 ms, 
 
 **"A lower part for the first refusals is slack."** With 88% in place of 92%, `sim overload` still finished 32. The thread that refused second had seen its share grow, and kept more.
 Now both go on trimming for as long as the refusals last.
+
+## A refusal that helped nobody
+
+A test of SIGTERM failed once on a crowded machine: a response of 2 MB was refused. Its sender had been squeezed by short calls for 0.1 s, and a receiver with no stated rate takes what it has seen for the best that its link can do.
+
+Our first answer was to slow the test's short calls down, since they offered more than its link. An independent reader showed that this was wrong: whenever the response was not refused, it arrived with 0.6 s to spare. The test was put back.
+
+A refusal is early so that others can have the link. If every message would be refused there are no others, so such a receiver now waits for half a second. With the test's signal 120 or 300 ms late, 4 runs of 12 had failed, and now none of 24.
+The price is that a lone message which really is too long hears so after 510 ms, not 110. A slow start of more than half a second, or beside other messages that fit, can still cost a needless refusal.

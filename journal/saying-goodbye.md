@@ -22,3 +22,9 @@ No promise was broken, but every quick restart of a drained server did the same 
 That test passes, and a call begun just after a close with no successor ends "not executed" where it was "unknown". A call that
 crosses the RESET still ends unknown, as does one just after a crash. The RESET is sent once, and only to the confirmed
 sessions heard from in the past two seconds, 16,384 at most for each express thread.
+
+## Arriving too late
+
+An audit of rolling restarts had 2 calls in 11,446 reach the successor with 4 ms left, and end *unknown*. That was true, but had they stayed at home they would have ended *not executed*, which is safe to retry.
+So a call no longer leaves in the last 1/32 of its time, which is 59 ms by default. It costs the calls that would have made it: a shrunken `chaos` went from 693 errors to 723, and to 756 with a sixteenth.
+A call that leaves a little earlier can still run out of time.
