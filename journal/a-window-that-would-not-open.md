@@ -44,6 +44,6 @@ Every run on the VMs, in ms. Old and new took turns, but the machines' neighbour
 ## What is left
 
 In the two bad runs one machine's network held packets for 100 to 200 ms and dropped some. Mending a lost request takes a wait, a probe's round trip and the copy's way, and two losses in a row then come to nearly half a second.
-That is too near the limit to call cured.
+That is too near the limit to call cured, and of three runs of the release, on another 51 VMs, one stalled for 561 ms. The others stalled for 56 and 140.
 
 Sending the copy unasked, once a later call has been answered, would save a round trip each time. It was not built: a slow handler among fast ones looks just the same, and each of its requests would be sent twice.
