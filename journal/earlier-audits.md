@@ -157,6 +157,20 @@ Its scenes found more:
 - **Now documented:** `drain` does not wait for the endpoint's own calls.
 - **Stands:** 700 lookups that hang can starve a good new name, until its call ends *not executed* at 1.9 s.
 
+## The audit at `2fc0566`
+
+Ten layers were run once, for 40 s each with the new seed 137, on 16 cores of a crowded machine: 1,094,333 calls and transfers, 53 kills, 45 pauses, 57 drains and 73 cuts.
+No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`tuned-rolling` failed.**
+
+1. **Two calls of 11,446 broke `closes_are_announced`.** Both had waited for a successor, which was listening after 1.86 s of their 1.9, and ended *unknown*. One ran, and its response of 517 KB was still arriving
+   at the timer. The other's request of 33 KB left about 3 ms before the timer, and never ran. The rule was not changed. Since `4f0d638` a call with under 1/32 of its time left never leaves,
+   and that layer then passed with the same seed. A response that needs longer than the time left can still be cut off.
+2. **A lone response that fitted was refused**, in 6 runs of 12 of the scene [below](#three-more-changes-to-tests). Since `4c7bc98` a receiver with no stated rate waits half a second before it refuses every message.
+   The scene then passed 12 runs of 12, while a caller from before the change refused in 10 of 12. That moved the limit and did not remove it: [the promises](../docs/promises.md#findings) say where it lies.
+
+The floods finished 50 to 77% of what fitted, and typically 67%. With no faults the latest of 756 refusals came at 0.85 s; in `tuned-surge` 50 of 394 took over a second.
+The `grpc` layer, which failed at `4f0d638`, passed this run. A seed fixes the faults, but not which calls are under way when one begins.
+
 ## Three more changes to tests
 
 The audit at `2fc0566` read these. It had written none of them.
