@@ -38,5 +38,5 @@ At 04bf95d the VM was once slow enough to halve a bare echo's rate. `incast` the
 
 ## What got worse
 
-Up to bff7227 the simulated short P99 in `scatter` and `shuffle` was 2.3x and 3.6x, and it is now 5.1x and 7.4x. The likely cause is that
+Up to bff7227 the simulated short P99 in `scatter` and `shuffle` was 2.3x and 3.6x, and it is now 5.0x and 7.2x. The likely cause is that
 senders' bursts grew, to spare real processors.
