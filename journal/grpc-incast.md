@@ -53,8 +53,9 @@ missed. None has the stall at 40 to 80 ms in every wave. HTTP/2 was at its best 
 of our slow calls came from one stall of 9 ms in mid-wave, which was not traced. In the first, three of the four callers
 were slow throughout and mostly after their handlers had run, which points to one of the switch's threads.
 
-[The release's three pairs](../docs/grpc.md#under-incast), on later code, met the aim. Lanebreak's side had no bad run, and
-HTTP/2 was twice as slow as at its best in two. Against its best, 873 us, our three would be 3.8, 5.3 and 4.1 times lower.
+Three pairs at ea77a6f met the aim: 230, 166 and 211 us against 2,429, 1,079 and 2,236. Lanebreak's side had no bad run, and
+HTTP/2 was twice as slow as at its best in two. [The release's three](../docs/grpc.md#under-incast), three hours later at 4f0d638, missed it in two:
+our side was twice as slow as before.
 
 Any handler or caller that allocates large buffers could stall the lane so. The cure was therefore moved from gRPC into the library (`lanebreak/src/loans.rs`), for
 requests, responses and a step's mail. It leaves alone a message that is static or that someone else holds.
