@@ -31,3 +31,9 @@ waits one turn of the runtime for the end. With that, 100 `empty_unary` cases of
 
 A peer's name may move to another address between two calls, and a stream must stay with one process. `Call::peer`
 says where the first call went.
+
+## An answer is older than it looks
+
+An audit cut a server off one way, so that it could send but not hear, and two streams ended 2.2 s later where two seconds are promised. The server had been holding a `Pull`, answered it 0.3 s after the cut,
+and the client counted its 1.9 s from then. An answer now counts from before the longest hold that it can have had. The other way out was a shorter silence, which would have had to allow for the `Open`'s hold of 0.95 s, and so ride out no pause at all.
+The price is a ping every 0.6 s or so on a stream that is idle.

@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep_until};
 pub const SILENCE: Duration = Duration::from_millis(1_900);
 /// How long a server keeps a `Push` waiting for room, or a `Pull` waiting for bytes.
 pub const HOLD: Duration = Duration::from_millis(300);
+/// The longest that it keeps an `Open` waiting, unless the stream's deadline is near: half of a call's time.
+pub const FIRST_HOLD: Duration = Duration::from_millis(950);
 /// A client that has heard nothing for this long sends a `Ping`.
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 /// How long headers wait for the first message, so that they can travel together.
@@ -29,6 +31,13 @@ impl Heard {
 
     pub fn renew(&self) {
         *self.last() = Instant::now();
+    }
+
+    /// Counts an answer that has just come, to a call made at `asked_at`. The server may have kept the call for as
+    /// long as `hold`, and been cut off from us meanwhile. So it shows only that the server could hear us before that.
+    pub fn renew_by_answer(&self, asked_at: Instant, hold: Duration) {
+        let mut last = self.last();
+        *last = (*last).max(Instant::now() - asked_at.elapsed().min(hold));
     }
 
     /// Returns once nothing has been heard for `length`.
@@ -83,3 +92,7 @@ fn parse_timeout(text: &str) -> Option<Duration> {
     };
     unit.checked_mul(count.parse().ok()?)
 }
+
+#[cfg(test)]
+#[path = "timing_tests.rs"]
+mod tests;

@@ -16,7 +16,7 @@ use tonic::Status;
 use super::{Channel, Opened};
 use crate::pipe::{CHUNK_BYTES, Pipe};
 use crate::status;
-use crate::timing::{Deadline, Heard, PING_AFTER, SILENCE};
+use crate::timing::{Deadline, FIRST_HOLD, HOLD, Heard, PING_AFTER, SILENCE};
 use crate::wire::{self, Ask, Chunk, Turn};
 
 /// Before a failed call is sent again, unless the peer has said when.
@@ -38,8 +38,11 @@ impl Drop for Ender {
 }
 
 impl Driver {
-    pub(super) fn new(stream: Opened, deadline: Deadline) -> Self {
-        Self { stream, deadline, heard: Heard::at(Instant::now()) }
+    /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
+    pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
+        let heard = Heard::at(opened_at);
+        heard.renew_by_answer(opened_at, FIRST_HOLD);
+        Self { stream, deadline, heard }
     }
 
     /// Runs until the response has ended, or the result is dropped. `filling` writes the rest of the request
@@ -117,9 +120,10 @@ impl Driver {
         let Channel { endpoint, peer, method } = &self.stream.channel;
         let request = { ask }.encode(self.stream.id);
         loop {
+            let asked_at = Instant::now();
             match endpoint.call(peer, *method, request.clone()).await {
                 Ok(answer) => {
-                    self.heard.renew();
+                    self.heard.renew_by_answer(asked_at, HOLD);
                     return Ok(answer);
                 }
                 Err(error) => match &error.failure {

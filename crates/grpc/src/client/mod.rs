@@ -102,10 +102,11 @@ impl Channel {
         let unsent = first.end.is_none().then_some(requests);
         let mut stream =
             Opened { channel: self, id: StreamId(RandomState::new().hash_one(())), ended: false };
+        let opened_at = tokio::time::Instant::now();
         let answer = stream.open(Ask::Open(request.uri, first), deadline).await?;
         responses.write(answer);
-        let keeping =
-            (!stream.ended).then(|| Driver::new(stream, deadline).spawn(filling, unsent, &responses));
+        let keeping = (!stream.ended)
+            .then(|| Driver::new(stream, opened_at, deadline).spawn(filling, unsent, &responses));
 
         let Head { status, headers } = responses.take_head().await?;
         let mut response = Response::new(ResponseBody { responses, _keeping: keeping });
