@@ -16,7 +16,7 @@ The runs on 51 VMs are of 5a6d56d or near it, before a change of cipher and of t
 | Steps at `--scale 4`, on 32 and 51 | 229 k and 366 k calls/s, no errors | |
 | Steps at `--scale 12`, on 32 and 51 | 686 k and 1,105 k; on 51, 27 unknown and a stall of 1,930 ms | |
 
-The final code's 77 to 113% of TCP's goodput on 17 machines need not be its own doing: their round trips were 2 ms by then, not 3.
+At ea77a6f, 77 to 113% of TCP's goodput on 17 machines need not be its own doing: their round trips were 2 ms by then, not 3.
 [The budget's story](budget-on-real-machines.md) has the pulls' errors.
 
 ## A slow or crowded machine

@@ -56,6 +56,9 @@ so every lone call cost a server a timer and a second wake-up. That is how most 
 So it is a gain on the Xeon alone, where the two builds also differed by some changes to bulk recovery. On the EPYC the quiet median fell by 8 to 21%, and the flood's tail stayed.
 Two more pairs there met a busy hypervisor, and had P99s of up to 270 ms with either build.
 
+It may have a cost. At 1,000 calls a second, a blocking call's median was 91, 92 and 98 us before, and 99, 137 and 148 after, in turn. At just that rate the old timer woke a lane as its next call came,
+which could explain it. We did not check.
+
 ## Not built
 
 A process that watches all of a core's sockets and hands the core to whoever has a packet would save the idle round, perhaps a tenth of the step. It would be a better lab and the same transport.
