@@ -37,3 +37,6 @@ says where the first call went.
 An audit cut a server off one way, so that it could send but not hear, and two streams ended 2.2 s later where two seconds are promised. The server had been holding a `Pull`, answered it 0.3 s after the cut,
 and the client counted its 1.9 s from then. An answer now counts from before the longest hold that it can have had. The other way out was a shorter silence, which would have had to allow for the `Open`'s hold of 0.95 s, and so ride out no pause at all.
 The price is a ping every 0.6 s or so on a stream that is idle.
+
+The next audit tried the mirror case. A client that can send but not hear gets one more ping through, so its handler is dropped after up to 2.3 s. The client itself ends in time.
+A shorter silence at the server would mend that, and leave almost no slack for an outage of a second. So there the document was changed, and not the code.
