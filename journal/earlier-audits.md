@@ -171,6 +171,18 @@ No message had a wrong byte, no call ran twice or ended late, and no outcome was
 The floods finished 50 to 77% of what fitted, and typically 67%. With no faults the latest of 756 refusals came at 0.85 s; in `tuned-surge` 50 of 394 took over a second.
 The `grpc` layer, which failed at `4f0d638`, passed this run. A seed fixes the faults, but not which calls are under way when one begins.
 
+## The audit at `4f0d638`
+
+Ten layers were run once, for 40 s each with seed 137 again: 1,108,894 calls and transfers, 54 kills, 45 pauses, 58 drains and 73 cuts.
+No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`grpc` failed.**
+
+Two calls of 87 broke `silence_is_noticed`: they ended 2.19 s after their server stopped hearing them, truthfully *unknown*. The server had answered a waiting `Pull` after 0.3 s,
+and the client counted 1.9 s from then. The rule was not changed. `0c87ac4` [mended that](grpc-streams.md#an-answer-is-older-than-it-looks), and the layer then passed with the same seed.
+Only one call of that second run was caught in the same state, so the mend was also tried on 400 quiet calls. None took over 1.91 s, while with an older build 276 took over 2 s, and up to 2.6 s.
+
+The floods finished 56 to 83% of what fitted, and typically 69%. One call reached a successor late and ended *unknown* while its handler was at work, which the rule allows.
+The audit also judged a fault run on 17 VMs at `ea77a6f`: 2,242,647 calls, 69 kills and 64,976 errors, with nothing broken.
+
 ## Three more changes to tests
 
 The audit at `2fc0566` read these. It had written none of them.
