@@ -50,13 +50,25 @@ fn no_packet_leaves_before_the_links_rate_and_delay_allow() {
 #[test]
 fn a_backlogged_port_sends_at_its_full_rate() {
     let network = Network::start(slow_fabric());
-    let (receiver, start) = (network.host(0, Bulk), Instant::now());
-    (1..3).for_each(|sender| network.host(sender, Bulk).send(0, 1, 0..450));
+    let (receiver, senders) = (network.host(0, Bulk), [1, 2].map(|sender| network.host(sender, Bulk)));
+    // When each packet is due from a port that never idles while it has one. A batch is one system call, and
+    // counts from when it was sent, so this thread's delays in sending are not held against the port.
+    let (start, mut due) = (Instant::now(), Vec::<Instant>::new());
+    for sender in &senders {
+        for first in (0..450).step_by(64) {
+            let numbers = first..(first + 64).min(450);
+            sender.send(0, 1, numbers.clone());
+            let free = Instant::now().max(*due.last().unwrap_or(&start));
+            due.extend((1..=numbers.len() as u64).map(|count| free + Duration::from_millis(count)));
+        }
+    }
     let (mut received, mut least_late) = (0, Duration::MAX);
     while received < 900 {
-        received += receiver.receive(1).len() as u64;
-        let late = start.elapsed().checked_sub(Duration::from_millis(received)).expect("early");
-        least_late = if received > 600 { least_late.min(late) } else { least_late };
+        received += receiver.receive(1).len();
+        assert!(start.elapsed() >= Duration::from_millis(received as u64), "early");
+        if received > 600 {
+            least_late = least_late.min(due[received - 1].elapsed());
+        }
     }
     assert!(least_late < Duration::from_millis(100), "the port fell {least_late:?} behind");
 }
