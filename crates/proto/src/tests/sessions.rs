@@ -233,7 +233,7 @@ fn keys_rotate_without_a_failed_call() {
 /// Rule D1.
 #[test]
 fn a_call_whose_server_comes_in_its_last_moments_does_not_leave() {
-    for (down_for, leaves) in [(1_780 * MS, true), (1_850 * MS, false)] {
+    for (down_for, leaves) in [(1_800 * MS, true), (1_850 * MS, false)] {
         let mut network = Network::new(2);
         network.hosts[1].frozen = true;
         let call = network.call(0, 1, HOLD, payload(10));

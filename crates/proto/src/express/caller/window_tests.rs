@@ -78,5 +78,5 @@ fn a_delay_that_a_smaller_window_does_not_cure_keeps_no_call_waiting_for_long() 
             under_way.push_back((now_ms + ROUND_TRIP_MS, seq, window.charge(seq, 2_048, waited_ms * MS)));
         }
     }
-    assert!(longest_wait < 250 * MS, "{longest_wait:?}");
+    assert!(longest_wait < 200 * MS, "{longest_wait:?}");
 }
