@@ -8,8 +8,8 @@ use lanebreak_proto::{Bulk, Config, Load, Time, Transmit};
 use lanebreak_udp::{Ecn, Inbox, Socket};
 
 use super::staleness::Staleness;
+use super::station::{MAX_TIMER_DELAY, Station, timer_delay};
 use super::warmth::warm;
-use super::wire::{MAX_TIMER_DELAY, Wire, timer_delay};
 use super::{BulkShard, Command, Lanes};
 use crate::memory::Pool;
 use crate::{Lane, Stats};
@@ -26,8 +26,8 @@ pub(super) struct BulkLane {
     lanes: Arc<Lanes>,
     index: usize,
     bulk: Bulk,
-    wire: Wire,
-    /// In the wire's buffer, waiting for room in the socket.
+    station: Station,
+    /// In the station's buffer, waiting for room in the socket.
     blocked: Option<Transmit>,
     express_wire_bytes: u64,
 }
@@ -40,11 +40,11 @@ impl BulkLane {
             memory_bytes: settings.config.memory_bytes / settings.bulk_threads,
             ..settings.config.clone()
         };
-        let (bulk, wire) = (
+        let (bulk, station) = (
             Bulk::new(config, Box::new(pool)),
-            Wire::new(socket, None, settings.dscp, settings.bulk_polling),
+            Station::new(socket, None, settings.dscp, settings.bulk_polling),
         );
-        Self { lanes, index, bulk, wire, blocked: None, express_wire_bytes: 0 }
+        Self { lanes, index, bulk, station, blocked: None, express_wire_bytes: 0 }
     }
 
     pub fn run(mut self) {
@@ -56,7 +56,7 @@ impl BulkLane {
         while !shard.mailbox.is_closed() {
             let began = clock.now();
             self.yield_to_express(began);
-            let batches = self.wire.socket.receive(&mut inbox).unwrap_or(0);
+            let batches = self.station.socket.receive(&mut inbox).unwrap_or(0);
             let (now, mut worked) = (clock.now(), batches > 0);
             let wait_of = staleness.waits(now);
             // Mail first: the order to send a message was posted before any grant for it could be made.
@@ -65,7 +65,7 @@ impl BulkLane {
                 worked = true;
             }
             for batch in inbox.iter_mut() {
-                lanes.settings.watch.see(Lane::Bulk, &self.wire.socket, &batch);
+                lanes.settings.watch.see(Lane::Bulk, &self.station.socket, &batch);
                 let waited = wait_of(batch.arrived);
                 for packet in batch.bytes.chunks(batch.segment_bytes) {
                     self.bulk.handle_stale_packet(now, waited, packet, batch.ecn == Ecn::Ce);
@@ -74,19 +74,19 @@ impl BulkLane {
             staleness.on_read(began, &inbox);
             if self.bulk.poll_timeout().is_some_and(|at| began >= at + timer_delay(&inbox)) {
                 self.bulk.handle_timeout(began);
-                self.wire.changed(now);
+                self.station.changed(now);
             }
             self.report(shard);
             worked |= self.send();
 
-            self.wire.publish(now, &shard.stats, || stats(&self.bulk));
+            self.station.publish(now, &shard.stats, || stats(&self.bulk));
             if worked {
-                self.wire.worked(now);
-                self.wire.wakefulness.expect_work_at(now);
+                self.station.worked(now);
+                self.station.wakefulness.expect_work_at(now);
             } else {
                 // While the socket is full the pacer's timer is always due, and only the socket can end that.
                 let blocked = self.blocked.is_some();
-                self.wire.rest(now, &shard.mailbox, blocked, || {
+                self.station.rest(now, &shard.mailbox, blocked, || {
                     if blocked { Some(now + MAX_TIMER_DELAY) } else { self.bulk.poll_timeout() }
                 });
             }
@@ -129,14 +129,14 @@ impl BulkLane {
     fn send(&mut self) -> bool {
         for sent in 0..BATCHES_PER_TURN {
             let now = self.lanes.clock.now();
-            let next = self.blocked.take().or_else(|| self.bulk.poll_transmit(now, &mut self.wire.buffer));
+            let next = self.blocked.take().or_else(|| self.bulk.poll_transmit(now, &mut self.station.buffer));
             let Some(transmit) = next else { return sent > 0 };
-            if !self.wire.send(&transmit) {
+            if !self.station.send(&transmit) {
                 self.blocked = Some(transmit);
                 return sent > 0;
             }
             if transmit.ecn_capable && transmit.packets() >= STREAM_PACKETS {
-                self.wire.wakefulness.expect_work_at(now + STREAM_GAP);
+                self.station.wakefulness.expect_work_at(now + STREAM_GAP);
             }
         }
         true

@@ -9,11 +9,11 @@ mod hellos;
 mod mailbox;
 mod sockets;
 mod staleness;
+mod station;
 mod step_mail;
 mod threads;
 mod wakefulness;
 mod warmth;
-mod wire;
 
 use std::io;
 use std::net::SocketAddr;

@@ -20,8 +20,8 @@ pub(crate) use self::commands::Command;
 use self::drain::Drain;
 use super::hellos::Hellos;
 use super::staleness::Staleness;
+use super::station::{Station, timer_delay};
 use super::warmth::warm;
-use super::wire::{Wire, timer_delay};
 use super::{ExpressShard, Lanes};
 use crate::metrics::Meter;
 use crate::serve::{Dispatcher, Routes};
@@ -40,7 +40,7 @@ pub(super) struct ExpressLane {
     handles: FxHashMap<usize, CallHandle>,
     dispatcher: Dispatcher,
     meter: Meter,
-    wire: Wire,
+    station: Station,
     /// All that this thread has put on the link. Its shard has a copy for the bulk lane to read.
     wire_bytes: u64,
     has_more_to_send: bool,
@@ -64,7 +64,7 @@ impl ExpressLane {
             express: Express::new(settings.config.clone(), keys, Key::generate().into()),
             dispatcher: Dispatcher::new(routes, lanes.clone(), lanes.express[index].mailbox.clone()),
             meter: Meter::new(lanes.express[index].latencies.clone(), lanes.clock),
-            wire: Wire::new(socket, Some(Hellos::new(hellos)), settings.dscp, settings.express_polling),
+            station: Station::new(socket, Some(Hellos::new(hellos)), settings.dscp, settings.express_polling),
             staleness: Staleness::new(lanes.clock.now()),
             lanes,
             index,
@@ -111,15 +111,15 @@ impl ExpressLane {
         loop {
             self.lanes.settings.on_poll.iter().for_each(|hook| hook(()));
             let now = self.lanes.clock.now();
-            let is_idle = self.wire.socket.receive(inbox).unwrap_or(0) == 0;
-            if self.wire.hellos.as_mut().is_some_and(|hellos| hellos.look(now, is_idle)) || !is_idle {
+            let is_idle = self.station.socket.receive(inbox).unwrap_or(0) == 0;
+            if self.station.hellos.as_mut().is_some_and(|hellos| hellos.look(now, is_idle)) || !is_idle {
                 return now;
             }
             self.staleness.emptied(now);
             if due.is_some_and(|at| now >= at) || shard.mailbox.wants_attention() {
                 return now;
             }
-            self.wire.rest(now, &shard.mailbox, false, || due);
+            self.station.rest(now, &shard.mailbox, false, || due);
         }
     }
 
@@ -132,7 +132,7 @@ impl ExpressLane {
         if worked {
             self.flush(shard);
         }
-        if self.wire.hellos.as_mut().is_some_and(|hellos| hellos.answer(now, &mut self.express)) {
+        if self.station.hellos.as_mut().is_some_and(|hellos| hellos.answer(now, &mut self.express)) {
             self.flush(shard);
             worked = true;
         }
@@ -140,26 +140,26 @@ impl ExpressLane {
         if timed_out {
             self.express.handle_timeout(now);
             self.flush(shard);
-            self.wire.changed(now);
+            self.station.changed(now);
         }
         if worked || timed_out {
             self.busy += self.lanes.clock.now() - now;
         }
         self.drain.check(now, self.express.unfinished_requests());
-        self.wire.publish(now, &shard.stats, || Stats { express_busy: self.busy, ..stats(&self.express) });
+        self.station.publish(now, &shard.stats, || Stats { express_busy: self.busy, ..stats(&self.express) });
         worked |= self.has_more_to_send;
         if worked {
-            self.wire.worked(now);
+            self.station.worked(now);
             if !self.handles.is_empty() || self.express.unfinished_requests() > 0 {
                 // A response or a handler's answer is likely to come soon.
-                self.wire.wakefulness.expect_work_at(now);
+                self.station.wakefulness.expect_work_at(now);
             }
         }
         worked
     }
 
     fn next_timer(&mut self) -> Option<Time> {
-        [self.express.poll_timeout(), self.drain.due(), self.wire.publish_at()].into_iter().flatten().min()
+        [self.express.poll_timeout(), self.drain.due(), self.station.publish_at()].into_iter().flatten().min()
     }
 
     /// Gives the packets that have been read to the protocol. Returns whether there were any.
@@ -170,7 +170,7 @@ impl ExpressLane {
         let now = self.lanes.clock.now();
         let wait_of = self.staleness.waits(now);
         for batch in inbox.iter_mut() {
-            self.lanes.settings.watch.see(Lane::Express, &self.wire.socket, &batch);
+            self.lanes.settings.watch.see(Lane::Express, &self.station.socket, &batch);
             let waited = wait_of(batch.arrived);
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 self.express.handle_stale_packet(now, waited, batch.from, packet);
@@ -193,10 +193,10 @@ impl ExpressLane {
     /// the whole of a wide step of ours.
     fn send(&mut self, shard: &ExpressShard) -> bool {
         for _ in 0..BATCHES_PER_TURN {
-            let Some(transmit) = self.express.poll_transmit(&mut self.wire.buffer) else { return false };
+            let Some(transmit) = self.express.poll_transmit(&mut self.station.buffer) else { return false };
             // If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next
             // hop would drop them too.
-            self.wire.send(&transmit);
+            self.station.send(&transmit);
             self.wire_bytes += transmit.wire_bytes() as u64;
             shard.wire_bytes.store(self.wire_bytes, Relaxed);
             if self.express.should_read(self.turn_began) {

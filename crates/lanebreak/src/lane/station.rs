@@ -1,4 +1,6 @@
-//! What both lanes do around their socket: send, wait for work, and publish their numbers.
+//! A lane thread's station at its socket: where it sends, rests until there is work, and publishes its numbers.
+//!
+//! It owns the thread's sockets and send buffer, and is the same for both lanes. Only [`Station::rest`] may block.
 
 use std::io;
 use std::sync::Mutex;
@@ -25,7 +27,7 @@ pub(super) fn timer_delay(inbox: &Inbox) -> Duration {
     if inbox.emptied_socket() { Duration::ZERO } else { MAX_TIMER_DELAY }
 }
 
-pub(super) struct Wire {
+pub(super) struct Station {
     pub socket: Socket,
     /// Only the express lane has these.
     pub hellos: Option<Hellos>,
@@ -39,7 +41,7 @@ pub(super) struct Wire {
     failed_sends: u64,
 }
 
-impl Wire {
+impl Station {
     pub fn new(
         socket: Socket,
         hellos: Option<Hellos>,
