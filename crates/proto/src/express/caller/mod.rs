@@ -46,6 +46,9 @@ slotmap::new_key_type! {
     pub struct CallHandle;
 }
 
+/// What the application gets when its call ends.
+type CallResult = Result<Bytes, Failure>;
+
 struct Call<T> {
     token: T,
     peer: SocketAddr,
@@ -213,7 +216,7 @@ impl<T> Caller<T> {
         self.end(now, handle, Err(failure), shared);
     }
 
-    fn end(&mut self, now: Time, handle: CallHandle, result: Result<Bytes, Failure>, shared: &mut Shared<T>) {
+    fn end(&mut self, now: Time, handle: CallHandle, result: CallResult, shared: &mut Shared<T>) {
         let Some(call) = self.calls.remove(handle) else { return };
         match call.stage {
             Stage::Connecting => {}
@@ -307,7 +310,7 @@ impl<T> Caller<T> {
 }
 
 /// Counts a call that has ended, and gives the application its result.
-fn report_end<T>(token: T, result: Result<Bytes, Failure>, shared: &mut Shared<T>) {
+fn report_end<T>(token: T, result: CallResult, shared: &mut Shared<T>) {
     *match result.as_ref().map_err(Failure::outcome) {
         Ok(_) => &mut shared.counters.calls_ok,
         Err(Outcome::NotExecuted) => &mut shared.counters.calls_not_executed,

@@ -60,7 +60,7 @@ impl<T> Caller<T> {
         // Only a response tells whether it answers the first copy or a probe.
         let may_answer_probe = flight.asked && !matches!(says, Says::Response { .. });
         session.news.hear(now, seq, flight.was_lost || may_answer_probe);
-        let ending = if let Says::Response { held, failed, piece } = says {
+        let result = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);
             }
@@ -70,7 +70,7 @@ impl<T> Caller<T> {
         } else {
             flight.hear(now, says, session, shared)
         };
-        match ending {
+        match result {
             Some(result) => self.end(now, handle, result, shared),
             None => {
                 let peer = call.peer;
@@ -92,7 +92,7 @@ impl<T> Caller<T> {
             }
             return;
         };
-        let ending = match report {
+        let result = match report {
             Report::Sent => {
                 // The server has the whole request, so from here on the call is like a short one.
                 flight.sending = false;
@@ -112,7 +112,7 @@ impl<T> Caller<T> {
             Report::Refused { .. } => Err(Failure::Executed(Fault::ResponseRefused)),
             Report::TooLarge => Err(Failure::Executed(Fault::ResponseTooLarge)),
         };
-        self.end(now, handle, ending, shared);
+        self.end(now, handle, result, shared);
     }
 
     pub fn cancel_flight(&mut self, now: Time, handle: CallHandle, why: Refusal, shared: &mut Shared<T>) {

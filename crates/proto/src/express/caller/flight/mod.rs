@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::CallHandle;
 use super::inquiry::Inquiry;
 use super::patience::Lesson;
 use super::session::Session;
+use super::{CallHandle, CallResult};
 use crate::bulk::Buffer;
 use crate::express::head::{Incoming, Outgoing};
 use crate::express::{NewCall, Shared, outbox};
@@ -26,8 +26,6 @@ const RESEND_UNASKED_BYTES: usize = 512;
 
 /// How long before its deadline an unfinished request is withdrawn, at most.
 const MAX_LAST_CHANCE: Duration = Duration::from_millis(12);
-
-type Ending = Result<Bytes, Failure>;
 
 pub(super) struct Flight {
     pub session: SessionId,
@@ -179,7 +177,7 @@ impl Flight {
         says: Says,
         session: &mut Session,
         shared: &mut Shared<T>,
-    ) -> Option<Ending> {
+    ) -> Option<CallResult> {
         match (says, &self.reply) {
             (Says::Missing(gap, round), Reply::Silence)
                 if self.cancelled.is_none() && self.inquiry.heed(now, round, &mut session.rtt) =>
@@ -245,7 +243,7 @@ impl Flight {
         (piece, data, failed): (Piece, &[u8], bool),
         session: &mut Session,
         shared: &mut Shared<T>,
-    ) -> Result<Option<Ending>, Dropped> {
+    ) -> Result<Option<CallResult>, Dropped> {
         if matches!(self.reply, Reply::Silence | Reply::Working | Reply::Overdue) {
             self.advance(Reply::Arriving(Incoming::new(now, piece, &session.channel.ours)), session);
         }
@@ -292,6 +290,6 @@ fn fill(mut buffer: Box<dyn Buffer>, message: &[u8]) -> Bytes {
     buffer.finish(message.len())
 }
 
-fn conclude(response: Bytes, failed: bool) -> Ending {
+fn conclude(response: Bytes, failed: bool) -> CallResult {
     if failed { Err(Failure::Executed(Fault::handler(&response))) } else { Ok(response) }
 }
