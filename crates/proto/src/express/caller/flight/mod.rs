@@ -117,7 +117,7 @@ impl Flight {
             // The server may be holding something large, or still running the handler.
             shared.outbox.say(&session.channel, self.seq, Says::Ack { end: self.seq.next() });
         }
-        self.advance(Reply::Working, session);
+        self.refund_if_silent(session);
         session.close(self.seq, &mut shared.outbox);
     }
 
@@ -165,7 +165,13 @@ impl Flight {
 
     /// Moves on from what the server had said before.
     fn advance(&mut self, reply: Reply, session: &mut Session) {
-        if let Reply::Silence = std::mem::replace(&mut self.reply, reply) {
+        self.refund_if_silent(session);
+        self.reply = reply;
+    }
+
+    /// Gives the window its charge back, unless an earlier reply has done that.
+    fn refund_if_silent(&self, session: &mut Session) {
+        if let Reply::Silence = self.reply {
             session.window.refund(self.charge_bytes);
         }
     }
