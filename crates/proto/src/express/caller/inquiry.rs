@@ -5,11 +5,10 @@
 //! and the server's answers repeat the number. The first probe of a round may cost a copy, and the rest only
 //! ask. The first answer with the round's number ends the round, which allows the next copy.
 //!
-//! That answer also times the path. This matters when a session's estimate dates from a pause: a copy times
-//! no round trip, so while everything has to be sent again, nothing else would correct the estimate.
+//! That answer also times the path, which a copy cannot.
 
-use super::MAX_BACKOFF;
-use crate::rtt::Rtt;
+use std::time::Duration;
+
 use crate::units::{Round, Time};
 
 #[derive(Default)]
@@ -31,23 +30,23 @@ impl Inquiry {
         (self.round, self.probes == 1)
     }
 
-    /// Whether an answer with this round is newer than every copy. If so, the next round begins.
-    ///
-    /// The session's `rtt` then starts again from the time that the answer took, if it is so much longer than
-    /// that as to keep probes needlessly far apart (rule R5).
-    pub fn heed(&mut self, now: Time, round: Round, rtt: &mut Rtt) -> bool {
-        let (is_fresh, took) = (round == self.round, now - self.asked_at);
-        if is_fresh {
-            (self.round, self.probes) = (Round(round.0.wrapping_add(1)), 0);
-            if rtt.upper() > MAX_BACKOFF.max(took * 2) {
-                *rtt = Rtt::new(took);
-            }
+    /// Takes an answer. If it is of this round, and so newer than every copy, the next round begins, and this
+    /// returns how long the answer took. Any other is to be ignored.
+    pub fn end_round(&mut self, now: Time, round: Round) -> Option<Duration> {
+        if round != self.round {
+            return None;
         }
-        is_fresh
+        (self.round, self.probes) = (Round(round.0.wrapping_add(1)), 0);
+        Some(now - self.asked_at)
     }
 
-    /// The server had no response yet, so the probes so far have cost no copy of it.
-    pub fn on_working(&mut self) {
+    /// Lets the next probe cost a copy, within the same round. This is for when the server had no response
+    /// yet, so that the probes so far have cost no copy of it.
+    pub fn allow_copy(&mut self) {
         self.probes = 0;
     }
 }
+
+#[cfg(test)]
+#[path = "inquiry_tests.rs"]
+mod tests;

@@ -81,6 +81,17 @@ impl Patience {
     }
 }
 
+/// Starts `rtt` again from the time that an answer to a probe `took`, if it is so much longer than that as to keep
+/// probes needlessly far apart.
+///
+/// Such an estimate dates from a pause. A copy times no round trip, so while everything has to be sent again,
+/// nothing else would correct it.
+pub(super) fn restart_if_stale(rtt: &mut Rtt, took: Duration) {
+    if rtt.upper() > MAX_BACKOFF.max(took * 2) {
+        *rtt = Rtt::new(took);
+    }
+}
+
 #[cfg(test)]
 #[path = "patience_tests.rs"]
 mod tests;

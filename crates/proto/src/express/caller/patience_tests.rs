@@ -45,3 +45,16 @@ fn a_host_that_was_far_behind_is_not_waited_for_longer_than_any_path_takes() {
     assert!(rtt.upper() > 2 * MAX_RTT);
     assert_eq!(Patience::new(None, 1).before_probe(rtt, 0), MAX_RTT);
 }
+
+/// Rule R5.
+#[test]
+fn only_a_long_estimate_starts_again_and_only_from_an_answer_in_under_half_of_it() {
+    let smoothed_after = |estimate, took| {
+        let mut rtt = Rtt::new(estimate);
+        restart_if_stale(&mut rtt, took);
+        rtt.smoothed()
+    };
+    assert_eq!(smoothed_after(MAX_RTT, 100 * US), 100 * US);
+    assert_eq!(smoothed_after(30_000 * US, 35_000 * US), 30_000 * US);
+    assert_eq!(smoothed_after(10_000 * US, 100 * US), 10_000 * US);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::inquiry::Inquiry;
-use super::patience::Lesson;
+use super::patience::{Lesson, restart_if_stale};
 use super::session::Session;
 use super::{CallHandle, CallResult};
 use crate::bulk::Buffer;
@@ -185,28 +185,30 @@ impl Flight {
         shared: &mut Shared<T>,
     ) -> Option<CallResult> {
         match (says, &self.reply) {
-            (Says::Missing(gap, round), Reply::Silence)
-                if self.cancelled.is_none() && self.inquiry.heed(now, round, &mut session.rtt) =>
-            {
-                self.send_request(now, Some(gap), session, shared);
+            (Says::Missing(gap, round), Reply::Silence) if self.cancelled.is_none() => {
+                if let Some(took) = self.inquiry.end_round(now, round) {
+                    restart_if_stale(&mut session.rtt, took);
+                    self.send_request(now, Some(gap), session, shared);
+                }
             }
             (Says::Working, Reply::Silence | Reply::Working | Reply::Overdue) => {
                 self.asked = false;
-                self.inquiry.on_working();
+                self.inquiry.allow_copy();
                 self.advance(Reply::Working, session);
             }
             (Says::Answered(_), Reply::Working) => {
-                self.inquiry.on_working();
+                self.inquiry.allow_copy();
                 (self.reply, self.probes) = (Reply::Overdue, 0);
                 self.probe(now, session, shared);
             }
-            (Says::Answered(round), Reply::Silence | Reply::Overdue | Reply::Arriving(_))
-                if self.inquiry.heed(now, round, &mut session.rtt) =>
-            {
-                if let Reply::Silence = self.reply {
-                    self.advance(Reply::Overdue, session);
+            (Says::Answered(round), Reply::Silence | Reply::Overdue | Reply::Arriving(_)) => {
+                if let Some(took) = self.inquiry.end_round(now, round) {
+                    restart_if_stale(&mut session.rtt, took);
+                    if let Reply::Silence = self.reply {
+                        self.advance(Reply::Overdue, session);
+                    }
+                    self.probe(now, session, shared);
                 }
-                self.probe(now, session, shared);
             }
             (Says::Verdict(Verdict::Cancelled), _) => {
                 return Some(Err(Failure::NotExecuted(self.cancelled.take().unwrap_or(Refusal::Cancelled))));
