@@ -15,9 +15,18 @@ use crate::units::{Seq, Time};
 const MAX_UNANSWERED: u8 = 4;
 pub(super) const PROBES_PER_ANSWER: usize = 2;
 
+/// What made the server speak of a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The request's first copy, which came in its turn. This shows how far the queue has moved.
+    FirstCopy,
+    /// Perhaps a probe or a later copy, which says nothing of the calls around it.
+    Recovery,
+}
+
 #[derive(Default)]
 pub(super) struct News {
-    /// The server has spoken of no call from this one on.
+    /// The server has answered the first copy of no call from this one on.
     unheard: Seq,
     /// When that last moved.
     advanced_at: Time,
@@ -28,11 +37,11 @@ pub(super) struct News {
 }
 
 impl News {
-    /// The server has said something about call `seq`. Only a call that was never lost shows a moving queue.
-    pub fn hear(&mut self, now: Time, seq: Seq, was_lost: bool) {
+    /// The server has said something about call `seq`.
+    pub fn hear(&mut self, now: Time, seq: Seq, cause: Cause) {
         self.unanswered = 0;
         self.forget(seq);
-        if seq >= self.unheard && !was_lost {
+        if seq >= self.unheard && cause == Cause::FirstCopy {
             (self.unheard, self.advanced_at) = (seq.next(), now);
         }
     }

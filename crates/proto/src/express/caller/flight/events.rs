@@ -4,7 +4,7 @@
 
 use super::{Reply, conclude};
 use crate::express::Shared;
-use crate::express::caller::news::PROBES_PER_ANSWER;
+use crate::express::caller::news::{Cause, PROBES_PER_ANSWER};
 use crate::express::caller::patience::Patience;
 use crate::express::caller::{CallHandle, Caller, MAX_BACKOFF, Stage, Timer};
 use crate::failure::{Failure, Fault, Refusal};
@@ -59,7 +59,8 @@ impl<T> Caller<T> {
         }
         // Only a response tells whether it answers the first copy or a probe.
         let may_answer_probe = flight.asked && !matches!(says, Says::Response { .. });
-        session.news.hear(now, seq, flight.was_lost || may_answer_probe);
+        let cause = if flight.was_lost || may_answer_probe { Cause::Recovery } else { Cause::FirstCopy };
+        session.news.hear(now, seq, cause);
         let result = if let Says::Response { held, failed, piece } = says {
             if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
                 self.patience.learn(lesson);
