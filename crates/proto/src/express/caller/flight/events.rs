@@ -2,15 +2,16 @@
 //!
 //! After any of them a call that goes on has its timer set, for its next probe or its deadline.
 
-use super::{Reply, conclude};
+use super::Reply;
+use super::probes::Probe;
+use super::replies::conclude;
 use crate::express::Shared;
-use crate::express::caller::news::{Cause, PROBES_PER_ANSWER};
-use crate::express::caller::patience::Patience;
+use crate::express::caller::news::PROBES_PER_ANSWER;
 use crate::express::caller::{CallHandle, Caller, MAX_BACKOFF, Stage, Timer};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{MessageId, Report};
 use crate::units::{SessionId, Time};
-use crate::wire::frame::{Frame, Piece, Says};
+use crate::wire::frame::Frame;
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 impl<T> Caller<T> {
@@ -52,30 +53,11 @@ impl<T> Caller<T> {
         let Some(handle) = session.find(seq) else { return Ok(()) };
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
-        session.prove(flight.sent_at);
-        if matches!(says, Says::Missing(..) | Says::Response { piece: Piece { again: true, .. }, .. }) {
-            flight.was_lost = true;
-            session.window.on_loss(seq, session.channel.least_round_trip());
-        }
-        // Only a response tells whether it answers the first copy or a probe.
-        let may_answer_probe = flight.asked && !matches!(says, Says::Response { .. });
-        let cause = if flight.was_lost || may_answer_probe { Cause::Recovery } else { Cause::FirstCopy };
-        session.news.hear(now, seq, cause);
-        let result = if let Says::Response { held, failed, piece } = says {
-            if let Some(lesson) = flight.time_round_trip(now, held, piece, session) {
-                self.patience.learn(lesson);
-            }
-            flight.probes = 0;
-            session.window.response_bytes = piece.length;
-            flight.add_response(now, (piece, data, failed), session, shared)?
-        } else {
-            flight.hear(now, says, session, shared)
-        };
-        match result {
+        match flight.handle_frame(now, (says, data), session, &mut self.patience, shared)? {
             Some(result) => self.end(now, handle, result, shared),
             None => {
                 let peer = call.peer;
-                self.await_news(now, handle);
+                self.set_timer(now, handle);
                 self.launch_waiting(now, peer, shared);
             }
         }
@@ -83,6 +65,7 @@ impl<T> Caller<T> {
         Ok(())
     }
 
+    /// Takes the bulk lane's word on a long request or response.
     pub fn handle_report(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
         let handle = self.sessions.get(&id.session).and_then(|session| session.find(id.seq));
         let Some((handle, Stage::Sent(flight))) =
@@ -100,7 +83,7 @@ impl<T> Caller<T> {
                 if let Reply::Working = flight.reply {
                     (flight.reply, flight.probes) = (Reply::Overdue, 0);
                 }
-                return self.await_news(now, handle);
+                return self.set_timer(now, handle);
             }
             Report::Withdrawn { retry_after } => {
                 // The server may have had all of it. Only the server can say "not executed" (rule O4).
@@ -116,6 +99,8 @@ impl<T> Caller<T> {
         self.end(now, handle, result, shared);
     }
 
+    /// Asks the server to stop a call, which ends as `why` says if it did not run. One whose response is already in
+    /// the bulk lane has run, and ends at once.
     pub fn cancel_flight(&mut self, now: Time, handle: CallHandle, why: Refusal, shared: &mut Shared<T>) {
         let Stage::Sent(flight) = &mut self.calls[handle].stage else { return };
         if matches!(flight.reply, Reply::InBulk { .. }) {
@@ -128,51 +113,29 @@ impl<T> Caller<T> {
         }
     }
 
+    /// Has a call probe, unless its session can spare that, and sets its timer again.
     pub fn probe(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+        let mut is_behind_queue = false;
         if let Stage::Sent(flight) = &mut self.calls[handle].stage
             && let Some(session) = self.sessions.get_mut(&flight.session)
         {
-            if now >= flight.last_chance() {
-                (flight.cancelled, flight.probes) = (Some(Refusal::Expired), 0);
-                flight.stop_sending(session, shared);
-            }
-            let is_first_cancel = flight.cancelled.is_some() && flight.probes == 0;
-            let waited = self.patience.before_probe(session.rtt, flight.probes);
-            let is_due = is_first_cancel || flight.is_patient();
-            if !is_due && session.news.is_queued(now, flight.seq, waited) {
-                // Nothing has been tried in vain, so the wait does not go on growing.
-                flight.probes = flight.probes.max(1);
-                shared.counters.probes_spared += 1;
-                self.await_news(now, handle);
-                // Looking costs no packet, so a long wait need not pass twice after the queue has stopped.
-                return self.timers.advance(
-                    Timer::Call(handle),
-                    &mut self.calls[handle].due,
-                    now + MAX_BACKOFF,
-                );
-            } else if is_due || session.news.allow_probe(now, flight.seq, waited) {
-                flight.probe(now, session, shared);
-            } else {
-                flight.probes += 1;
-                shared.counters.probes_spared += 1;
-            }
+            is_behind_queue = flight.probe(now, session, &mut self.patience, shared) == Probe::BehindQueue;
         }
-        self.await_news(now, handle);
+        self.set_timer(now, handle);
+        if is_behind_queue {
+            // Looking costs no packet, so a long wait need not pass twice after the queue has stopped.
+            self.timers.advance(Timer::Call(handle), &mut self.calls[handle].due, now + MAX_BACKOFF);
+        }
     }
 
     /// Sets a call's timer for its next probe, or its deadline.
-    fn await_news(&mut self, now: Time, handle: CallHandle) {
+    fn set_timer(&mut self, now: Time, handle: CallHandle) {
         let call = &mut self.calls[handle];
         let mut at = call.deadline;
         if let Stage::Sent(flight) = &call.stage
             && let Some(session) = self.sessions.get(&flight.session)
         {
-            let in_bulk = flight.sending || matches!(flight.reply, Reply::InBulk { .. });
-            at = at.min(flight.last_chance()).min(match flight.is_patient() {
-                true if in_bulk => Patience::while_in_bulk(now, flight.session),
-                true => now + self.patience.while_working(session.rtt, now - flight.sent_at),
-                false => now + self.patience.before_probe(session.rtt, flight.probes),
-            });
+            at = at.min(flight.next_probe_at(now, session.rtt, &mut self.patience));
         }
         self.timers.set(Timer::Call(handle), &mut call.due, at);
     }
