@@ -3,8 +3,11 @@
 //! A call waits until its peer has a session that can be trusted, takes the next number in it, and from then
 //! on belongs to that session (rule O1). The caller drives all recovery of heads: the server only answers.
 //!
-//! This file holds a call's start and end. `greeting` finds sessions, and `flight` follows a call that has
-//! left.
+//! Every call ends exactly once, and has a timer set for its deadline or sooner until then.
+//!
+//! This file owns the tables of calls, peers and sessions, and holds a call's start and end. `greeting` finds
+//! sessions, `session` numbers their calls, and `flight` follows a call that has left. The rest are policies:
+//! `window` says when a call may leave, and `patience`, `news` and `inquiry` how it is asked after.
 
 mod flight;
 mod greeting;
@@ -155,6 +158,7 @@ impl<T> Caller<T> {
             }
             peer.waiting.pop_front();
             session.touch(now, &mut self.timers);
+            // `Connecting` only stands in here: the call gets its next stage, or is removed below.
             let result = match std::mem::replace(&mut call.stage, Stage::Connecting) {
                 Stage::Waiting(new)
                     if now + (call.deadline - new.issued) / TOO_LATE_PARTS < call.deadline =>

@@ -1,4 +1,6 @@
 //! A session as its caller sees it: which calls are open, and whether the server is likely to know it still.
+//!
+//! No number is given twice, and neither a floor nor an ack ever covers a call that is open.
 
 use std::collections::VecDeque;
 use std::time::Duration;
