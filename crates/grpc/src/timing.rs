@@ -1,7 +1,8 @@
 //! The clocks of a stream: its deadline, and how each end knows that the other is there.
 //!
 //! While a stream lives its client is never quiet for longer than [`HOLD`] plus [`PING_AFTER`], so neither end
-//! mistakes an idle stream for a dead one.
+//! mistakes an idle stream for a dead one. Both count [`SILENCE`] from when they last knew that both ways worked.
+//! The server learns that from the deadline of each call, which is [`SILENCE`] after the client's last answer.
 
 use std::future::pending;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -11,12 +12,13 @@ use http::HeaderMap;
 use tokio::time::{Instant, sleep_until};
 
 /// An end that has heard nothing for this long ends the stream: within two seconds of its peer's death.
-pub const SILENCE: Duration = Duration::from_millis(1_900);
+/// The deadline of a Lanebreak call must be able to say as much.
+pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
 /// How long a server keeps a `Push` waiting for room, or a `Pull` waiting for bytes.
 pub const HOLD: Duration = Duration::from_millis(300);
 /// The longest that it keeps an `Open` waiting, unless the stream's deadline is near: half of a call's time.
 pub const FIRST_HOLD: Duration = Duration::from_millis(950);
-/// A client that has heard nothing for this long sends a `Ping`.
+/// A client sends a `Ping` when what either end knows of the other is this old.
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 /// How long headers wait for the first message, so that they can travel together.
 pub const LINGER: Duration = Duration::from_millis(2);
@@ -29,21 +31,26 @@ impl Heard {
         Self(Mutex::new(instant))
     }
 
-    pub fn renew(&self) {
-        *self.last() = Instant::now();
+    pub fn when(&self) -> Instant {
+        *self.last()
+    }
+
+    /// Older news than it has changes nothing.
+    pub fn renew(&self, heard_at: Instant) {
+        let mut last = self.last();
+        *last = heard_at.max(*last);
     }
 
     /// Counts an answer that has just come, to a call made at `asked_at`. The server may have kept the call for as
     /// long as `hold`, and been cut off from us meanwhile. So it shows only that the server could hear us before that.
     pub fn renew_by_answer(&self, asked_at: Instant, hold: Duration) {
-        let mut last = self.last();
-        *last = (*last).max(Instant::now() - asked_at.elapsed().min(hold));
+        self.renew(Instant::now() - asked_at.elapsed().min(hold));
     }
 
     /// Returns once nothing has been heard for `length`.
     pub async fn not_for(&self, length: Duration) {
         loop {
-            let due = *self.last() + length;
+            let due = self.when() + length;
             if Instant::now() >= due {
                 return;
             }

@@ -25,7 +25,12 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub struct Driver {
     stream: Opened,
     deadline: Deadline,
+    /// When the server is last known to have heard us.
     heard: Heard,
+    /// When its last answer came.
+    answered: Heard,
+    /// What `answered` was at our last call, and so the most that the server knows.
+    told: Heard,
 }
 
 /// Ends the response when dropped, so that its reader does not hang if the driver's runtime shuts down.
@@ -42,7 +47,7 @@ impl Driver {
     pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
         let heard = Heard::at(opened_at);
         heard.renew_by_answer(opened_at, FIRST_HOLD);
-        Self { stream, deadline, heard }
+        Self { stream, deadline, heard, answered: Heard::at(Instant::now()), told: Heard::at(Instant::now()) }
     }
 
     /// Runs until the response has ended, or the result is dropped. `filling` writes the rest of the request
@@ -110,19 +115,28 @@ impl Driver {
     /// For when the application is not reading, or a long chunk is waiting its turn.
     async fn ping_when_idle(&self) -> Result<Infallible, Status> {
         loop {
-            self.heard.not_for(PING_AFTER).await;
+            tokio::select! {
+                () = self.heard.not_for(PING_AFTER) => {}
+                () = self.told.not_for(PING_AFTER) => {}
+            }
             self.insist(Ask::Ping).await?;
         }
     }
 
     /// Asks until there is an answer, or it is clear that there will be none.
+    ///
+    /// The server keeps the stream until the latest deadline of these calls. That moves only with an answer, so a
+    /// client that cannot hear does not keep its handler alive by asking.
     async fn insist(&self, ask: Ask) -> Result<Bytes, Status> {
         let Channel { endpoint, peer, method } = &self.stream.channel;
         let request = { ask }.encode(self.stream.id);
         loop {
-            let asked_at = Instant::now();
-            match endpoint.call(peer, *method, request.clone()).await {
+            let (asked_at, answered_at) = (Instant::now(), self.answered.when());
+            self.told.renew(answered_at);
+            let time_left = answered_at + SILENCE - asked_at;
+            match endpoint.with_timeout(time_left).call(peer, *method, request.clone()).await {
                 Ok(answer) => {
+                    self.answered.renew(Instant::now());
                     self.heard.renew_by_answer(asked_at, HOLD);
                     return Ok(answer);
                 }

@@ -4,6 +4,8 @@
 //! Any other is kept among the [`Streams`].
 
 mod streams;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -116,15 +118,16 @@ impl Server {
     }
 
     async fn answer(self: Arc<Self>, call: lanebreak::Request) -> Result<Bytes, HandlerError> {
-        let (client, answer_by) = (call.peer(), call.deadline());
+        let (client, answer_by) = (call.peer(), Instant::from(call.deadline()));
         let (id, ask) = Ask::decode(call.into_body())?;
         let key = Key { client, id };
+        let stream = || self.streams.find(key, answer_by);
         Ok(match ask {
-            Ask::Open(uri, chunk) => self.open(key, uri, chunk, answer_by.into()).await?.encode(),
-            Ask::Push(turn, chunk) => self.streams.find(key)?.push(turn, chunk).await?,
-            Ask::Pull(turn) => self.streams.find(key)?.pull(turn).await?,
-            Ask::Ping => self.streams.find(key).map(|_| Bytes::new())?,
-            Ask::Close => self.streams.find(key).map(|stream| stream.close()).map(|()| Bytes::new())?,
+            Ask::Open(uri, chunk) => self.open(key, uri, chunk, answer_by).await?.encode(),
+            Ask::Push(turn, chunk) => stream()?.push(turn, chunk).await?,
+            Ask::Pull(turn) => stream()?.pull(turn).await?,
+            Ask::Ping => stream().map(|_| Bytes::new())?,
+            Ask::Close => stream().map(|stream| stream.close()).map(|()| Bytes::new())?,
         })
     }
 

@@ -1,7 +1,7 @@
 //! The streams that a server keeps between one Lanebreak call and the next.
 //!
 //! Each has a task, which runs its handler and is the only one to remove it: on `Close`, at its deadline, or
-//! when its client falls silent. A `Push` or `Pull` that comes again changes nothing, and gets the same answer.
+//! when its client is out of touch. A `Push` or `Pull` that comes again changes nothing, and gets the same answer.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -52,7 +52,7 @@ impl Streams {
                 never = &mut work => match never {},
                 () = kept.stream.closed.notified() => "the client cancelled the call",
                 () = deadline.passes() => "the call's deadline has passed",
-                () = kept.stream.heard.not_for(SILENCE) => "the client has been silent for two seconds",
+                () = kept.stream.heard.not_for(SILENCE) => "the client has been out of touch for two seconds",
             };
             let was_reading = !kept.stream.requests.is_closed();
             kept.end(why);
@@ -62,10 +62,10 @@ impl Streams {
         });
     }
 
-    /// The stream that a client has just spoken of.
-    pub fn find(&self, key: Key) -> Result<Arc<Stream>, Refused> {
+    /// The stream that a client has just spoken of, in a call that lasts until `answer_by`. So does the stream.
+    pub fn find(&self, key: Key, answer_by: Instant) -> Result<Arc<Stream>, Refused> {
         let stream = self.table().get(&key).cloned().ok_or(Refused::Forgotten)?;
-        stream.heard.renew();
+        stream.heard.renew(answer_by - SILENCE);
         Ok(stream)
     }
 
