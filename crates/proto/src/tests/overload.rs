@@ -130,8 +130,13 @@ fn a_lone_message_outlasts_a_slow_start_and_is_still_refused_early_if_that_lasts
 }
 
 #[test]
-#[ignore = "a known fault: the refusal takes 1.2 s. See docs/testing.md"]
 fn a_lone_message_is_refused_early_on_a_link_of_two_megabits() {
     let (finished, last_refusal) = send(&mut network(None), 1, |_| 0.01);
+    assert!(finished == 0 && last_refusal < EARLY);
+}
+
+#[test]
+fn five_at_once_are_refused_early_too_although_each_waits_long_for_its_turn() {
+    let (finished, last_refusal) = send(&mut network(None), 5, |_| 0.01);
     assert!(finished == 0 && last_refusal < EARLY);
 }

@@ -17,10 +17,6 @@ use crate::units::{GrantNumber, Priority, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
 use crate::wire::{Dropped, kind};
 
-/// Once a message has this many strikes, a chunk of an old grant shows only that the rest are queued behind it.
-/// Granting them again would double that queue, so the sender still has to answer a nudge first.
-const STALE_STRIKES: u32 = 6;
-
 impl Receiver {
     /// Takes a chunk that has `waited` in the socket, and that a switch may have `marked`.
     pub fn handle_data(
@@ -43,13 +39,16 @@ impl Receiver {
         packet.open(&message.identity.data, place)?;
 
         let arrival = message.ledger.arrive(now, header.grant(), header.chunk());
+        if let Arrival::Late(_) = arrival {
+            message.ledger.reopen_behind(now, header.grant(), header.chunk(), header.held());
+        }
         if now != message.progress_at {
             shared.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
             message.progress_at = now;
         }
         shared.counters.bulk_bytes_received += packet.body.len() as u64;
         shared.counters.chunks_marked += u64::from(marked);
-        shared.counters.chunks_late += u64::from(matches!(arrival, Arrival::Late(_)));
+        shared.counters.chunks_late += u64::from(matches!(arrival, Arrival::Late(_) | Arrival::Overdue));
         self.budget.on_data(packet.body.len(), marked);
         if let Some(issued) = arrival.answers_grant_of() {
             self.time_round_trip(now, key, header, issued, waited);
@@ -93,8 +92,7 @@ impl Receiver {
         }
         message.nudge_at = path.next_nudge(now + NUDGE_AFTER);
         // Only a chunk at a scheduled level shows that ordinary grants would get through.
-        let is_stale = message.strikes >= STALE_STRIKES && !header.is_nudge();
-        if header.priority() < Priority::TOP && !is_stale {
+        if header.priority() < Priority::TOP {
             (path.heard_at, message.strikes) = (now, 0);
             self.gate.open();
             if self.some_await_a_try {

@@ -65,7 +65,7 @@ impl Receiver {
             .clamp(1, message.ledger.ungranted());
         let bytes = count * chunk_bytes;
 
-        if path.credit_bytes > 0 && path.credit_bytes + bytes > window {
+        if (path.credit_bytes > 0 && path.credit_bytes + bytes > window) || message.ledger.is_overdue() {
             // It is listed again when some of its credit is spent or taken back.
             path.listed.take().map(|entry| self.candidates.remove(&entry));
             self.budget.on_limited();

@@ -26,7 +26,8 @@ pub(super) struct OpenGrant {
     pub issued: Time,
     /// Nudges are outside the budget.
     pub nudge: bool,
-    answered: bool,
+    /// What the arrival of its next chunk will show.
+    next_arrival: Arrival,
     /// When something that was sent after its missing chunks arrived.
     overtaken_at: Time,
 }
@@ -40,6 +41,8 @@ pub(super) enum Arrival {
     Further,
     /// Its grant had been given up. If this is the first sign of that grant, when it was made.
     Late(Option<Time>),
+    /// Its grant had been given up, and then [reopened](Ledger::reopen_behind).
+    Overdue,
 }
 
 impl Arrival {
@@ -47,7 +50,7 @@ impl Arrival {
     pub fn answers_grant_of(self) -> Option<Time> {
         match self {
             Self::First(issued) | Self::Late(Some(issued)) => Some(issued),
-            Self::Further | Self::Late(None) => None,
+            Self::Further | Self::Late(None) | Self::Overdue => None,
         }
     }
 }
@@ -64,6 +67,8 @@ pub(super) struct Ledger {
     /// Grants that were given up unanswered, so that a late answer can still teach us to wait longer. Keeping only
     /// one would not do: if its answer were lost, every later grant would be given up just as early.
     given_up: Vec<OpenGrant>,
+    /// The credit that was last [taken back](Self::take_back), until there is new credit.
+    taken_back: Vec<OpenGrant>,
     missing: usize,
     in_open_grants: usize,
 }
@@ -77,6 +82,7 @@ impl Ledger {
             lost: Ranges::default(),
             next_number: GrantNumber(0),
             given_up: Vec::new(),
+            taken_back: Vec::new(),
             missing: end.0 as usize,
             in_open_grants: 0,
         }
@@ -101,6 +107,11 @@ impl Ledger {
         self.open.front()
     }
 
+    /// Whether chunks are still to come out of a queue that has made them [overdue](Arrival::Overdue).
+    pub fn is_overdue(&self) -> bool {
+        self.oldest().is_some_and(|grant| grant.next_arrival == Arrival::Overdue)
+    }
+
     pub fn next_number(&self) -> GrantNumber {
         self.next_number
     }
@@ -123,10 +134,13 @@ impl Ledger {
             priority,
             issued: now,
             nudge,
-            answered: false,
+            next_arrival: Arrival::First(now),
             overtaken_at: Time::NEVER,
         };
         self.open.push_back(grant);
+        if !nudge {
+            self.taken_back.clear();
+        }
         grant
     }
 
@@ -164,15 +178,15 @@ impl Ledger {
         self.in_open_grants -= 1;
         let arrival = match *grant {
             OpenGrant { number: own, .. } if own != number => self.late(number),
-            OpenGrant { answered, issued, priority, overtaken_at, .. } => {
-                grant.answered = true;
+            OpenGrant { next_arrival, priority, overtaken_at, .. } => {
                 if was_last || overtaken_at != Time::NEVER {
                     grant.overtaken_at = now;
                 }
-                if !answered {
+                if let Arrival::First(_) = next_arrival {
+                    grant.next_arrival = Arrival::Further;
                     self.overtake(now, at, priority);
                 }
-                if answered { Arrival::Further } else { Arrival::First(issued) }
+                next_arrival
             }
         };
         if self.open[at].chunks.is_empty() {
@@ -217,6 +231,41 @@ impl Ledger {
         self.void(|grant| grant.overtaken_at + wait <= now)
     }
 
+    /// Gives up all grants, since the sender is silent (rule G7).
+    pub fn take_back(&mut self) {
+        if self.credit() > 0 {
+            self.taken_back = self.open.iter().filter(|grant| !grant.nudge).copied().collect();
+        }
+        self.void_from(GrantNumber(0));
+    }
+
+    /// Takes note that `chunk` has come late for grant `number`, which its sender had `held` for so long. If the credit
+    /// was taken back, and most of the delay was in a queue, the chunks that were to follow are in that queue too.
+    /// To ask for them again would double it, so their grants are opened again (rule G7).
+    pub fn reopen_behind(&mut self, now: Time, number: GrantNumber, chunk: Chunk, held: Duration) {
+        let was_queued = |grant: &OpenGrant| grant.number == number && held < (now - grant.issued) / 2;
+        let Some(at) = self.taken_back.iter().position(was_queued) else { return };
+        self.void_from(GrantNumber(0));
+        for mut grant in std::mem::take(&mut self.taken_back).split_off(at) {
+            let mut asked = grant.chunks;
+            while let Some(next) = asked.pop_first() {
+                if (grant.number, next) > (number, chunk) && self.lost.contains(next.0.into()) {
+                    self.lost.remove(next.0.into()..u64::from(next.0) + 1);
+                } else {
+                    grant.chunks.remove(next);
+                }
+            }
+            if !grant.chunks.is_empty() {
+                self.in_open_grants += grant.chunks.len();
+                self.open.push_back(OpenGrant {
+                    next_arrival: Arrival::Overdue,
+                    overtaken_at: Time::NEVER,
+                    ..grant
+                });
+            }
+        }
+    }
+
     /// Gives up the grants from `number` on. Returns how many chunks that is.
     pub fn void_from(&mut self, number: GrantNumber) -> usize {
         self.void(|grant| grant.number >= number)
@@ -231,7 +280,7 @@ impl Ledger {
             }
             self.in_open_grants -= grant.chunks.len();
             self.given_up.retain(|old| old.issued + GIVEN_UP_FOR >= grant.issued);
-            if !grant.answered && self.given_up.len() < MAX_GIVEN_UP {
+            if matches!(grant.next_arrival, Arrival::First(_)) && self.given_up.len() < MAX_GIVEN_UP {
                 self.given_up.push(*grant);
             }
         }

@@ -59,6 +59,35 @@ proptest! {
     }
 }
 
+/// Two grants of four chunks that were taken back, and then a nudge. Chunk 1 comes after a millisecond, of which its
+/// sender had the grant for `held_us`.
+fn late_chunk(held_us: u64) -> Ledger {
+    let mut ledger = two_grants(Priority::TOP_SCHEDULED, Priority::TOP_SCHEDULED);
+    ledger.take_back();
+    ledger.grant(Time(500_000), 1, Priority::TOP, true);
+    ledger.arrive(Time(1_000_000), GrantNumber(0), Chunk(1));
+    ledger.reopen_behind(Time(1_000_000), GrantNumber(0), Chunk(1), Duration::from_micros(held_us));
+    ledger
+}
+
+/// Rule G7.
+#[test]
+fn the_chunks_behind_one_that_was_only_queued_are_expected_again() {
+    let mut ledger = late_chunk(10);
+    assert_eq!((ledger.credit(), ledger.ungranted(), ledger.is_overdue()), (6, 93, true));
+    for (number, chunk) in [(0, 2), (0, 3), (1, 4), (1, 5), (1, 6), (1, 7)] {
+        assert_eq!(ledger.arrive(Time(1_000_000), GrantNumber(number), Chunk(chunk)), Arrival::Overdue);
+    }
+    assert!(!ledger.is_overdue());
+    assert_eq!(ledger.grant(Time(1_000_000), 4, Priority::TOP, false).chunks, Chunks::run(Chunk(0), 1));
+}
+
+/// Rule G7. It will have dropped them when the nudge came.
+#[test]
+fn those_of_a_sender_that_was_itself_slow_are_not() {
+    assert_eq!(late_chunk(900).credit(), 0);
+}
+
 /// Rule G6.
 #[test]
 fn chunks_that_a_later_grant_overtook_are_lost_after_a_wait_and_granted_first() {

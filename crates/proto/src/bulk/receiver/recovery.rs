@@ -9,7 +9,7 @@ use super::inbound::Inbound;
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
 use crate::timers::TIMERS_PER_TURN;
-use crate::units::{GrantNumber, Priority, Time};
+use crate::units::{Priority, Time};
 
 /// A lower level counts as clogged once nothing has arrived on it for this long. After less it may just have a long
 /// queue, and grants that moved to a higher level would starve that queue for good.
@@ -117,7 +117,7 @@ impl Receiver {
             }
         }
         shared.counters.credit_reclaimed += u64::from(message.ledger.credit() > 0);
-        message.ledger.void_from(GrantNumber(0));
+        message.ledger.take_back();
         message.strikes += 1;
         message.misses += 1;
         message.nudge_at = now;
