@@ -34,6 +34,8 @@ pub(super) struct Demand {
     pressure: u64,
     /// The size of the message that it serves first, or less if that is urgent. Zero if there is none.
     leading_bytes: u64,
+    /// The most bytes that any one lane has yet to move, when this is the demand of several.
+    pub greatest_bytes: u64,
 }
 
 impl Demand {
@@ -42,6 +44,7 @@ impl Demand {
             bytes: bytes as u64,
             pressure: if bytes == 0 { 0 } else { pressure.max(bytes) as u64 },
             leading_bytes: 0,
+            greatest_bytes: bytes as u64,
         }
     }
 
@@ -57,6 +60,7 @@ impl Demand {
             bytes: self.bytes + other.bytes,
             pressure: self.pressure + other.pressure,
             leading_bytes: leaders.min().unwrap_or(0),
+            greatest_bytes: self.greatest_bytes.max(other.greatest_bytes),
         }
     }
 
@@ -97,7 +101,7 @@ impl Load {
     /// How many numbers a load is. Threads can pass it as that many atomics: it need not be read all at once.
     pub const WORDS: usize = 8;
 
-    /// The load as plain numbers.
+    /// One lane's load as plain numbers.
     pub fn to_words(self) -> [u64; Self::WORDS] {
         let Self { inbound, outbound, received_bytes, contested_until } = self;
         [
@@ -114,8 +118,12 @@ impl Load {
 
     /// The inverse of [`Self::to_words`].
     pub fn from_words(words: [u64; Self::WORDS]) -> Self {
-        let demand =
-            |at: usize| Demand { bytes: words[at], pressure: words[at + 1], leading_bytes: words[at + 2] };
+        let demand = |at: usize| Demand {
+            bytes: words[at],
+            pressure: words[at + 1],
+            leading_bytes: words[at + 2],
+            greatest_bytes: words[at],
+        };
         Self {
             inbound: demand(0),
             outbound: demand(3),

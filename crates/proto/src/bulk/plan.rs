@@ -5,7 +5,7 @@
 //! before it. One that does not fit moves to the back, where it cannot make the others late too.
 //! Receivers and senders plan alike.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -139,13 +139,30 @@ impl<K: Copy + Ord> Plan<K> {
         self.left_out(rate, CAUTION).count() == self.claims.len()
     }
 
-    /// The messages that are due by `contested_until`, have reached their last look, and do not fit at `rate`.
+    /// The messages to refuse so that the rest fit at `rate`, longest first. They are taken from those that are due by
+    /// `contested_until` and have reached their last look. Whenever one would be late, the longest so far makes room,
+    /// which keeps as many as can be kept and wastes the least of what has arrived (Moore and Hodgson's rule).
     pub fn misfits_at_last_look(&self, rate: Rate, contested_until: Time) -> Vec<K> {
-        let is_due = |claim: &&Claim<K>| {
+        let is_due = |claim: &Claim<K>| {
             claim.deadline <= contested_until
                 && LAST_LOOK.contains(&(self.now - claim.began).div_duration_f64(claim.allowed()))
         };
-        self.left_out(rate, 1.0).filter(is_due).map(|claim| claim.key).collect()
+        let (mut kept, mut misfits, mut ahead) = (BinaryHeap::new(), Vec::new(), 0);
+        for (place, claim) in self.claims.iter().enumerate() {
+            let fits = rate.time_for(ahead + claim.bytes) <= claim.deadline - self.now;
+            if is_due(claim) {
+                kept.push((claim.bytes, place));
+            } else if !fits {
+                continue;
+            }
+            ahead += claim.bytes;
+            if !fits && let Some((bytes, place)) = kept.pop() {
+                ahead -= bytes;
+                misfits.push((bytes, place));
+            }
+        }
+        misfits.sort_unstable();
+        misfits.into_iter().rev().map(|(_, place)| self.claims[place].key).collect()
     }
 
     fn left_out(&self, rate: Rate, caution: f64) -> impl Iterator<Item = &Claim<K>> {

@@ -63,6 +63,13 @@ fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_g
     assert!([refused(800, 2_000), refused(990, 2_000), refused(900, 1_999)].iter().all(Vec::is_empty));
 }
 
+/// Rule A3.
+#[test]
+fn the_last_look_refuses_the_longest_and_not_the_latest() {
+    let plan = plan(900, &[(600, 1_990), (400, 1_995), (500, 1_997), (200, 2_000)]);
+    assert_eq!(plan.misfits_at_last_look(rate().times(0.6), Time::NEVER), [0, 2]);
+}
+
 proptest! {
     /// Rule A3.
     #[test]

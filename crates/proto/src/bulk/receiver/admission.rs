@@ -123,6 +123,10 @@ impl Receiver {
             && let Some(rate) = capacity.dependable(shared.config.goodput())
         {
             misfits = plan.misfits_at_last_look(rate.times(share), contested_until);
+            // If every lane rounded its part up to a whole message, together they would refuse too many.
+            if (self.total.remaining_bytes as u64) < shared.siblings.inbound.greatest_bytes {
+                misfits.pop();
+            }
         }
         if !misfits.is_empty() {
             let retry_after = plan.retry_after(best);
