@@ -16,8 +16,13 @@ use crate::units::{Rate, Time};
 const SAMPLES: usize = 80;
 const RECENT_SAMPLES: usize = 10;
 const DEPENDABLE_SAMPLES: usize = 40;
+/// For how many samples a congestion mark is remembered.
+const MARKED_SAMPLES: usize = 20;
 /// Until there is a full set of samples, the link is believed to be able to give this part of its stated rate.
 const STATED_PART: f64 = 0.9;
+/// Marks on a link that is short of its stated rate show a queue that is shared with other receivers. Each of them that
+/// finishes leaves more for the rest, so the link is believed to be able to give this many times what it has given.
+const SHARED_GROWTH: f64 = 2.0;
 /// A link whose rate is set by a core keeps this part of it when another thread comes to share that core.
 const LEAST_DEPENDABLE_PART: f64 = 0.5;
 
@@ -27,6 +32,9 @@ pub(super) struct Capacity {
     began: Option<(Time, u64)>,
     /// The bytes and the duration of each, oldest first.
     samples: VecDeque<(usize, Duration)>,
+    /// How many chunks had been marked by the latest sample, and for how many more samples the link counts as marked.
+    marks: u64,
+    marked_for: usize,
 }
 
 impl Capacity {
@@ -49,16 +57,27 @@ impl Capacity {
         true
     }
 
+    /// Takes how many chunks have arrived with a congestion mark so far. Comes with each sample.
+    pub fn count_marks(&mut self, marks: u64) {
+        let is_marked = std::mem::replace(&mut self.marks, marks) < marks;
+        self.marked_for = if is_marked { MARKED_SAMPLES } else { self.marked_for.saturating_sub(1) };
+    }
+
     /// The mean rate of the latest samples.
     pub fn recent(&self) -> Option<Rate> {
         let recent = self.samples.iter().rev().take(RECENT_SAMPLES).copied();
         recent.reduce(|sum, next| (sum.0 + next.0, sum.1 + next.1)).map(|(bytes, span)| Rate::of(bytes, span))
     }
 
-    /// The rate of the best sample, or most of the `stated` rate while there are few.
+    /// The rate of the best sample. While there are few, or the link seems shared, it is nearer the `stated` rate.
     pub fn best(&self, stated: Option<Rate>) -> Option<Rate> {
-        let stated = stated.filter(|_| self.samples.len() < SAMPLES).map(|rate| rate.times(STATED_PART));
-        self.rates().chain(stated).reduce(Rate::max)
+        let seen = self.rates().reduce(Rate::max);
+        let believed = stated.map(|rate| rate.times(STATED_PART)).and_then(|stated| match seen {
+            _ if self.samples.len() < SAMPLES => Some(stated),
+            Some(seen) if self.marked_for > 0 => Some(stated.min(seen.times(SHARED_GROWTH))),
+            _ => None,
+        });
+        seen.into_iter().chain(believed).reduce(Rate::max)
     }
 
     /// A rate that the link is unlikely to fall below.

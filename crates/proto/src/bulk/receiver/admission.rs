@@ -64,6 +64,7 @@ impl Receiver {
         // The capacity is that of the whole link, of which this lane can expect a share.
         let received_bytes = shared.counters.bulk_bytes_received + shared.siblings.received_bytes;
         let link_was_full = self.admission.capacity.sample(now, received_bytes);
+        self.admission.capacity.count_marks(shared.counters.chunks_marked);
         let (capacity, stated) = (&self.admission.capacity, shared.config.goodput());
         let best = capacity.best(stated);
         self.pressure = best.map_or(0, |rate| plan.pressure(rate));
