@@ -7,7 +7,7 @@
 use std::iter::Sum;
 
 use crate::MAX_MESSAGE_BYTES;
-use crate::units::Time;
+use crate::units::{Priority, Time};
 
 /// However little a lane has to do, it may use this part of the link.
 const MIN_SHARE: f64 = 0.125;
@@ -23,6 +23,8 @@ pub struct Load {
     pub(super) received_bytes: u64,
     /// Messages that are due by then have met an overload, whichever lane has them (rule A3).
     pub(super) contested_until: Time,
+    /// The highest level for grants, while some lane has a message that higher ones must not starve (rule G4).
+    pub(super) ceiling: Option<Priority>,
 }
 
 /// What a lane wants of the link in one direction.
@@ -35,7 +37,7 @@ pub(super) struct Demand {
     /// The size of the message that it serves first, or less if that is urgent. Zero if there is none.
     leading_bytes: u64,
     /// The most bytes that any one lane has yet to move, when this is the demand of several.
-    pub greatest_bytes: u64,
+    greatest_bytes: u64,
 }
 
 impl Demand {
@@ -70,6 +72,11 @@ impl Demand {
         can_wait && self.leading_bytes > 0 && self.leading_bytes < others.leading_bytes / 2
     }
 
+    /// Whether no other lane has more left to move.
+    pub fn is_greatest_beside(self, others: Self) -> bool {
+        self.bytes >= others.greatest_bytes
+    }
+
     /// The part of the link to use now.
     pub fn share(self, others: Self) -> f64 {
         match (self.is_ahead_of(others), others.is_ahead_of(self)) {
@@ -99,11 +106,11 @@ fn part(own: u64, others: u64) -> f64 {
 
 impl Load {
     /// How many numbers a load is. Threads can pass it as that many atomics: it need not be read all at once.
-    pub const WORDS: usize = 8;
+    pub const WORDS: usize = 9;
 
     /// One lane's load as plain numbers.
     pub fn to_words(self) -> [u64; Self::WORDS] {
-        let Self { inbound, outbound, received_bytes, contested_until } = self;
+        let Self { inbound, outbound, received_bytes, contested_until, ceiling } = self;
         [
             inbound.bytes,
             inbound.pressure,
@@ -113,6 +120,7 @@ impl Load {
             outbound.leading_bytes,
             received_bytes,
             contested_until.0,
+            ceiling.map_or(0, |level| level.level() as u64 + 1),
         ]
     }
 
@@ -129,6 +137,7 @@ impl Load {
             outbound: demand(3),
             received_bytes: words[6],
             contested_until: Time(words[7]),
+            ceiling: words[8].checked_sub(1).map(|level| Priority::from_low_bits(level as u8)),
         }
     }
 }
@@ -140,6 +149,7 @@ impl Sum for Load {
             outbound: sum.outbound.and(load.outbound),
             received_bytes: sum.received_bytes + load.received_bytes,
             contested_until: sum.contested_until.max(load.contested_until),
+            ceiling: sum.ceiling.into_iter().chain(load.ceiling).min(),
         })
     }
 }

@@ -145,6 +145,7 @@ impl Bulk {
             outbound: self.sender.demand(),
             received_bytes: self.shared.counters.bulk_bytes_received,
             contested_until: self.receiver.contested_until(),
+            ceiling: self.receiver.ceiling(),
         }
     }
 

@@ -52,6 +52,11 @@ impl Rank {
         Self(0, began)
     }
 
+    /// Whether it is ahead of any long message that is pressed.
+    pub fn passes_the_pressed(self) -> bool {
+        self.0 < PRESSED_RANK_BYTES
+    }
+
     pub fn bytes(self) -> usize {
         self.0
     }

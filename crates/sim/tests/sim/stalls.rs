@@ -103,3 +103,15 @@ fn a_host_that_fills_its_link_both_ways_does_not_queue_its_grants() {
     workload.trace.extend((30..80).flat_map(both_ways));
     run_without_stalls(&workload, 1);
 }
+
+/// Rules G4 and A3. Their first budgets overflow the uplink, and none of them can see what the others still need.
+#[test]
+fn sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing() {
+    [(1_000, 230_000), (300, 1_080_000)].into_par_iter().for_each(|(count, bytes)| {
+        let mut workload = Workload::new(Topology::new(4, 20, 10.0, 2.0));
+        let mut chance = fastrand::Rng::with_seed(1);
+        workload.trace.extend((0..count).map(|_| Row::new(0, Host(0), Host(chance.u32(20..80)), bytes, 100)));
+        let drops = run_without_stalls(&workload, 1).counters.switch_drops;
+        assert!(drops < 5_000, "{drops} drops of {count} messages");
+    });
+}

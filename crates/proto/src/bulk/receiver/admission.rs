@@ -124,8 +124,9 @@ impl Receiver {
             && let Some(rate) = capacity.dependable(shared.config.goodput())
         {
             misfits = plan.misfits_at_last_look(rate.times(share), contested_until);
-            // If every lane rounded its part up to a whole message, together they would refuse too many.
-            if (self.total.remaining_bytes as u64) < shared.siblings.inbound.greatest_bytes {
+            // If every lane rounded its part of the excess up to a whole message, together they would refuse too many.
+            // So only the busiest does, and goes on at each plan until the whole endpoint's backlog fits.
+            if !self.demand().is_greatest_beside(shared.siblings.inbound) {
                 misfits.pop();
             }
         }

@@ -78,6 +78,7 @@ impl Receiver {
         path.on_data(marked);
         if let Some(issued) = arrival.answers_grant_of() {
             path.on_answer(now, issued);
+            self.clog.on_answer(issued, header.priority());
         }
         message.knocks.on_data();
         (path.answered_at, message.misses) = (now, 0);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::clog::Clog;
 use super::inbound::{Ask, Inbound, SHARD_BYTES};
 use super::{InboundKey, Receiver};
 use crate::bulk::Shared;
@@ -20,6 +21,7 @@ impl Receiver {
         self.paced_until = Time::NEVER;
         if self.messages.is_empty() {
             self.gate.open();
+            self.clog = Clog::Clear;
             return self.admission.spoil_sample();
         }
         if let Some(&(rank, key)) = self.candidates.first()
@@ -27,6 +29,7 @@ impl Receiver {
         {
             self.leader = Some(key);
         }
+        self.clog.advance(now);
         self.budget.set_share(self.demand().share(shared.siblings.inbound));
         self.send_nudges(now, shared);
         while let Some(&(_, key)) = self.candidates.first()
@@ -57,7 +60,8 @@ impl Receiver {
         let chunk_bytes = message.identity.layout.chunk_bytes;
         // Credit that was taken back may yet be spent. Until a sender has shown that its packets get through,
         // it gets one chunk, so that many can be tried at once and a pause in the network piles up little.
-        let is_doubted = path.heard_at < self.doubt_at || self.gate.is_shut();
+        let is_doubted =
+            path.heard_at < self.doubt_at || self.gate.is_shut() || self.clog.strands(message.priority());
         // Marks cut both the budget and the path's part of it. Together they could leave one chunk a round trip,
         // which would be a trickle.
         let window = if is_doubted { 0 } else { path.window(sender_bytes).max(2 * chunk_bytes) };
@@ -65,7 +69,8 @@ impl Receiver {
             .clamp(1, message.ledger.ungranted());
         let bytes = count * chunk_bytes;
 
-        if (path.credit_bytes > 0 && path.credit_bytes + bytes > window) || message.ledger.is_overdue() {
+        let is_full = path.credit_bytes > 0 && path.credit_bytes + bytes > window;
+        if is_full || message.ledger.is_overdue() {
             // It is listed again when some of its credit is spent or taken back.
             path.listed.take().map(|entry| self.candidates.remove(&entry));
             self.budget.on_limited();
@@ -84,7 +89,8 @@ impl Receiver {
         if message.storage.is_staged() && !is_doubted && !self.reserve_buffer(key, shared) {
             return true;
         }
-        let ask = Ask { count, priority: self.level_for(key), nudge: false, patience: self.patience(key) };
+        let ask =
+            Ask { count, priority: self.level_for(key, shared), nudge: false, patience: self.patience(key) };
         let granted = self.messages[key].grant(now, ask, shared);
         if self.gate.is_shut() {
             self.gate.on_try(now);
@@ -107,15 +113,24 @@ impl Receiver {
     /// The level for a message's next grant (rule G4). A leader that is short of time is not raised above the rest.
     /// Instead those that rank behind it are lowered to its level, which has the same effect in our own port and
     /// takes nothing from other receivers.
-    fn level_for(&self, key: InboundKey) -> Priority {
-        if self.lower_levels_clogged {
-            return Priority::TOP_SCHEDULED;
-        }
+    fn level_for(&self, key: InboundKey, shared: &Shared) -> Priority {
         let message = &self.messages[key];
-        let pressed = self
-            .leader()
-            .filter(|leader| leader.urgency >= Urgency::Pressed && leader.rank() < message.rank());
-        pressed.map_or(Priority::TOP, Inbound::priority).min(message.priority())
+        let rank = message.rank();
+        let ceilings = [
+            self.clog.ceiling(),
+            self.pressed_leader().filter(|leader| leader.rank() < rank).map(Inbound::priority),
+            shared.siblings.ceiling.filter(|_| !rank.passes_the_pressed()),
+        ];
+        ceilings.into_iter().flatten().fold(message.priority(), Priority::min)
+    }
+
+    /// The highest level that the other lanes' longer messages may ride, since they share our port.
+    pub fn ceiling(&self) -> Option<Priority> {
+        self.pressed_leader().map(Inbound::priority).into_iter().chain(self.clog.ceiling()).min()
+    }
+
+    fn pressed_leader(&self) -> Option<&Inbound> {
+        self.leader().filter(|leader| leader.urgency >= Urgency::Pressed)
     }
 
     /// The most credit for a message's sender, if its path is clear. One shard among many like it, from as many

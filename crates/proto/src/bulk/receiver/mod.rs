@@ -5,7 +5,8 @@
 //! - [`grants`] hands out credit, and [`buffers`] finds a message its memory when its turn comes.
 //! - [`arrivals`] takes what senders send.
 //! - [`recovery`] takes back credit that has gone unanswered, and [`nudges`] keeps messages without any moving.
-//! - [`gate`] holds credit back while short calls leave no room for it.
+//! - [`gate`] holds credit back while short calls leave no room for it, and [`clog`] lowers it to let stranded
+//!   chunks out.
 //! - [`admission`] plans by deadline, and refuses what cannot fit.
 //!
 //! Whatever changes a message ends by calling [`Receiver::settle`] in [`books`], which brings the totals, the lists
@@ -16,6 +17,7 @@ mod arrivals;
 mod books;
 mod budget;
 mod buffers;
+mod clog;
 mod delays;
 mod delivery;
 mod gate;
@@ -41,6 +43,7 @@ use slotmap::SlotMap;
 use self::admission::Admission;
 use self::books::Booked;
 use self::budget::Budget;
+use self::clog::Clog;
 use self::delays::Delays;
 use self::gate::Gate;
 use self::inbound::{Inbound, NUDGE_AFTER};
@@ -87,9 +90,7 @@ pub(super) struct Receiver {
     gate: Gate,
     /// Some message would have tried the scheduled levels, but had to wait for the result of another's try.
     some_await_a_try: bool,
-    /// Credit was taken back from a lower level that higher ones had starved, so its chunks are still in the port.
-    /// More would pile up behind them. Until the backlog has cleared, every grant rides the top scheduled level.
-    lower_levels_clogged: bool,
+    clog: Clog,
     /// What the latest plan gave as its [pressure](super::plan::Plan::pressure).
     pressure: usize,
     budget: Budget,
@@ -120,7 +121,7 @@ impl Receiver {
             doubt_at: Time(0),
             gate: Gate::default(),
             some_await_a_try: false,
-            lower_levels_clogged: false,
+            clog: Clog::default(),
             pressure: 0,
             budget: Budget::new(config),
             delays: Delays::new(config.tuning.fixed_resend),
@@ -144,8 +145,6 @@ impl Receiver {
         if into.is_none() && identity.layout.length > shared.config.memory_bytes {
             return shared.report(&identity, Report::TooLarge);
         }
-        // The port has drained if no lane of this endpoint has anything on its way.
-        self.lower_levels_clogged &= !self.messages.is_empty() || shared.siblings.inbound.bytes > 0;
         let (id, tag) = ((identity.peer, identity.id), identity.tag);
         let lead = self.nudge_lead(shared.config.mtu);
         let path = self.paths.entry(identity.peer).or_insert_with(|| Path::new(now, tag.0));

@@ -12,10 +12,8 @@ use crate::timers::TIMERS_PER_TURN;
 use crate::units::{Priority, Time};
 
 /// A lower level counts as clogged once nothing has arrived on it for this long. After less it may just have a long
-/// queue, and grants that moved to a higher level would starve that queue for good.
+/// queue, which is no reason for shorter messages to give up their levels.
 const CLOGGED_AFTER: Duration = Duration::from_millis(5);
-/// The silence of a message younger than this shows no clog: all of its first grants may be lost as a wave begins.
-const FIRST_TRIES: Duration = Duration::from_millis(15);
 /// The line for nudges can take a quarter of a second. So a message whose nudge brought nothing goes to the front
 /// again, up to this many times.
 const PROMPT_RETRIES: u32 = 12;
@@ -74,8 +72,9 @@ impl Receiver {
             }
             let was_passed = may_be_passed || self.delays.was_passed(priority, since);
             let is_unserved = now >= self.delays.served_at(priority) + CLOGGED_AFTER;
-            let is_past_first_tries = now >= message.identity.began + FIRST_TRIES;
-            self.lower_levels_clogged |= was_passed && is_unserved && is_past_first_tries;
+            if was_passed && is_unserved {
+                self.clog.on_starved(now, priority);
+            }
             self.reclaim(now, key, since, shared);
         }
         self.queue_nudge_if_due(now, key);
