@@ -37,6 +37,7 @@ full of chunks at a level that was never served.
 A wave's first grants overflow the port. A lane that lost all of its own heard nothing for 5 ms, took its level for starved, and
 climbed. That did starve the others, who followed. Now a message must be 15 ms old before its silence counts, and all 16 seeds
 drop under 300. Waiting 15 ms for every message did as well there, but `mixed` at a twentieth of its rate once had five errors with it.
+Nobody climbs any more: see [down, not up](down-not-up.md).
 
 ## Still weak
 

@@ -70,4 +70,22 @@ A refusal is early so that others can have the link. If every message would be r
 The price is that a lone message which really is too long hears so after 510 ms, not 110. A slow start of more than half a second, or beside other messages that fit, can still cost a needless refusal.
 
 The test for this first used 1 MB on 2 Mbit/s, and failed with or without the change: the refusal took 1.2 s. We moved it to a faster link, where it tells the two apart, and so hid a real fault.
-An independent reader said so. The slow case is back as a test of its own, which fails and is skipped until the fault is mended.
+An independent reader said so. The slow case is back as a test of its own, which failed until [the fault was mended](down-not-up.md#chunks-that-were-only-queued).
+
+## Whom the last look refuses
+
+A later audit found a flood that finished 3 calls of the 7 that fitted. We had blamed the crowded machine. The relay's record showed more: the last look had refused a message that had 30 of its 32 MB in, and one with 13.
+
+There were two causes. The look refused whichever message was due last, however little it lacked. And each bulk thread made its own part of the backlog fit, so each rounded down to whole messages,
+and one whose only message was nearly in refused that. Now the longest go first, and only the busiest thread rounds up. Fitting is then a matter of the whole endpoint.
+
+The share of what fitted that finished, with 5 to 12 fitting and no stated rate:
+
+| | Before: mean, least | After |
+|---|---|---|
+| simulated, 200 seeds, one bulk thread | 70%, 60% | 70%, 60% |
+| two | 66%, 50% | 69%, 57% |
+| four | 63%, 40% | 68%, 57% |
+| `audit/run.py tuned-overload`, seeds 301 to 303: 45 floods on 8 cores, beside 10 processes that spin at random | 63%, **43%** twice | 67%, 50% |
+
+No refusal was late in any of them.

@@ -152,7 +152,8 @@ All of these are simulated, in two racks of 40 with ports of 1 MB unless they sa
   With 12 KB it is the same where the MTU is 9,000, where the port has 64 KB, or where one host sends them all, since its receivers' nudges then ask for more than its link.
 - **A tiny port that short calls keep full.** In `saturate` with a port of 64 KB, the first grants fill it before anything shows that the levels are shut. 50 long messages stall for 511 ms, and 500 for 1,101. With 250 KB it is 271.
 - **Dozens of receivers behind one slow uplink.** In four racks of 20 with 10 Gbit/s links and uplinks of 2, host 0 sends a second's worth to random hosts of the other racks. Their first budgets overflow the uplink's 4 MB, and it goes on dropping.
-  1,000 messages stall for 913 ms, and 300 for 426. Before these changes it was 805 and 309, so this got **worse**, though with uplinks of 1 Gbit/s 300 messages went from 666 to 470. We have not found the whole cause.
+  1,000 messages stall for 913 ms, and 300 for 426. Before these changes it was 805 and 309, so this got **worse**, though with uplinks of 1 Gbit/s 300 messages went from 666 to 470. The cause was [found later](down-not-up.md), and mended.
 - **Refusals behind a shared uplink.** With 1.2 s or more of such work, up to a fifth of the messages are refused, mostly at about 0.8 s. Probably each receiver judges by its own part of the uplink, and cannot know that this will grow as others finish.
+  That is [mostly mended](down-not-up.md#refusals-behind-a-shared-uplink) too.
 
 Bursts of 12 µs in place of 18 take the short P99 of `scatter` from 50 to 36 µs, and of `shuffle` from 57 to 44. They were lengthened to spare real processors, and stay so.
