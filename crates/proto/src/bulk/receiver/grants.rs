@@ -126,7 +126,9 @@ impl Receiver {
 
     /// The highest level that the other lanes' longer messages may ride, since they share our port.
     pub fn ceiling(&self) -> Option<Priority> {
-        self.pressed_leader().map(Inbound::priority).into_iter().chain(self.clog.ceiling()).min()
+        // A lane that has lost its last message may sleep before it next grants, and would leave this standing.
+        let draining = self.clog.ceiling().filter(|_| !self.messages.is_empty());
+        self.pressed_leader().map(Inbound::priority).into_iter().chain(draining).min()
     }
 
     fn pressed_leader(&self) -> Option<&Inbound> {

@@ -184,6 +184,8 @@ impl Ledger {
                 }
                 if let Arrival::First(_) = next_arrival {
                     grant.next_arrival = Arrival::Further;
+                }
+                if next_arrival != Arrival::Further {
                     self.overtake(now, at, priority);
                 }
                 next_arrival

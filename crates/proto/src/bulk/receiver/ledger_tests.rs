@@ -128,3 +128,62 @@ fn a_late_answer_is_timed_even_if_the_grants_given_up_before_it_are_never_answer
     assert_eq!(ledger.arrive(Time(9), GrantNumber(1), Chunk(0)), Arrival::Late(Some(Time(1))));
     assert_eq!(ledger.arrive(Time(9), GrantNumber(2), Chunk(1)), Arrival::Late(None));
 }
+
+fn members(mut chunks: Chunks) -> impl Iterator<Item = Chunk> {
+    std::iter::from_fn(move || chunks.pop_first())
+}
+
+proptest! {
+    /// Rules G2 and G7. The sender may name any grant for any chunk, and claim to have held it for any time.
+    #[test]
+    fn every_chunk_stays_in_one_place_while_grants_are_taken_back_and_reopened(
+        length in 1..60_u32,
+        steps in prop::collection::vec((0..12, 0..60_u32, 0..6_u32, 0..8_u64), 0..300),
+    ) {
+        let (mut ledger, mut now) = (Ledger::new(Chunk(length)), Time(0));
+        let mut arrived = vec![false; length as usize];
+        for (kind, index, age, held_us) in steps {
+            now = now + WAIT / 10;
+            let (number, chunk) = (GrantNumber(ledger.next_number().0.saturating_sub(age)), Chunk(index));
+            let may_grant = ledger.ungranted() > 0 && !ledger.is_overdue();
+            match kind {
+                0 | 1 if may_grant => _ = ledger.grant(now, 1 + index as usize / 4, Priority::TOP_SCHEDULED, false),
+                2 if may_grant && ledger.oldest().is_none() => _ = ledger.grant(now, 1, Priority::TOP, true),
+                3 => ledger.take_back(),
+                4 => _ = ledger.void_from(number),
+                5 => _ = ledger.lose_overtaken(now, WAIT),
+                _ if ledger.wants(number, chunk) => {
+                    prop_assert!(!std::mem::replace(&mut arrived[index as usize], true));
+                    let asked_up_to = ledger.next;
+                    if let Arrival::Late(_) = ledger.arrive(now, number, chunk) {
+                        ledger.reopen_behind(now, number, chunk, Duration::from_micros(held_us));
+                    }
+                    prop_assert_eq!(ledger.next, asked_up_to);
+                }
+                _ => {}
+            }
+            let mut places: Vec<_> = (0..length)
+                .map(|at| [arrived[at as usize], at >= ledger.next.0, ledger.lost.contains(at.into())])
+                .map(|is_in| is_in.into_iter().filter(|&is_in| is_in).count())
+                .collect();
+            let asked = || ledger.open.iter().flat_map(|grant| members(grant.chunks));
+            asked().for_each(|Chunk(at)| places[at as usize] += 1);
+            prop_assert_eq!(places, vec![1; length as usize]);
+            prop_assert!(ledger.open.iter().is_sorted_by(|one, next| one.number < next.number));
+            let nudges = ledger.open.iter().filter(|grant| grant.nudge).count();
+            prop_assert_eq!(ledger.credit(), asked().count() - nudges);
+            prop_assert_eq!(ledger.ungranted() + asked().count(), arrived.iter().filter(|&&is_in| !is_in).count());
+        }
+    }
+}
+
+/// Rules G6 and G7.
+#[test]
+fn a_loss_among_reopened_grants_is_found_by_overtaking() {
+    let mut ledger = late_chunk(10);
+    for (number, chunk) in [(0, 2), (1, 4), (1, 5), (1, 6), (1, 7)] {
+        ledger.arrive(Time(1_000_000), GrantNumber(number), Chunk(chunk));
+    }
+    assert_eq!(ledger.lose_overtaken(Time(1_000_000) + WAIT, WAIT), 1);
+    assert!(!ledger.is_overdue());
+}
