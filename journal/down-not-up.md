@@ -50,6 +50,9 @@ Marks tell a shared queue from a slow host. So a link that is marked, and short 
 
 No receiver can know what the others still need, so this is a real trade. Twice is where most finish. The price is that an overloaded *uplink* refuses some calls late, though still as "not executed".
 
+A review showed that a receiver's own port pays it too, if it marks and its rate was overstated. With twice the true rate stated, and 55 shards where 44 fit, 43 finish where 31 did, but the other 12 are refused after a second, not by 0.83 s.
+With 70 shards the refusals stay early. We kept the rule, since an error for a load that fits is the worse fault.
+
 ## Chunks that were only queued
 
 A lone message on an unstated link of 2 Mbit/s was refused after 1.2 s. We had suspected the way that the proof of overload counts time. A trace showed otherwise.
@@ -72,5 +75,6 @@ Over the other loads it is a wash: 119 stalled for over 100 ms, where 122 had.
 
 Those that still break it are [thousands of small messages at one instant, or a tiny port that short calls keep full](stalls-without-faults.md#what-is-left). Shards also stall for up to 350 ms while *other* hosts' messages of 100 or 400 KB
 overfill their uplink, as they did before.
+A port is a little fuller while it drains in order: `starve` at a twentieth of its rate peaks at 276 KB where it had 163, and stalls for 75 ms, not 57.
 
 The main job did not move. On real processes, three seeds in turn, the flood P99 of `steps` was 288, 277 and 239 µs before, and 288, 280 and 269 after, at 9.3 Gbit/s.

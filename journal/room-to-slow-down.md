@@ -89,3 +89,6 @@ The share of what fitted that finished, with 5 to 12 fitting and no stated rate:
 | `audit/run.py tuned-overload`, seeds 301 to 303: 45 floods on 8 cores, beside 10 processes that spin at random | 63%, **43%** twice | 67%, 50% |
 
 No refusal was late in any of them.
+
+At first a thread always left its shortest misfit to a busier sibling. A review found the hole: that sibling's messages may be younger, and not yet at their own look. A call then expired at 1.89 s.
+Now the thread waits for only three fifths of the look, and that call is refused at 0.88 s. The simulated rows did not change.

@@ -16,11 +16,11 @@ use crate::units::{Rate, Time};
 const SAMPLES: usize = 80;
 const RECENT_SAMPLES: usize = 10;
 const DEPENDABLE_SAMPLES: usize = 40;
-/// For how many samples a congestion mark is remembered.
-const MARKED_SAMPLES: usize = 20;
+/// For how many plans a congestion mark is remembered.
+const MARKED_PLANS: usize = 20;
 /// Until there is a full set of samples, the link is believed to be able to give this part of its stated rate.
 const STATED_PART: f64 = 0.9;
-/// Marks on a link that is short of its stated rate show a queue that is shared with other receivers. Each of them that
+/// Marks on a link that is short of its stated rate suggest a queue shared with other receivers. Each of them that
 /// finishes leaves more for the rest, so the link is believed to be able to give this many times what it has given.
 const SHARED_GROWTH: f64 = 2.0;
 /// A link whose rate is set by a core keeps this part of it when another thread comes to share that core.
@@ -32,7 +32,7 @@ pub(super) struct Capacity {
     began: Option<(Time, u64)>,
     /// The bytes and the duration of each, oldest first.
     samples: VecDeque<(usize, Duration)>,
-    /// How many chunks had been marked by the latest sample, and for how many more samples the link counts as marked.
+    /// How many chunks had been marked by the latest plan, and for how many more plans the link counts as marked.
     marks: u64,
     marked_for: usize,
 }
@@ -57,10 +57,10 @@ impl Capacity {
         true
     }
 
-    /// Takes how many chunks have arrived with a congestion mark so far. Comes with each sample.
+    /// Takes how many chunks have arrived with a congestion mark so far. Comes with each plan.
     pub fn count_marks(&mut self, marks: u64) {
         let is_marked = std::mem::replace(&mut self.marks, marks) < marks;
-        self.marked_for = if is_marked { MARKED_SAMPLES } else { self.marked_for.saturating_sub(1) };
+        self.marked_for = if is_marked { MARKED_PLANS } else { self.marked_for.saturating_sub(1) };
     }
 
     /// The mean rate of the latest samples.

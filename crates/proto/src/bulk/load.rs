@@ -72,9 +72,9 @@ impl Demand {
         can_wait && self.leading_bytes > 0 && self.leading_bytes < others.leading_bytes / 2
     }
 
-    /// Whether no other lane has more left to move.
-    pub fn is_greatest_beside(self, others: Self) -> bool {
-        self.bytes >= others.greatest_bytes
+    /// Whether some other lane has more left to move.
+    pub fn is_less_than_one_of(self, others: Self) -> bool {
+        self.bytes < others.greatest_bytes
     }
 
     /// The part of the link to use now.

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use super::load::{Demand, Load};
 use super::plan::{Claim, Plan};
-use crate::units::{Rate, Time};
+use crate::units::{Priority, Rate, Time};
 
 /// The demand of a lane with one message, on a link of 125 MB a second.
 fn lane(bytes: usize, left_ms: u64) -> Demand {
@@ -41,4 +41,15 @@ fn four_lanes_that_are_alike_get_a_quarter_each() {
     let inbound = Demand::new(48_000_000, 0).led_by(Some(16_000_000));
     let others: Load = [Load { inbound, ..Load::default() }; 3].into_iter().sum();
     assert!((inbound.share(others.inbound) - 0.25).abs() < 0.001);
+}
+
+/// Rule G4.
+#[test]
+fn the_lowest_ceiling_of_any_lane_reaches_the_others() {
+    let heard = |ceilings: &[Option<Priority>]| {
+        let loads = ceilings.iter().map(|&ceiling| Load { ceiling, ..Load::default() });
+        loads.map(|load| Load::from_words(load.to_words())).sum::<Load>().ceiling
+    };
+    let [lowest, low] = [3, 1].map(|levels| Some(Priority::TOP_SCHEDULED.lowered(levels)));
+    assert_eq!([heard(&[None, None]), heard(&[None, low]), heard(&[low, None, lowest])], [None, low, lowest]);
 }

@@ -29,6 +29,8 @@ const CAUTION: f64 = 0.88;
 /// A message that has met an overload is looked at for the last time while it has used this part of its allowed
 /// time. After half of that time, a refusal would no longer be early.
 const LAST_LOOK: Range<f64> = 0.43..0.48;
+/// Until then a lane may leave a refusal to its sibling. What remains of the look is enough for a few plans.
+const SPARED_UNTIL: f64 = 0.46;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
@@ -53,7 +55,7 @@ impl Rank {
     }
 
     /// Whether it is ahead of any long message that is pressed.
-    pub fn passes_the_pressed(self) -> bool {
+    pub fn is_ahead_of_pressed(self) -> bool {
         self.0 < PRESSED_RANK_BYTES
     }
 
@@ -94,6 +96,11 @@ pub(super) struct Claim<K> {
 impl<K> Claim<K> {
     fn allowed(&self) -> Duration {
         self.deadline - self.began
+    }
+
+    /// The part of its allowed time that has gone.
+    fn used(&self, now: Time) -> f64 {
+        (now - self.began).div_duration_f64(self.allowed())
     }
 }
 
@@ -144,14 +151,20 @@ impl<K: Copy + Ord> Plan<K> {
         self.left_out(rate, CAUTION).count() == self.claims.len()
     }
 
-    /// The messages to refuse so that the rest fit at `rate`, longest first. They are taken from those that are due by
+    /// The messages to refuse so that the rest fit at `rate`. They are taken from those that are due by
     /// `contested_until` and have reached their last look. Whenever one would be late, the longest so far makes room,
     /// which keeps as many as can be kept and wastes the least of what has arrived (Moore and Hodgson's rule).
-    pub fn misfits_at_last_look(&self, rate: Rate, contested_until: Time) -> Vec<K> {
-        let is_due = |claim: &Claim<K>| {
-            claim.deadline <= contested_until
-                && LAST_LOOK.contains(&(self.now - claim.began).div_duration_f64(claim.allowed()))
-        };
+    ///
+    /// If each lane rounded its part of an excess up to a whole message, together they would refuse too many. So one
+    /// that `has_busier_sibling` spares its shortest misfit for a while, in which that sibling can make the room.
+    pub fn misfits_at_last_look(
+        &self,
+        rate: Rate,
+        contested_until: Time,
+        has_busier_sibling: bool,
+    ) -> Vec<K> {
+        let is_due =
+            |claim: &Claim<K>| claim.deadline <= contested_until && LAST_LOOK.contains(&claim.used(self.now));
         let (mut kept, mut misfits, mut ahead) = (BinaryHeap::new(), Vec::new(), 0);
         for (place, claim) in self.claims.iter().enumerate() {
             let fits = rate.time_for(ahead + claim.bytes) <= claim.deadline - self.now;
@@ -167,7 +180,9 @@ impl<K: Copy + Ord> Plan<K> {
             }
         }
         misfits.sort_unstable();
-        misfits.into_iter().rev().map(|(_, place)| self.claims[place].key).collect()
+        let mut misfits = misfits.into_iter().map(|(_, place)| &self.claims[place]).peekable();
+        misfits.next_if(|shortest| has_busier_sibling && shortest.used(self.now) < SPARED_UNTIL);
+        misfits.map(|claim| claim.key).collect()
     }
 
     fn left_out(&self, rate: Rate, caution: f64) -> impl Iterator<Item = &Claim<K>> {

@@ -57,7 +57,11 @@ fn a_message_that_cannot_fit_goes_last_and_presses_nobody() {
 #[test]
 fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_gone() {
     let refused = |now_ms, contested_ms| {
-        plan(now_ms, &[(700, 2_000), (700, 2_000)]).misfits_at_last_look(rate(), Time(0) + MS * contested_ms)
+        plan(now_ms, &[(700, 2_000), (700, 2_000)]).misfits_at_last_look(
+            rate(),
+            Time(0) + MS * contested_ms,
+            false,
+        )
     };
     assert_eq!(refused(900, 2_000), [1]);
     assert!([refused(800, 2_000), refused(990, 2_000), refused(900, 1_999)].iter().all(Vec::is_empty));
@@ -67,7 +71,16 @@ fn a_message_that_has_met_an_overload_gets_a_last_look_before_half_its_time_is_g
 #[test]
 fn the_last_look_refuses_the_longest_and_not_the_latest() {
     let plan = plan(900, &[(600, 1_990), (400, 1_995), (500, 1_997), (200, 2_000)]);
-    assert_eq!(plan.misfits_at_last_look(rate().times(0.6), Time::NEVER), [0, 2]);
+    assert_eq!(plan.misfits_at_last_look(rate().times(0.6), Time::NEVER, false), [2, 0]);
+}
+
+/// Rule A3.
+#[test]
+fn a_lane_leaves_its_shortest_misfit_to_a_busier_sibling_but_not_to_the_end_of_the_look() {
+    let refused = |now_ms| {
+        plan(now_ms, &[(600, 2_000), (500, 2_000)]).misfits_at_last_look(rate().times(0.1), Time::NEVER, true)
+    };
+    assert_eq!([refused(870), refused(930)], [vec![0], vec![1, 0]]);
 }
 
 proptest! {

@@ -123,12 +123,8 @@ impl Receiver {
         } else if now < contested_until
             && let Some(rate) = capacity.dependable(shared.config.goodput())
         {
-            misfits = plan.misfits_at_last_look(rate.times(share), contested_until);
-            // If every lane rounded its part of the excess up to a whole message, together they would refuse too many.
-            // So only the busiest does, and goes on at each plan until the whole endpoint's backlog fits.
-            if !self.demand().is_greatest_beside(shared.siblings.inbound) {
-                misfits.pop();
-            }
+            let has_busier_sibling = self.demand().is_less_than_one_of(shared.siblings.inbound);
+            misfits = plan.misfits_at_last_look(rate.times(share), contested_until, has_busier_sibling);
         }
         if !misfits.is_empty() {
             let retry_after = plan.retry_after(best);

@@ -11,7 +11,7 @@ use crate::units::{Priority, Time};
 
 /// If the level is not served after this long, it is not our own grants that starve it, and they rise again.
 const DRAIN_FOR: Duration = Duration::from_millis(20);
-/// It is then this long until they are lowered once more.
+/// They are lowered once more no sooner than this after they last were.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
@@ -20,7 +20,7 @@ pub(super) enum Clog {
     Clear,
     /// Grants have been lowered to this level since then.
     Draining(Priority, Time),
-    /// That did not help.
+    /// They were, and it did not help.
     Stuck(Priority, Time),
 }
 

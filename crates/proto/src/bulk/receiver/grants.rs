@@ -119,7 +119,7 @@ impl Receiver {
         let ceilings = [
             self.clog.ceiling(),
             self.pressed_leader().filter(|leader| leader.rank() < rank).map(Inbound::priority),
-            shared.siblings.ceiling.filter(|_| !rank.passes_the_pressed()),
+            shared.siblings.ceiling.filter(|_| !rank.is_ahead_of_pressed()),
         ];
         ceilings.into_iter().flatten().fold(message.priority(), Priority::min)
     }
