@@ -241,12 +241,14 @@ impl Ledger {
         self.void_from(GrantNumber(0));
     }
 
-    /// Takes note that `chunk` has come late for grant `number`, which its sender had `held` for so long. If the credit
-    /// was taken back, and most of the delay was in a queue, the chunks that were to follow are in that queue too.
-    /// To ask for them again would double it, so their grants are opened again (rule G7).
+    /// Takes note that `chunk` has come late for grant `number`, which its sender had `held` for so long. If most of
+    /// the delay was in a queue, the chunks that were to follow are in that queue too. To ask for them again would
+    /// double it, so those of their grants that were last taken back are opened again (rule G7).
     pub fn reopen_behind(&mut self, now: Time, number: GrantNumber, chunk: Chunk, held: Duration) {
-        let was_queued = |grant: &OpenGrant| grant.number == number && held < (now - grant.issued) / 2;
-        let Some(at) = self.taken_back.iter().position(was_queued) else { return };
+        let at = self.taken_back.partition_point(|grant| grant.number < number);
+        if self.taken_back.get(at).is_none_or(|grant| held >= (now - grant.issued) / 2) {
+            return;
+        }
         self.void_from(GrantNumber(0));
         for mut grant in std::mem::take(&mut self.taken_back).split_off(at) {
             let mut asked = grant.chunks;
