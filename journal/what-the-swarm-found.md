@@ -64,7 +64,18 @@ the low level, and waited too. Stale copies filled the port.
 The first try failed because the stale queue is not starved outright: it drains slowly, and its packets are
 dropped as duplicates before the receiver learns anything from them. With one lane thread the last four errors were
 gone, which pointed at the sharing between lanes. The cost of closing the lower levels is that mid-size messages
-share a queue with shards until the backlog clears. That cost has not been measured.
+share a queue with shards until the backlog clears. That cost has not been measured. [Grants now go down, not up](down-not-up.md).
+
+## A cancellation that came too late
+
+Seeds 80,000,000 to 80,999,999 failed twice at 14db173.
+
+In 80260868, which failed the code before it too, fresh calls met an uplink that was still full three seconds after the storm. It looked like a load that the link could not carry. But a count of the bytes by kind showed
+2.2 MB of responses for one host that was owed 0.3. A caller repeats its CANCEL until it hears something, and the server answered each with the whole response: 23 copies of 36 KB for one call.
+Probes go in [rounds](copies-in-the-queue.md) to prevent just that, and cancellations had been left out. A late one now gets ANSWERED, and the caller fetches the response as any other would.
+
+80366273 was new. Under a fixed timer, credit was taken back twice, and a chunk of the first lot cleared the sender's name, so a third was granted. Our first thought was to bring back the rule that such a chunk counts for nothing after
+six waits. That did not help. It is evidence that the second lot is queued behind it, so it now [reopens](down-not-up.md#chunks-that-were-only-queued) that.
 
 ## Can the swarm fail?
 
@@ -98,5 +109,7 @@ due is now a failure of its own, and 29 of the first 100 seeds catch that bug.
 | 24,000,000 to 26,999,999, only the 8,915 with a slow uplink and a large buffer | about b1ddade | 1 | none |
 | 22,100,000 to 22,599,999 | about 0bbb363 | 0 | |
 | 22,700,000 to 22,849,999 | about dbee907 | 0 | |
+| 60,000,000 to 60,999,999 | 4f0d638 | 0 | |
+| 80,000,000 to 80,999,999 | 14db173 | 2 | none |
 
-The last eight rows are from builds with overflow checks on (`CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true`). A million seeds take about two hours of CPU time.
+The last ten rows are from builds with overflow checks on (`CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true`). A million seeds take about two hours of CPU time.

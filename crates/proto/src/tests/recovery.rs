@@ -107,3 +107,27 @@ fn messages_that_were_cut_off_together_resume_together() {
         network.assert_nothing_is_left();
     }
 }
+
+/// Rules O4 and R2. The cancellation is repeated for as long as the response is on its way, and its first try is lost.
+#[test]
+fn a_cancellation_that_comes_too_late_costs_one_copy_of_the_response_however_often_it_is_sent() {
+    let mut network = warm();
+    let mut lost_packets = 0;
+    network.script = Box::new(move |packet| {
+        let is_response = packet.from == address(1);
+        lost_packets += u32::from(is_response);
+        match is_response {
+            true if lost_packets <= 6 => Vec::new(),
+            true => vec![200 * MS],
+            false => on_time(),
+        }
+    });
+    let (call, handle) = network.start(0, network.new_call(1, ECHO, payload(8_000)));
+    network.run(100 * US);
+    network.hosts[0].express.cancel(network.now, handle);
+    assert_eq!(network.finish(call), Ok(payload(8_000)));
+    let from_server = network.sent.iter().filter(|packet| packet.from == address(1));
+    let bytes: usize = from_server.map(|packet| packet.bytes.len()).sum();
+    assert!(bytes < 3 * 8_000, "{bytes}");
+    network.assert_nothing_is_left();
+}

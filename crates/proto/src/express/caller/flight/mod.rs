@@ -50,6 +50,8 @@ pub(super) struct Flight {
     was_lost: bool,
     /// Set once we want the call stopped: what to report if it did not run.
     cancelled: Option<Refusal>,
+    /// The server has said that the call has its answer, or sent some of that. It is then too late to cancel.
+    is_answered: bool,
 }
 
 /// How far the server has got, for all we know.
@@ -105,6 +107,7 @@ impl Flight {
             inquiry: Inquiry::default(),
             was_lost: false,
             cancelled: None,
+            is_answered: false,
         };
         flight.send_request(now, None, session, shared);
         flight

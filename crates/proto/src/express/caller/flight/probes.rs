@@ -1,7 +1,8 @@
 //! When a flight asks after its call, and what it asks (rules R2 and R4).
 //!
 //! This carries out three policies: `patience` says how long to wait, `news` whether the session can spare the
-//! probe, and `inquiry` whether it may cost a copy. Once a call is cancelled, each of its probes is a CANCEL.
+//! probe, and `inquiry` whether it may cost a copy. Once a call is cancelled, each of its probes is a CANCEL,
+//! until the server shows that it has answered.
 
 use std::time::Duration;
 
@@ -70,7 +71,7 @@ impl Flight {
         shared.counters.probes_sent += 1;
         let (round, may_copy) = self.inquiry.ask(now);
         let says = match &self.reply {
-            _ if self.cancelled.is_some() => Says::Cancel,
+            _ if self.cancelled.is_some() && !self.is_answered => Says::Cancel,
             _ if !may_copy => Says::Probe(Gap::NONE, round),
             Reply::Silence if self.request.bytes() <= RESEND_UNASKED_BYTES => {
                 return self.send_request(now, Some(Gap::ALL), session, shared);

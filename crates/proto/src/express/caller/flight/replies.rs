@@ -33,6 +33,7 @@ impl Flight {
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
         self.inform_session(now, says, session);
+        self.is_answered |= matches!(says, Says::Answered(_) | Says::Response { .. });
         let Says::Response { held, failed, piece } = says else {
             return Ok(self.handle_status(now, says, session, shared));
         };

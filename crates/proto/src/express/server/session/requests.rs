@@ -120,7 +120,8 @@ impl Session {
                 turn.shared.events.push_back(Event::Cancelled(self.request_id(seq)));
                 self.tell(seq, Gap::ALL, turn);
             }
-            _ => self.tell(seq, Gap::ALL, turn),
+            // A caller repeats its cancellation until it hears something, so that must not cost a large copy.
+            _ => self.answer_probe(seq, Gap::ALL, Round::default(), turn),
         }
         Ok(())
     }
