@@ -72,7 +72,10 @@ Seeds 80,000,000 to 80,999,999 failed twice at 14db173.
 
 In 80260868, which failed the code before it too, fresh calls met an uplink that was still full three seconds after the storm. It looked like a load that the link could not carry. But a count of the bytes by kind showed
 2.2 MB of responses for one host that was owed 0.3. A caller repeats its CANCEL until it hears something, and the server answered each with the whole response: 23 copies of 36 KB for one call.
-Probes go in [rounds](copies-in-the-queue.md) to prevent just that, and cancellations had been left out. A late one now gets ANSWERED, and the caller fetches the response as any other would.
+Probes go in [rounds](copies-in-the-queue.md) to prevent just that, and cancellations had been left out. If the response is over 2 KB, a late one now gets ANSWERED, and the caller fetches it as any other would.
+
+The copies did hide loss. In a review's 30,000 cancelled calls, the P99 from cancelling to the end of a call with an 8 KB response went from 9 to 12 ms with under 12% loss, and from 21 to 160 ms with up to 23%. No outcome was false or unknown.
+A caller that had to send its request again ignores that ANSWERED, which is of round 0, and waits for its next timer: 64 ms after an outage of 100, where it took 15. We left that as it is.
 
 80366273 was new. Under a fixed timer, credit was taken back twice, and a chunk of the first lot cleared the sender's name, so a third was granted. Our first thought was to bring back the rule that such a chunk counts for nothing after
 six waits. That did not help. It is evidence that the second lot is queued behind it, so it now [reopens](down-not-up.md#chunks-that-were-only-queued) that.
