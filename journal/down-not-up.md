@@ -32,7 +32,7 @@ It has to end, because the level may be starved by others, and then our short me
 had errors in 2 seeds of 40. The rule that a message must be 15 ms old to count is gone.
 
 The same word between threads now carries the level of a leader that is short of time. Of 299 seeds of `mixed` at a twentieth of its rate, we took those that first come, first served would finish with 0.15 s to spare.
-Errors came in 5 of them with one thread, 12 with two and 28 with four. Now it is 5, 8 and 18, **so some loads that fit still get errors** when their backlog passes 1.3 s.
+Errors came in 5 of them with one thread, 12 with two and 28 with four. Now it is 5, 8 and 17, **so some loads that fit still get errors** when their backlog passes 1.3 s.
 Giving a critical message the whole budget made that 2, 5 and 14. We left it out, since a real sender may be slower than the link, which these loads do not show.
 
 ## Refusals behind a shared uplink
@@ -67,14 +67,15 @@ Over the other loads it is a wash: 119 stalled for over 100 ms, where 122 had.
 
 ## In all
 
-| Of 545 loads | Before | After |
+| Of 545 loads | At 17284bf | At bc48525 |
 |---|---|---|
 | break promise 5 | 32 | 31 |
-| stall for over 100 ms | 125 | 104 |
-| have errors, and how many | 13; 182 | 6; 37 |
+| stall for over 100 ms | 125 | 105 |
+| have errors, and how many | 13; 182 | 7; 43 |
 
-Those that still break it are [thousands of small messages at one instant, or a tiny port that short calls keep full](stalls-without-faults.md#what-is-left). Shards also stall for up to 350 ms while *other* hosts' messages of 100 or 400 KB
+Those that still break it are [thousands of small messages at one instant, or a tiny port that short calls keep full](stalls-without-faults.md#what-is-left). Shards also stall for up to 370 ms while *other* hosts' messages of 100 or 400 KB
 overfill their uplink, as they did before.
+**A shard among short messages finishes later.** In `starve` it took 0.7 to 1.2 s, since rising had let it cheat the order. Now it waits until it is short of time, and takes 1.4 to 1.7 s of its 1.9.
 A port is a little fuller while it drains in order: `starve` at a twentieth of its rate peaks at 276 KB where it had 163, and stalls for 75 ms, not 57.
 
 The main job did not move. On real processes, three seeds in turn, the flood P99 of `steps` was 288, 277 and 239 µs before, and 288, 280 and 269 after, at 9.3 Gbit/s.
