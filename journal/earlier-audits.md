@@ -183,6 +183,18 @@ Only one call of that second run was caught in the same state, so the mend was a
 The floods finished 56 to 83% of what fitted, and typically 69%. One call reached a successor late and ended *unknown* while its handler was at work, which the rule allows.
 The audit also judged a fault run on 17 VMs at `ea77a6f`: 2,242,647 calls, 69 kills and 64,976 errors, with nothing broken.
 
+## The audit at `0c87ac4`
+
+Ten layers were run once, for 40 s each with seed 137, on 16 cores of a shared machine: 1,093,306 calls and transfers, 53 kills, 45 pauses, 57 drains and 73 cuts.
+No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`tuned-overload` failed.**
+
+1. **One flood of 26 finished 43% of what fitted**, 3 calls of 7, and broke `most_of_what_fits_finishes`. In that flood alone, the receiver and the relay waited for a core for about 40% of the time.
+   The others finished 55 to 77%. The rule was not changed. At `bc48525` the layer passed with the same seed on an idle machine, and [failed the same way](../docs/promises.md#findings) beside busy loops.
+2. **Fixed in `bbdc152`: a gRPC handler went on for up to 2.3 s after a one-way cut**, if its client could send but not hear. 296 of 400 were dropped after the promised 2 s.
+
+With no faults the latest of 763 refusals came at 0.86 s; in `tuned-surge` 49 of 397 took over a second. It did not repeat the trials of needless refusals at `4f0d638`, in which pings for 0.65 or 0.8 s got one response
+refused in 10 runs of 16, and pings for 0.3 s one of two responses in 6 of 16.
+
 ## Three more changes to tests
 
 The audit at `2fc0566` read these. It had written none of them.
