@@ -28,7 +28,7 @@ const BENEFIT_OF_DOUBT: f64 = 1.05;
 const CAUTION: f64 = 0.88;
 /// A message that has met an overload is looked at for the last time while it has used this part of its allowed
 /// time. After half of that time, a refusal would no longer be early.
-const LAST_LOOK: Range<f64> = 0.43..0.48;
+pub(super) const LAST_LOOK: Range<f64> = 0.43..0.48;
 /// Until then a lane may leave a refusal to its sibling. What remains of the look is enough for a few plans.
 const SPARED_UNTIL: f64 = 0.46;
 

@@ -140,3 +140,17 @@ fn five_at_once_are_refused_early_too_although_each_waits_long_for_its_turn() {
     let (finished, last_refusal) = send(&mut network(None), 5, |_| 0.01);
     assert!(finished == 0 && last_refusal < EARLY);
 }
+
+/// By its own lane's share of the backlog it would not fit, though it lacks less than the sibling's do.
+#[test]
+fn a_message_that_is_well_under_way_is_not_refused_for_a_siblings_flood() {
+    let (mut sibling, mut network) = (network(Some(GBPS)), network(Some(GBPS)));
+    (sibling.port_rate, network.port_rate) = (Rate::from_gbps(GBPS), Rate::from_gbps(GBPS));
+    (1..=SENDERS).for_each(|host| _ = sibling.call(host, 0, SINK, payload(20 * SHARD_BYTES)));
+    sibling.run(5 * MS);
+
+    let call = network.call(1, 0, SINK, payload(12 * SHARD_BYTES));
+    network.run(200 * MS);
+    network.hosts[0].bulk.handle_siblings(sibling.hosts[0].bulk.load());
+    assert_eq!(network.finish(call).map(drop), Ok(()));
+}

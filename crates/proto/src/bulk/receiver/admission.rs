@@ -117,10 +117,15 @@ impl Receiver {
         let is_overloaded = overload.is_refusing(now) || (is_proved && !plan.fits(best));
         let mut misfits = if is_overloaded { plan.misfits(best) } else { Vec::new() };
 
-        let contested_until = overload.contested_until().max(shared.siblings.contested_until);
         if let Some(deadline) = misfits.iter().map(|&key| self.messages[key].identity.deadline).max() {
             overload.on_refusals(now, deadline);
-        } else if now < contested_until
+        }
+        // Those were picked by deadline and by this lane's share, however little they lack. The last look picks better.
+        misfits.retain(|&key| !self.messages[key].is_left_to_last_look(now));
+
+        let contested_until = overload.contested_until().max(shared.siblings.contested_until);
+        if misfits.is_empty()
+            && now < contested_until
             && let Some(rate) = capacity.dependable(shared.config.goodput())
         {
             let has_busier_sibling = self.demand().is_less_than_one_of(shared.siblings.inbound);

@@ -6,7 +6,7 @@ use super::books::Booked;
 use super::knocks::Knocks;
 use super::ledger::Ledger;
 use super::storage::Storage;
-use crate::bulk::plan::{Rank, Urgency};
+use crate::bulk::plan::{LAST_LOOK, Rank, Urgency};
 use crate::bulk::{Identity, Shared};
 use crate::units::{GrantNumber, Priority, Time};
 use crate::wire::bulk::Grant;
@@ -76,6 +76,13 @@ impl Inbound {
 
     pub fn remaining_bytes(&self) -> usize {
         self.ledger.missing() * self.identity.layout.chunk_bytes
+    }
+
+    /// Whether a quarter of it has arrived, which a refusal would waste, and its last look is not yet over (rule A3).
+    pub fn is_left_to_last_look(&self, now: Time) -> bool {
+        let Identity { layout, began, deadline, .. } = self.identity;
+        self.remaining_bytes() < layout.length / 4 * 3
+            && now < began + (deadline - began).mul_f64(LAST_LOOK.end)
     }
 
     pub fn rank(&self) -> Rank {
