@@ -92,3 +92,18 @@ No refusal was late in any of them.
 
 At first a thread always left its shortest misfit to a busier sibling. A review found the hole: that sibling's messages may be younger, and not yet at their own look. A call then expired at 1.89 s.
 Now the thread waits for only three fifths of the look, and that call is refused at 0.88 s. The simulated rows did not change.
+
+## A receiver whose cores come and go
+
+The next audit passed on an idle machine. It then ran the floods on cores that busy loops took and gave back every second or so, and one flood of 13 finished 43% again. Its record showed the same waste by another road: the *first* refusals, which go on
+while a link slows down, had taken a message with 26 of its 32 MB in. A message of which a quarter has arrived is now left to the last look.
+
+That mends the waste, and a test shows it, but not the figure. We ran 40 floods each way on 8 cores, with 12 loops that spin and sleep together for 0.3 to 1.5 s:
+
+| | Under half of what fitted | With a late refusal |
+|---|---|---|
+| before | 1 (33%) | 2 |
+| after | 2 (38 and 44%) | 2 |
+
+In those two the link had lost over half of its rate shortly before the look, which left room for it to halve again, and it did not. In the late ones it did. More slack would cure one column and fill the other, and nothing that a receiver has seen
+tells the two apart. We keep the slack as it is, and say so in the README.
