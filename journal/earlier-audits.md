@@ -189,11 +189,19 @@ Ten layers were run once, for 40 s each with seed 137, on 16 cores of a shared m
 No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`tuned-overload` failed.**
 
 1. **One flood of 26 finished 43% of what fitted**, 3 calls of 7, and broke `most_of_what_fits_finishes`. In that flood alone, the receiver and the relay waited for a core for about 40% of the time.
-   The others finished 55 to 77%. The rule was not changed. At `bc48525` the layer passed with the same seed on an idle machine, and [failed the same way](../docs/promises.md#findings) beside busy loops.
+   The others finished 55 to 77%. The rule was not changed. At `bc48525` the layer passed with the same seed on an idle machine, and [failed the same way](#the-audit-at-bc48525) beside busy loops.
 2. **Fixed in `bbdc152`: a gRPC handler went on for up to 2.3 s after a one-way cut**, if its client could send but not hear. 296 of 400 were dropped after the promised 2 s.
 
 With no faults the latest of 763 refusals came at 0.86 s; in `tuned-surge` 49 of 397 took over a second. It did not repeat the trials of needless refusals at `4f0d638`, in which pings for 0.65 or 0.8 s got one response
 refused in 10 runs of 16, and pings for 0.3 s one of two responses in 6 of 16.
+
+## The audit at `bc48525`
+
+Ten layers were run once, for 40 s each with seed 137, on 32 nearly idle cores: 1,107,220 calls and transfers, 54 kills, 45 pauses, 58 drains and 73 cuts. **No rule was broken**, nor by four layers with the new seed 211
+and 413,686 more. The floods finished 64 to 75% of what fitted. With no faults the latest of 690 refusals came at 0.83 s; in `tuned-surge` 45 of 341 took over a second. `late_cancels`, which it added, had only true outcomes.
+
+An extra run of `tuned-overload` beside busy loops **broke two rules**: one flood of 13 finished 43%, and one refusal of 425 came at 1.77 s. `b0dd9d1` [followed](room-to-slow-down.md#a-receiver-whose-cores-come-and-go).
+This library already had the late end of a transfer that [the next audit found](../docs/promises.md#findings), but none of the 20 transfers that met a silence showed it.
 
 ## Three more changes to tests
 
