@@ -55,3 +55,9 @@ window at a time would save the copy on a pull and lose the overlap. Neither was
 In a series before the release's, the short calls' P99 beside fifty pushes of 1 GB was 225 times their unloaded median (3.6 ms), and then 4.5 and 3.9
 times. Shorter runs just afterwards gave 13.2, 3.8 and 3.3. Other measurements were disturbed in those minutes too, so the
 machine was the likely cause, but it was not traced.
+
+## An old answer is no sign of life
+
+An audit saw a pull fail 2.27 s after its server was cut off, where two are promised. Pieces are awaited in order, and each answer counted as news from the peer when it was taken, not when it came.
+So when a stuck piece timed out, the answers behind it, which were seconds old, called off the ping that was about to fail. Now an answer counts only if the transfer had to wait for it.
+With half of the packets held for 1.3 s before the cut, 18 pulls of 48 had taken over 2 s. Now the longest of 48 takes 1.70.

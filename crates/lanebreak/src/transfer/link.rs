@@ -130,8 +130,12 @@ impl<'a> Link<'a> {
     }
 
     pub fn finish(&mut self, mut call: Pending) -> Result<Reply, Setback> {
-        let result = self.wait(None, |context| call.as_mut().poll(context))?;
-        self.judge(result)
+        let mut polls = 0;
+        let result = self.wait(None, |context| {
+            polls += 1;
+            call.as_mut().poll(context)
+        })?;
+        self.judge(result, polls > 1)
     }
 
     pub fn pause(&mut self, length: Duration) -> Result<(), Setback> {
@@ -193,7 +197,9 @@ impl<'a> Link<'a> {
         (self.heard_at, self.ping) = (Instant::now(), None);
     }
 
-    fn judge(&mut self, result: Result<Bytes, CallError>) -> Result<Reply, Setback> {
+    /// Only a result that `has_just_come` shows that the peer is still there. One that was ready when it was first
+    /// asked for may have waited for seconds behind an earlier piece.
+    fn judge(&mut self, result: Result<Bytes, CallError>, has_just_come: bool) -> Result<Reply, Setback> {
         let reply = match result {
             Ok(answer) => Reply::Answer(answer),
             Err(error) => match &error.failure {
@@ -208,7 +214,6 @@ impl<'a> Link<'a> {
                 Failure::Executed(Fault::Handler(text)) => self.objection(Objection::parse(text))?,
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
                     if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
-                        self.heard();
                         return Ok(Reply::Later(PAUSE));
                     }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there".into()));
@@ -216,7 +221,9 @@ impl<'a> Link<'a> {
                 _ => return Err(TransferError::Call(error).into()),
             },
         };
-        self.heard();
+        if has_just_come {
+            self.heard();
+        }
         self.storeless_since = None;
         Ok(reply)
     }
@@ -235,3 +242,7 @@ impl<'a> Link<'a> {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
 }
+
+#[cfg(test)]
+#[path = "link_tests.rs"]
+mod tests;
