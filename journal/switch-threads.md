@@ -78,3 +78,12 @@ Reading one batch and sending one run in each turn is simpler, and was faster:
   for a copy.
 - A late packet cannot take back link time that another thread's packet has already moved past. The error is
   always toward later, never earlier.
+
+## A port that started late
+
+`a_backlogged_port_sends_at_its_full_rate` failed twice in some twenty runs of the suite. The first time we blamed the test's own start, and had it count from each send. The second time the port was 687 ms behind all the same.
+
+A batch enters the model at the time that the kernel stamped on it, so a thread that reads late catches up. In 20 runs, the first packet once came after 107 ms, and the last on time. But the kernel only begins to stamp some time
+after the first socket on the machine asks, and until then it gives the time of the read. The second failure came in the first run with no other endpoint on the machine. So a switch now waits for true stamps before it says that it has started, and the test is unchanged.
+
+That cause is inferred. We did not reproduce the failure, not even in 20 runs with the stamps thrown away.

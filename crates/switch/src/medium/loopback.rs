@@ -6,7 +6,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak_udp::{Batch, Envelope, Options, Socket};
 
@@ -20,6 +20,9 @@ const SOCKET_BUFFER_BYTES: usize = 256 << 20;
 
 /// How long to wait for a port to come free, as it does a little after its last owner is killed.
 const BIND_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long to wait for the kernel to stamp arrivals. A switch works without, but cannot make up for a late read.
+const STAMP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Loopback {
     socket: Arc<Socket>,
@@ -48,6 +51,7 @@ impl Loopback {
         };
         let media = (0..config.threads(lane).count).map(open_one).collect::<io::Result<Vec<_>>>()?;
         media[0].socket.steer_by_both_ends(media.len())?;
+        await_stamps()?;
         Ok(media)
     }
 
@@ -121,6 +125,25 @@ impl AsFd for Loopback {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// Waits until packets are stamped as they arrive. The kernel begins that some time after it is first asked to,
+/// and until then stamps them as they are read, which would hold a port back by as long as its thread was late.
+fn await_stamps() -> io::Result<()> {
+    let probe = Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), &Options::default())?;
+    probe.stamp_arrivals()?;
+    let envelope =
+        Envelope { to: probe.local_addr(), from: None, segment_bytes: 1, dscp: 0, ecn: Ecn::NotEct };
+    let (start, mut frame) = (Instant::now(), [0; 64]);
+    while start.elapsed() < STAMP_PATIENCE {
+        probe.send(&envelope, &[0])?;
+        let read_at = SystemTime::now();
+        if probe.receive_into(&mut frame)?.and_then(|batch| batch.arrived).is_some_and(|at| at < read_at) {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
 }
 
 fn bind(port: u16, options: &Options) -> io::Result<Socket> {
