@@ -86,4 +86,4 @@ Reading one batch and sending one run in each turn is simpler, and was faster:
 A batch enters the model at the time that the kernel stamped on it, so a thread that reads late catches up. In 20 runs, the first packet once came after 107 ms, and the last on time. But the kernel only begins to stamp some time
 after the first socket on the machine asks, and until then it gives the time of the read. The second failure came in the first run with no other endpoint on the machine. So a switch now waits for true stamps before it says that it has started, and the test is unchanged.
 
-That cause is inferred. We did not reproduce the failure, not even in 20 runs with the stamps thrown away.
+That cause is inferred, since we did not reproduce the failure. With the stamps thrown away, the port fell up to 33 ms behind in the 14 runs that gave a figure. With them it was under 3 ms in all 20.

@@ -115,5 +115,6 @@ due is now a failure of its own, and 29 of the first 100 seeds catch that bug.
 | 60,000,000 to 60,999,999 | 4f0d638 | 0 | |
 | 80,000,000 to 80,999,999 | 14db173 | 2 | none |
 | 90,000,000 to 90,999,999 | bc48525 | 0 | |
+| 100,000,000 to 100,999,999 | b0dd9d1 | 0 | |
 
-The last eleven rows are from builds with overflow checks on (`CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true`). A million seeds take about two hours of CPU time.
+The last twelve rows are from builds with overflow checks on (`CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true`). A million seeds take about two hours of CPU time.
