@@ -61,3 +61,9 @@ machine was the likely cause, but it was not traced.
 An audit saw a pull fail 2.27 s after its server was cut off, where two are promised. Pieces are awaited in order, and each answer counted as news from the peer when it was taken, not when it came.
 So when a stuck piece timed out, the answers behind it, which were seconds old, called off the ping that was about to fail. Now an answer counts only if the transfer had to wait for it.
 With half of the packets held for 1.3 s before the cut, 18 pulls of 48 had taken over 2 s. Now the longest of 48 takes 1.70.
+
+That fix was half of one. A review found the same flaw in pings: when the disk is the slow end, every piece is ready when it is taken, so only pings vouch for the peer, and their answers wait too.
+Two writes of 250 ms would have made it 2.1 s. A ping now vouches for the time at which it was sent.
+
+The review also found that only pieces had the limit of 30 s, so a store that hung while opening an object held its transfer for ever. The limit now covers every call.
+A commit had to be the exception, since a sync of many gigabytes can take longer and failing it would throw a finished push away. The server now answers a repeated commit with "busy", where each had taken a thread to wait on the lock.

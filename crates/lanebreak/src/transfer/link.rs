@@ -25,6 +25,8 @@ use crate::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refus
 /// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
 const PING_AFTER: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
+/// A peer that answers pings, but neither takes a call nor refuses one for this long, never will.
+const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// A peer that has just restarted may be bound a moment before it is given its store.
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// How long to wait when the peer gives no hint.
@@ -51,7 +53,10 @@ pub(super) struct Link<'a> {
     pub controls: &'a Controls,
     waker: Waker,
     heard_at: Instant,
-    ping: Option<Call>,
+    /// With when it was sent.
+    ping: Option<(Call, Instant)>,
+    /// Since when every call has been lost.
+    lost_since: Option<Instant>,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
 }
@@ -78,6 +83,7 @@ impl<'a> Link<'a> {
             waker,
             heard_at: Instant::now(),
             ping: None,
+            lost_since: None,
             storeless_since: None,
         })
     }
@@ -135,7 +141,13 @@ impl<'a> Link<'a> {
             polls += 1;
             call.as_mut().poll(context)
         })?;
-        self.judge(result, polls > 1)
+        let reply = self.judge(result, polls > 1);
+        if !matches!(reply, Ok(Reply::Lost)) {
+            self.lost_since = None;
+        } else if self.lost_since.get_or_insert_with(Instant::now).elapsed() > STALLED_AFTER {
+            return Err(TransferError::Stalled { peer: self.peer }.into());
+        }
+        reply
     }
 
     pub fn pause(&mut self, length: Duration) -> Result<(), Setback> {
@@ -172,10 +184,10 @@ impl<'a> Link<'a> {
 
     fn check_ping(&mut self) -> Result<(), TransferError> {
         if self.ping.is_none() && self.heard_at.elapsed() >= PING_AFTER {
-            self.ping = Some(self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, ""));
+            self.ping = Some((self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, ""), Instant::now()));
         }
-        let context = &mut Context::from_waker(&self.waker);
-        let Some(Poll::Ready(result)) = self.ping.as_mut().map(|ping| Pin::new(ping).poll(context)) else {
+        let Some((ping, sent_at)) = &mut self.ping else { return Ok(()) };
+        let Poll::Ready(result) = Pin::new(ping).poll(&mut Context::from_waker(&self.waker)) else {
             return Ok(());
         };
         match result.map_err(|error| error.failure) {
@@ -186,15 +198,13 @@ impl<'a> Link<'a> {
             Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch)) => {
                 Err(TransferError::Call(CallError { peer: Some(self.peer), failure }))
             }
+            // The answer may have waited while this thread was at its disk. So it vouches only for the time of
+            // asking, and the next ping may be due already.
             _ => {
-                self.heard();
-                Ok(())
+                (self.heard_at, self.ping) = (*sent_at, None);
+                self.check_ping()
             }
         }
-    }
-
-    fn heard(&mut self) {
-        (self.heard_at, self.ping) = (Instant::now(), None);
     }
 
     /// Only a result that `has_just_come` shows that the peer is still there. One that was ready when it was first
@@ -222,7 +232,7 @@ impl<'a> Link<'a> {
             },
         };
         if has_just_come {
-            self.heard();
+            (self.heard_at, self.ping) = (Instant::now(), None);
         }
         self.storeless_since = None;
         Ok(reply)

@@ -1,20 +1,57 @@
 use std::net::UdpSocket;
 
 use super::*;
-use crate::Key;
+use crate::{Handler, Key};
+
+fn endpoint(key: &Key) -> Endpoint {
+    Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap()
+}
+
+fn ready_answer() -> Pending {
+    Box::pin(async { Ok(Bytes::new()) })
+}
 
 #[test]
 fn an_answer_that_waited_behind_an_earlier_piece_does_not_vouch_for_a_silent_peer() {
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let endpoint = Endpoint::builder().keys(Key::generate()).bind("127.0.0.1:0").unwrap();
+    let endpoint = endpoint(&Key::generate());
     let controls = Controls::default();
     let mut link =
         Link::new(&endpoint, &silent.local_addr().unwrap().to_string(), "object", &controls).unwrap();
 
     let mut wait_around_an_old_answer = || {
         link.pause(PING_TIMEOUT - PING_AFTER)?;
-        link.finish(Box::pin(async { Ok(Bytes::new()) }))?;
+        link.finish(ready_answer())?;
         link.pause(PING_TIMEOUT)
     };
     assert!(matches!(wait_around_an_old_answer(), Err(Setback::Failed(TransferError::Silent { .. }))));
+}
+
+#[test]
+fn a_ping_whose_answer_waited_for_the_disk_does_not_put_off_the_next() {
+    let (key, controls) = (Key::generate(), Controls::default());
+    let (client, server) = (endpoint(&key), endpoint(&key));
+    let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
+
+    thread::sleep(PING_AFTER);
+    assert!(link.finish(ready_answer()).is_ok());
+    thread::sleep(PING_AFTER);
+    server.close();
+    assert!(link.finish(ready_answer()).is_ok());
+    assert!(link.ping.is_some());
+}
+
+#[test]
+fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
+    let (key, controls) = (Key::generate(), Controls::default());
+    let (client, server) = (endpoint(&key), endpoint(&key));
+    let hang = |_| {
+        thread::sleep(MAX_TIMEOUT * 2);
+        Ok(Bytes::new())
+    };
+    server.handle(METHOD, Handler::blocking(hang));
+    let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
+
+    link.lost_since = Some(Instant::now() - STALLED_AFTER);
+    assert!(matches!(link.ask_for_offer(Verb::Find, 0), Err(Setback::Failed(TransferError::Stalled { .. }))));
 }

@@ -3,19 +3,17 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 
+use super::Progress;
 use super::error::Setback;
 use super::link::{Link, Pending, Reply};
 use super::pace::Pace;
-use super::{Progress, TransferError};
 
 /// Enough for one piece to be on the link while others are at each end's disk.
 const PIECES_AT_ONCE: usize = 4;
-/// A peer that answers pings, but neither takes a piece nor refuses one for this long, never will.
-const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// What differs between a push and a pull.
 pub(super) trait Direction {
@@ -45,7 +43,6 @@ struct Pass<'a, 'b, D> {
     to_do: VecDeque<(Task, Range<u64>)>,
     flights: VecDeque<Flight>,
     pace: Pace,
-    answered_at: Instant,
     /// When the peer has said that it will have room.
     resume_at: Instant,
 }
@@ -58,12 +55,11 @@ pub(super) fn run(
     held: u64,
 ) -> Result<(), Setback> {
     *link.controls.progress() = Progress { total_bytes: Some(length), ..Progress::default() };
-    let (held, now) = (held.min(length), Instant::now());
+    let held = held.min(length);
     let mut to_do = VecDeque::from([(Task::Compare, 0..held), (Task::Move, held..length)]);
     to_do.retain(|(_, range)| !range.is_empty());
     let flights = VecDeque::new();
-    let mut pass =
-        Pass { link, direction, to_do, flights, pace: Pace::new(), answered_at: now, resume_at: now };
+    let mut pass = Pass { link, direction, to_do, flights, pace: Pace::new(), resume_at: Instant::now() };
     while !(pass.to_do.is_empty() && pass.flights.is_empty()) {
         pass.launch()?;
         match pass.flights.pop_front() {
@@ -99,16 +95,10 @@ impl<D: Direction> Pass<'_, '_, D> {
         let bytes = piece.end - piece.start;
         match self.link.finish(call)? {
             Reply::Answer(answer) => {
-                self.answered_at = Instant::now();
                 self.pace.moved(bytes, began.elapsed());
                 return self.accept(task, piece, &answer);
             }
-            Reply::Later(pause) => {
-                (self.answered_at, self.resume_at) = (Instant::now(), Instant::now() + pause)
-            }
-            Reply::Lost if self.answered_at.elapsed() > STALLED_AFTER => {
-                return Err(TransferError::Stalled { peer: self.link.peer }.into());
-            }
+            Reply::Later(pause) => self.resume_at = Instant::now() + pause,
             Reply::Lost => {}
         }
         self.pace.failed(bytes);

@@ -2,7 +2,7 @@
 //! can touch its draft, so neither a late call nor a rival push can spoil an object.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -74,6 +74,8 @@ impl Service {
             Verb::HashDraft => {
                 self.as_holder(&header, |state| Ok(state.draft_for(&header)?.hash(&header.range)?))
             }
+            // A sync can take minutes. Its caller asks again meanwhile, and must not take a thread each time.
+            Verb::Commit if self.is_in_use(header.name) => Err(Objection::Busy),
             Verb::Commit => self.as_holder(&header, State::commit),
         }
     }
@@ -126,6 +128,10 @@ impl Service {
             _ if upload.ticket != header.ticket => Err(Objection::Superseded),
             _ => work(&mut upload.state),
         }
+    }
+
+    fn is_in_use(&self, name: &str) -> bool {
+        matches!(self.upload(name).try_lock(), Err(TryLockError::WouldBlock))
     }
 
     fn upload(&self, name: &str) -> Arc<Mutex<Upload>> {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Condvar, Mutex};
 
 use lanebreak::transfer::{Draft, Source, Store};
 
-/// Lets a number of reads and writes through, and holds the rest until it is opened.
+/// Lets a number of reads, writes and commits through, and holds the rest until it is opened.
 #[derive(Clone)]
 pub struct Gate(Arc<(Mutex<State>, Condvar)>);
 
@@ -20,6 +20,10 @@ impl Gate {
     /// Several megabytes get through, and fewer than twenty.
     pub fn new() -> Self {
         Self(Arc::new((Mutex::new(State { passes: 14, ..State::default() }), Condvar::new())))
+    }
+
+    pub fn shut() -> Self {
+        Self(Arc::default())
     }
 
     pub fn before<S: Store>(&self, store: S) -> impl Store + use<S> {
@@ -78,6 +82,7 @@ impl Draft for Gated<Box<dyn Draft>> {
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
+        self.0.pass()?;
         self.1.commit()
     }
 }

@@ -53,6 +53,18 @@ fn a_peer_that_is_slow_but_there_is_waited_for() {
     assert!(shelf.get("a").unwrap() == object(LENGTH, 1));
 }
 
+#[test]
+fn a_commit_that_outlasts_its_call_is_waited_for() {
+    let (shelf, gate, client) = (shelf(), Gate::shut(), bind(builder()));
+    let server = serve(gate.before(shelf.clone()));
+    let mut push = client.push(server.address(), "a", object(0, 1));
+    gate.wait_until_reached();
+    std::thread::sleep(Duration::from_millis(2_500));
+    gate.open();
+    push.wait().unwrap();
+    assert!(shelf.get("a").unwrap().is_empty());
+}
+
 /// The first version is cut off. Then a new client brings each of these, which shares that much with it.
 fn successors() -> [(Bytes, bool); 4] {
     let mut one_bit_off = object(LENGTH, 1).to_vec();
