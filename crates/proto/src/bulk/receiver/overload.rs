@@ -53,7 +53,7 @@ impl Overload {
         self.late_for >= MAX_PROOF
     }
 
-    /// Messages have been refused, of which the last was due at `deadline`.
+    /// Messages have been refused, or left to their last look, of which the last was due at `deadline`.
     pub fn on_refusals(&mut self, now: Time, deadline: Time) {
         (self.late_for, self.refusing_until) = (Duration::ZERO, now + LINGERS);
         self.contested_until = self.contested_until.max(deadline + LINGERS);
