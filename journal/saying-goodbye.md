@@ -28,3 +28,17 @@ sessions heard from in the past two seconds, 16,384 at most for each express thr
 An audit of rolling restarts had 2 calls in 11,446 reach the successor with 4 ms left, and end *unknown*. That was true, but had they stayed at home they would have ended *not executed*, which is safe to retry.
 So a call no longer leaves in the last 1/32 of its time, which is 59 ms by default. It costs the calls that would have made it: a shrunken `chaos` went from 693 errors to 723, and to 756 with a sixteenth.
 A call that leaves a little earlier can still run out of time.
+
+## A hello that came too early
+
+A later audit had all 137 calls that one host was holding for a restarted server end *unknown*, 11 ms after the server was back. The outcome was true, and none had run, but they should have succeeded.
+The server had six express threads. Its sockets are bound one by one, and only then is the kernel told how to steer between them. A hello in that gap gave the caller a session on a thread that its calls never reached.
+The right thread then disowned the session, and the caller waited out rule S6's 10 ms and gave it up.
+
+| Option | Why, or why not |
+|---|---|
+| Each thread drops hellos from peers that are not its own | Exact, but a test on every packet of the express lane, for a gap that comes once |
+| A filter that drops everything until the steering is in place | The kernel counts those as drops, which we report as a full buffer |
+| **Empty the sockets once the steering is in place** | Chosen. To the caller it is a lost hello, which it repeats |
+
+A test that sends while it binds 50 groups of 32 sockets failed 20 times of 20 before, and none of 300 after. A packet that the kernel has routed, but not yet queued, can still slip through: that takes a core that stops in just that microsecond.

@@ -18,6 +18,8 @@ use crate::{Options, Socket};
 
 /// 2^32 over the golden ratio: multiplying by it spreads neighbouring addresses and ports.
 const SPREAD: u32 = 0x9e37_79b1;
+/// The smallest datagram takes more than this of a receive buffer, with the kernel's overhead.
+const LEAST_DATAGRAM_CHARGE: usize = 128;
 
 /// Which of a group of `n` sockets receives from `peer`.
 pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
@@ -32,7 +34,8 @@ pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
 impl Socket {
     /// Opens `n` sockets on one port, or fails with `AddrInUse` if anyone else holds it.
     ///
-    /// A datagram from `(ip, port + port_offset)` arrives on socket [`shard_of`]`((ip, port), n)`.
+    /// A datagram from `(ip, port + port_offset)` arrives on socket [`shard_of`]`((ip, port), n)`. One that
+    /// comes before this returns may be lost.
     pub fn bind_group(
         address: SocketAddr,
         options: &Options,
@@ -82,8 +85,17 @@ impl Socket {
             }
             program.push(op(BPF_RET | libc::BPF_A, 0));
             group[0].steer(&mut program)?;
+            // What came before the steering may be at the wrong socket, which would never hear from that peer again.
+            group.iter().for_each(Self::discard_waiting);
         }
         Ok(group)
+    }
+
+    /// Throws away what has arrived so far. It reads no more than a buffer can hold, so a flood cannot keep it going.
+    fn discard_waiting(&self) {
+        for _ in 0..self.receive_buffer_bytes().div_ceil(LEAST_DATAGRAM_CHARGE) {
+            let Ok(Some(_)) = self.receive_into(&mut [0]) else { return };
+        }
     }
 
     /// Makes the `n` IPv4 sockets that share this one's port divide its traffic by source and destination address.

@@ -1,5 +1,8 @@
 //! The sockets, over loopback.
 
+#[path = "../../lanebreak/tests/common/address.rs"]
+mod address;
+
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant, SystemTime};
@@ -121,6 +124,25 @@ fn a_group_steers_each_peer_to_its_shard() {
             assert_eq!(receive(&group[shard], 1)[0].from, peer.local_addr());
         }
     }
+}
+
+#[test]
+fn what_arrives_while_a_group_is_being_bound_is_not_left_at_the_wrong_socket() {
+    const SOCKETS: usize = 32;
+    let (address, peer) = (address::own_address(), bind("127.0.0.1:0", &Options::default()));
+    let strays_after_binding = |_| {
+        let group = Socket::bind_group(address, &Options::default(), SOCKETS, 0).unwrap();
+        let others = (0..SOCKETS).filter(|&shard| shard != shard_of(peer.local_addr(), SOCKETS));
+        others.filter(|&shard| group[shard].receive_into(&mut [0; 8]).unwrap().is_some()).count()
+    };
+    std::thread::scope(|scope| {
+        let binding = scope.spawn(|| (0..50).map(strays_after_binding).sum::<usize>());
+        while !binding.is_finished() {
+            peer.send(&envelope(address), b"hello").unwrap();
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        assert_eq!(binding.join().unwrap(), 0);
+    });
 }
 
 #[test]
