@@ -201,7 +201,21 @@ Ten layers were run once, for 40 s each with seed 137, on 32 nearly idle cores: 
 and 413,686 more. The floods finished 64 to 75% of what fitted. With no faults the latest of 690 refusals came at 0.83 s; in `tuned-surge` 45 of 341 took over a second. `late_cancels`, which it added, had only true outcomes.
 
 An extra run of `tuned-overload` beside busy loops **broke two rules**: one flood of 13 finished 43%, and one refusal of 425 came at 1.77 s. `b0dd9d1` [followed](room-to-slow-down.md#a-receiver-whose-cores-come-and-go).
-This library already had the late end of a transfer that [the next audit found](../docs/promises.md#findings), but none of the 20 transfers that met a silence showed it.
+This library already had the late end of a transfer that [the next audit found](#the-audit-at-b0dd9d1), but none of the 20 transfers that met a silence showed it.
+
+## The audit at `b0dd9d1`
+
+Ten layers were run once, for 40 s each with seed 137, on 16 cores beside other work: 1,102,164 calls and transfers, 53 kills, 45 pauses, 58 drains and 73 cuts.
+No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`tuned` failed.**
+
+One transfer of 24 broke `silence_is_noticed`. For 1.3 s, half of the packets of a host that was pulling 47 MB were held for up to 3 s. Then its server was muted, and the pull failed, truthfully, 2.27 s later.
+It needed no load. In a separate trial 18 such pulls of 48 took over 2 s, and up to 2.28 s. So did 5 of 24 at `bc48525`, and none of 12 after a good link. The rule was not changed.
+`f428694` and `70918bd` [mended it](transfers-resume-by-hash.md#an-old-answer-is-no-sign-of-life), and the next audit [tried it again](../docs/promises.md#silent-peers).
+
+The floods finished 58 to 78% of what fitted. With no faults the latest of 748 refusals came at 0.88 s; in `tuned-surge` 50 of 383 took over a second. Each of 110,705 errors had the cause that it named.
+An extra run of `tuned-overload` beside busy loops kept every rule: its 13 floods finished 57% or more, and the latest of 414 refusals came at 0.91 s.
+
+An audit of `f428694` was begun and was interrupted before it ended; its record is lost, and nobody knows its result.
 
 ## Three more changes to tests
 
