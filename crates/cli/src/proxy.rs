@@ -1,5 +1,6 @@
 //! `lanebreak proxy in` and `lanebreak proxy out`: gRPC over Lanebreak for programs that know nothing of it.
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -28,6 +29,9 @@ pub struct In {
     /// Where `proxy out`, or a tonic server over Lanebreak, listens
     #[arg(long, value_name = "HOST:PORT")]
     peer: String,
+    /// The UDP address to call from. The next port is used too [default: the one that faces the peer, on free ports]
+    #[arg(long, value_name = "IP:PORT")]
+    bind: Option<SocketAddr>,
     #[command(flatten)]
     service: ServiceArguments,
 }
@@ -58,7 +62,8 @@ impl Arguments {
 
 impl In {
     fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
-        let endpoint = self.service.builder()?.bind(facing(resolve(&self.peer)?)?)?;
+        let peer = resolve(&self.peer)?;
+        let endpoint = self.service.builder()?.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?;
         let advice = || format!("cannot listen on TCP {}; give a free HOST:PORT of this host", self.listen);
         let listener = runtime.block_on(TcpListener::bind(&self.listen)).with_context(advice)?;
         let (address, (stop, stopped)) = (listener.local_addr()?, oneshot::channel::<()>());
