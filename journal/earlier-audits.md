@@ -231,3 +231,8 @@ The reason given for the last was that pings back to back overload the stated 20
 With the signal held back for 0.3 s there were 11,000 to 37,000 pings a second. In 6 runs of 12 the response arrived, by 1.28 s of its 1.9. In the other six it was refused, after 0.14 to 0.30 s,
 and each time it was the caller that counted a message shed. That caller has no stated rate, and had only seen the link at its slowest.
 Pings a millisecond apart hide this: ten runs with the signal up to 0.6 s late all passed. They are also seldom in flight at the moment when the drain begins.
+
+## The audit at `4830598`
+
+Ten layers were run once, for 40 s each with seed 137 and the harness unchanged. No rule was broken; `closes_are_announced` was kept by all 12,971 calls.
+An earlier attempt on the same commit was cut off by a restart of the machine about when it was launched, and left no record or result.
