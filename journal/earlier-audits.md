@@ -210,12 +210,35 @@ No message had a wrong byte, no call ran twice or ended late, and no outcome was
 
 One transfer of 24 broke `silence_is_noticed`. For 1.3 s, half of the packets of a host that was pulling 47 MB were held for up to 3 s. Then its server was muted, and the pull failed, truthfully, 2.27 s later.
 It needed no load. In a separate trial 18 such pulls of 48 took over 2 s, and up to 2.28 s. So did 5 of 24 at `bc48525`, and none of 12 after a good link. The rule was not changed.
-`f428694` and `70918bd` [mended it](transfers-resume-by-hash.md#an-old-answer-is-no-sign-of-life), and the next audit [tried it again](../docs/promises.md#silent-peers).
+`f428694` and `70918bd` [mended it](transfers-resume-by-hash.md#an-old-answer-is-no-sign-of-life), and later audits [tried it again](../docs/promises.md#silent-peers).
 
 The floods finished 58 to 78% of what fitted. With no faults the latest of 748 refusals came at 0.88 s; in `tuned-surge` 50 of 383 took over a second. Each of 110,705 errors had the cause that it named.
 An extra run of `tuned-overload` beside busy loops kept every rule: its 13 floods finished 57% or more, and the latest of 414 refusals came at 0.91 s.
 
 An audit of `f428694` was begun and was interrupted before it ended; its record is lost, and nobody knows its result.
+
+## The audit at `ec65eee`
+
+Ten layers were run once, for 40 s each with seed 137, on 32 nearly idle cores: 1,104,671 calls and transfers, 54 kills, 45 pauses, 58 drains and 73 cuts.
+No message had a wrong byte, no call ran twice or ended late, and no outcome was false. **`tuned-rolling` failed.**
+
+Fifteen calls of 12,037 broke `closes_are_announced`. A host with six express threads was replaced after 2.6 s, and one caller seems to have been welcomed 2 ms before the successor's `bind` returned.
+11 ms later, 137 calls that it had been holding ended *unknown*, with a lost session. None had run, so a safe retry was lost too. The rule judges those that began within a second of the close.
+It needed no load. In [`successors`](../audit/examples/successors.rs), 64 callers each hold a call through each of 100 restarts.
+
+| Express threads | Library | Cores | Restarts that cost a call | Calls lost, of 6,400 |
+|---|---|---|---|---|
+| 1 or 2 | `ec65eee` | 32 | 0 | 0 |
+| 3, 4, 6 | `ec65eee` | 32 | 93, 75, 74 | 151, 104, 102 |
+| 6 | `ec65eee` | 1 | 84 | 720 |
+| 6 | `200650f` | 1 | 0 | 0 |
+| 1, 2, 6 | `4830598` | 32 | 0 | 0 |
+
+The rule was not changed. `200650f` [mended it](saying-goodbye.md#a-hello-that-came-too-early), and at `4830598` all 12,971 calls kept the rule, with the same harness and seed.
+An earlier attempt to audit `4830598` was cut off by a restart of the machine about when it was launched, and left no record or result.
+
+The floods finished 60 to 76% of what fitted. With no faults the latest of 708 refusals came at 0.85 s; in `tuned-surge` 47 of 315 took over a second.
+No transfer took over 1.71 s to notice a silence, but after a bad link 58 of 96 gave up in under the 1.5 s that a restart was allowed. That promise was then [narrowed, not mended](../docs/promises.md#findings).
 
 ## Three more changes to tests
 
@@ -232,7 +255,13 @@ With the signal held back for 0.3 s there were 11,000 to 37,000 pings a second. 
 and each time it was the caller that counted a message shed. That caller has no stated rate, and had only seen the link at its slowest.
 Pings a millisecond apart hide this: ten runs with the signal up to 0.6 s late all passed. They are also seldom in flight at the moment when the drain begins.
 
-## The audit at `4830598`
+## The changes to tests since `0cdd403`
 
-Ten layers were run once, for 40 s each with seed 137 and the harness unchanged. No rule was broken; `closes_are_announced` was kept by all 12,971 calls.
-An earlier attempt on the same commit was cut off by a restart of the machine about when it was launched, and left no record or result.
+The audit at `4830598` read those of the library and its sockets. It had written none of them, and did not run them. **No existing test is less strict.**
+
+| Change | Judgement |
+|---|---|
+| The transfers' `Gate` also holds a commit | As strict. It lets 14 pieces of at most 2 MiB through, and every older test moves 30 MB or more, so each still stops at a piece. Once open it holds nothing |
+| The test of an old answer shares two small functions | As strict: the same pauses and assertion |
+| New: a commit that outlasts its call, a ping that waited for the disk, and a store that never opens | Sound, but none times its limit. The second looks only for a ping under way, and the third sets its clock back |
+| New: packets that arrive while sockets are being bound | Sound, but it does not check that any packet met the gap. The race that is known to remain could, rarely, fail it |
