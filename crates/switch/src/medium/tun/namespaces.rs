@@ -105,11 +105,16 @@ fn routing(plan: &AddressPlan, host: usize) -> String {
     )
 }
 
-fn run_batch(program: &str, commands: &str) -> io::Result<()> {
-    // Debian keeps `tc` off an ordinary user's path.
+/// Debian keeps `tc` off an ordinary user's path. Giving the child another `PATH` would make `Command` fork,
+/// after which every thread of this process faults on each page that it writes.
+fn locate(program: &str) -> PathBuf {
     let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").as_deref().unwrap_or("/usr/bin:/bin"));
-    let spawned = Command::new(program)
-        .env("PATH", path)
+    let mut places = std::env::split_paths(&path).map(|folder| folder.join(program));
+    places.find(|place| place.is_file()).unwrap_or_else(|| program.into())
+}
+
+fn run_batch(program: &str, commands: &str) -> io::Result<()> {
+    let spawned = Command::new(locate(program))
         .args(["-batch", "-"])
         .stdin(Stdio::piped())
         .stderr(Stdio::piped())
