@@ -87,3 +87,17 @@ A batch enters the model at the time that the kernel stamped on it, so a thread 
 after the first socket on the machine asks, and until then it gives the time of the read. The second failure came in the first run with no other endpoint on the machine. So a switch now waits for true stamps before it says that it has started, and the test is unchanged.
 
 That cause is inferred, since we did not reproduce the failure. With the stamps thrown away, the port fell up to 33 ms behind in the 14 runs that gave a figure. With them it was under 3 ms in all 20.
+
+**That was the wrong cause, and the test failed a third time.** This time we ran all of the switch's tests in a loop until we could watch it fail.
+
+| Guess | What we saw |
+|---|---|
+| The panel's file waits for the disk | No worse beside `dd`, and no better in `/dev/shm` |
+| A page fault falls between the two clocks that date a batch | No gap of 20 ms there, in any late run |
+| The model starts late | Every stamp was true. It was the threads that ran slowly, taking up to 200 ms over 50 packets |
+
+`perf` showed a mostly idle machine, with a quarter of its busy time in copy-on-write faults. The TUN tests share the process, and run `ip` or `tc` three times for each host. We gave those children a longer `PATH`, and for that Rust's `Command` falls back from
+`posix_spawn` to `fork`. Each fork write-protects the whole process, and each fault after it interrupts the other cores. So the switch now finds the program itself (0cdf825).
+
+In 50 runs of each, taken in turn, the suite failed 11 times before, with the port up to 538 ms behind. Afterwards it never failed, and the port was under 2 ms behind. The test is unchanged.
+The wait for stamps stays, since the kernel does start them late. Both earlier fixes were made without having reproduced the failure, which in the end took a minute.
