@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use lanebreak_lab::{Machine, Options};
+use lanebreak_runner::{Machine, Options};
 use lanebreak_workload::{Comparison, Report, Workload, check, conclude};
 
 use crate::interrupt;
@@ -59,7 +59,7 @@ impl Arguments {
                             None => conclude(
                                 &run_dir,
                                 &workload,
-                                &lanebreak_lab::run(&workload, &machine, &options, asked)?,
+                                &lanebreak_runner::run(&workload, &machine, &options, asked)?,
                             )?,
                         };
                     println!("{report}");

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::Context;
 use lanebreak::{KEY_FILE_VARIABLE, Key};
-use lanebreak_lab::{Solo, Transport, read_addresses};
+use lanebreak_runner::{Solo, Transport, read_addresses};
 use lanebreak_workload::Workload;
 
 use crate::scenario::ScaledScenario;

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use lanebreak_lab::{Machine, Options};
+use lanebreak_runner::{Machine, Options};
 
 use crate::interrupt;
 use crate::scenario::{ScenarioArguments, conclude};
@@ -45,7 +45,8 @@ impl Arguments {
             pcap_folder: self.pcap.then(|| dir.clone()),
             ..usual
         };
-        let history = interrupt::catching(|asked| lanebreak_lab::run(&workload, &machine, &options, asked))?;
+        let history =
+            interrupt::catching(|asked| lanebreak_runner::run(&workload, &machine, &options, asked))?;
         drop(machine);
         conclude(&dir, &workload, &history)
     }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::process::ExitCode;
 
 use clap::ValueEnum;
-use lanebreak_lab::{Child, HostPlan, Part, Transport};
+use lanebreak_runner::{Child, HostPlan, Part, Transport};
 
 use crate::transport::{TransportName, WithTransport};
 

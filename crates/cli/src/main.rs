@@ -25,7 +25,7 @@ mod transport;
 use std::process::ExitCode;
 
 use clap::Parser;
-use lanebreak_lab::Interrupted;
+use lanebreak_runner::Interrupted;
 use lanebreak_workload::FileError;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::FmtSpan;
@@ -66,7 +66,7 @@ enum Command {
     /// Carry gRPC over Lanebreak, with a sidecar beside the client and another beside the server
     #[command(subcommand)]
     Proxy(proxy::Arguments),
-    #[command(name = lanebreak_lab::Child::SUBCOMMAND, hide = true)]
+    #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
     LabChild(lab_child::Arguments),
 }
 

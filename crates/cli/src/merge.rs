@@ -26,7 +26,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let workload = self.scenario.load()?;
         let cuts = self.cuts.map(|path| read_events(&path, &workload)).transpose()?.unwrap_or_default();
-        let history = lanebreak_lab::merge(&workload, self.scenario.seed, &self.records, &cuts)?;
+        let history = lanebreak_runner::merge(&workload, self.scenario.seed, &self.records, &cuts)?;
         conclude(&self.out, &workload, &history)
     }
 }

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use clap::ValueEnum;
-use lanebreak_lab::{Classic, Lanebreak, Transport};
 use lanebreak_peers::{Grpc, GrpcOverLanebreak, Quic, Tcp, TcpDscp};
+use lanebreak_runner::{Classic, Lanebreak, Transport};
 
 /// Work that can be done over any transport.
 pub trait WithTransport {

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use lanebreak_lab::Machine;
+use lanebreak_runner::Machine;
 use lanebreak_workload::{History, Host, MS, Outcome, Row, Topology, Workload};
 use tempfile::TempDir;
 

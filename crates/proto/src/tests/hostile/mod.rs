@@ -1,4 +1,4 @@
-//! Attacks, each directed by a string of bytes: the targets of `fuzz/`, which the tests run too.
+//! Attacks, each directed by a string of bytes: the targets of `lab/fuzz/`, which the tests run too.
 //!
 //! Each panics if the attack did harm. In the two on a live endpoint, host 0 is the victim and host 1 is its honest
 //! peer, and their calls to each other must all succeed.

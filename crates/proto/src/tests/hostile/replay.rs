@@ -1,10 +1,10 @@
-//! Runs the attacks without a fuzzer: on the inputs that are kept in `fuzz/kept`, and on some random ones.
+//! Runs the attacks without a fuzzer: on the inputs that are kept in `lab/fuzz/kept`, and on some random ones.
 
 use std::path::Path;
 use std::{fs, panic};
 
 fn withstands(target: &str, attack: fn(&[u8])) {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/kept").join(target);
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../lab/fuzz/kept").join(target);
     for file in fs::read_dir(folder).expect("the kept inputs are there").map(|entry| entry.unwrap().path()) {
         let bytes = fs::read(&file).unwrap();
         assert!(panic::catch_unwind(|| attack(&bytes)).is_ok(), "{}", file.display());

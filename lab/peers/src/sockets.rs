@@ -1,0 +1,66 @@
+//! The TCP sockets of `tcp`, `tcp-dscp` and `grpc`.
+
+use std::net::{IpAddr, SocketAddr};
+use std::{fs, io};
+
+use anyhow::{Context, ensure};
+use lanebreak_runner::HostPlan;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Room for every other host to connect at once.
+const BACKLOG: u32 = 4096;
+
+/// What a data centre changes: heed ECN marks, and resend after milliseconds rather than a fifth of a second.
+const KERNEL_SETTINGS: [(&str, &str); 2] = [("tcp_ecn", "1"), ("tcp_rto_min_us", "1000")];
+
+/// Tunes TCP in this host's own network namespace. A setting that the kernel is too old to have is left out.
+pub fn tune_kernel(plan: &HostPlan) -> anyhow::Result<()> {
+    // On loopback the namespace would be the machine's.
+    ensure!(!plan.address().ip().is_loopback(), "TCP crosses the rack only on TUN ports");
+    for (name, value) in KERNEL_SETTINGS {
+        match fs::write(format!("/proc/sys/net/ipv4/{name}"), value) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            written => written.with_context(|| format!("cannot set {name} on a TUN port"))?,
+        }
+    }
+    Ok(())
+}
+
+/// How one lane's connections are set up. An accepted connection inherits this from its listener.
+#[derive(Clone, Copy, Debug)]
+pub struct TcpSettings {
+    pub dscp: u8,
+    /// Congestion controls, best first. The first that the kernel grants is used, or else its default.
+    pub congestion_controls: &'static [&'static str],
+}
+
+impl TcpSettings {
+    /// No priority, and Linux's usual congestion control.
+    pub const PLAIN: Self = Self { dscp: 0, congestion_controls: &["cubic"] };
+
+    /// Must be called within a runtime. Listeners on one address divide its connections.
+    pub fn listen(self, address: SocketAddr) -> io::Result<TcpListener> {
+        let socket = self.socket()?;
+        socket.set_reuseaddr(true)?;
+        socket.set_reuseport(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    }
+
+    pub async fn connect(self, from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+        let socket = self.socket()?;
+        socket.bind((from, 0).into())?;
+        socket.connect(to).await
+    }
+
+    fn socket(self) -> io::Result<TcpSocket> {
+        let socket = TcpSocket::new_v4()?;
+        let options = SockRef::from(&socket);
+        options.set_tcp_nodelay(true)?;
+        options.set_tos_v4(u32::from(self.dscp) << 2)?;
+        let _ =
+            self.congestion_controls.iter().find(|name| options.set_tcp_congestion(name.as_bytes()).is_ok());
+        Ok(socket)
+    }
+}
