@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use indicatif::ProgressBar;
 use lanebreak_sim::Options;
-use lanebreak_workload::FileError;
+use lanebreak_workload::{Action, FileError};
 
 use crate::scenario::{ScenarioArguments, conclude};
 
@@ -37,6 +37,10 @@ enum Transport {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let workload = self.scenario.load(1.0)?;
+        for action in [Action::Busy, Action::Jitter, Action::Neighbour] {
+            workload.refuse(action, "no runner yet")?;
+        }
+        workload.refuse_switch_limit("no runner yet")?;
         let dir = self.scenario.make_out_dir()?;
         let options = Options {
             seed: self.scenario.seed,

@@ -146,7 +146,7 @@ impl<'a> Region<'a> {
                 fault.action == action && fault.target.numbers(action, topology).contains(&number)
             });
             let percent =
-                alike.map(|fault| if action.is_outage() { 100.0 } else { fault.percent }).fold(0.0, f64::max);
+                alike.map(|fault| if action.is_outage() { 100.0 } else { fault.value }).fold(0.0, f64::max);
             let (host, in_force) = (Host(number), percent > 0.0);
             match action {
                 Action::Kill => self.machines[host.index() - self.first_host].set_dead(in_force, script),
@@ -157,6 +157,7 @@ impl<'a> Region<'a> {
                 Action::Duplicate => network.set_fault(host, PortFault::Duplicate, percent),
                 Action::Reorder => network.set_fault(host, PortFault::Reorder, percent),
                 Action::Corrupt => network.set_fault(host, PortFault::Corrupt, percent),
+                Action::Busy | Action::Jitter | Action::Neighbour => unreachable!("{action:?} was refused"),
             }
         }
     }

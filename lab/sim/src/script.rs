@@ -14,8 +14,6 @@ pub(crate) const STAND_IN_BYTES: usize = 64 << 10;
 /// A world of more hosts than this has enough work in each cable's delay to share among cores.
 const SPLIT_ABOVE_HOSTS: u32 = 512;
 const DEFAULT_DELAY_NS: u64 = 1_000;
-/// The receive buffer of each socket.
-const SOCKET_BYTES: usize = 4 << 20;
 
 pub(crate) struct Script<'a> {
     pub workload: &'a Workload,
@@ -75,7 +73,7 @@ impl<'a> Script<'a> {
         let config = Config {
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
-            socket_bytes: SOCKET_BYTES,
+            socket_bytes: topology.socket_buffer_bytes as usize,
             memory_bytes: Config::default().memory_bytes / topology.lane_threads as usize,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
         };

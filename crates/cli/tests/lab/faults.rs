@@ -90,7 +90,7 @@ fn calls_survive_each_harm_to_packets_and_the_switch_counts_that_harm_alone() {
         (Action::Corrupt, "packets_corrupted"),
     ];
     for (action, _) in harms {
-        let history = run_with(&[Fault { percent: 3.0, ..outage(0, action, 0, 1000) }], mixed_calls());
+        let history = run_with(&[Fault { value: 3.0, ..outage(0, action, 0, 1000) }], mixed_calls());
         assert_all_ok(&history);
         for (counted, counter) in harms {
             assert_eq!(

@@ -114,7 +114,7 @@ impl<'a> Faults<'a> {
     }
 
     fn set_port(&self, action: Action, host: usize, cluster: &Cluster) {
-        let percent = |fault: &Fault| if action == Action::Isolate { 100.0 } else { fault.percent };
+        let percent = |fault: &Fault| if action == Action::Isolate { 100.0 } else { fault.value };
         let percent = self.in_force(action, host).map(percent).fold(0.0, f64::max);
         let port_fault = match action {
             Action::Isolate => PortFault::Isolate,
@@ -125,6 +125,7 @@ impl<'a> Faults<'a> {
             Action::Kill | Action::KillSwitch | Action::Pause => {
                 unreachable!("{action:?} is done to a process")
             }
+            Action::Busy | Action::Jitter | Action::Neighbour => unreachable!("{action:?} was refused"),
         };
         cluster.switches[host / self.topology.hosts_per_rack as usize]
             .panel

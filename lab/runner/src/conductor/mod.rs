@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use std::{fmt, io, panic, thread};
 
-use lanebreak_workload::{History, Setup, Workload};
+use lanebreak_workload::{Action, History, Setup, Workload};
 
 use crate::placement::{Load, Placement, Seat, Thread, Waiting, nearest_first};
 use crate::process::lay_out_children_alike;
@@ -68,6 +68,10 @@ pub fn run(
     options: &Options,
     interrupt: &AtomicBool,
 ) -> anyhow::Result<History> {
+    for action in [Action::Busy, Action::Jitter, Action::Neighbour] {
+        workload.refuse(action, "no runner yet")?;
+    }
+    workload.refuse_switch_limit("no runner yet")?;
     // On a thread of its own, so that the caller keeps its affinity.
     thread::scope(|scope| scope.spawn(|| conduct(workload, machine, options, interrupt)).join())
         .unwrap_or_else(|panic| panic::resume_unwind(panic))

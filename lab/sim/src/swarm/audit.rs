@@ -88,8 +88,8 @@ fn is_easy(row: &Row, universe: &Universe) -> bool {
         match fault.action {
             Action::Kill => return false,
             Action::Pause | Action::Isolate | Action::KillSwitch => silent_ns += fault.duration_ns,
-            Action::Loss | Action::Corrupt => harmed_percent += fault.percent,
-            Action::Duplicate | Action::Reorder => {}
+            Action::Loss | Action::Corrupt => harmed_percent += fault.value,
+            Action::Duplicate | Action::Reorder | Action::Busy | Action::Jitter | Action::Neighbour => {}
         }
     }
     row.service_ns < EASY_NS && silent_ns < EASY_NS && harmed_percent <= EASY_PERCENT

@@ -5,9 +5,15 @@ use lanebreak_workload::{Action, Fault, MS, Row, SECOND, Target, US};
 use super::universe::{Chance, Universe};
 use crate::script::{OneWayCut, Replay};
 
+/// A seed means the same only while these are drawn in this order.
+const ACTIONS: [Action; 8] = {
+    use Action::*;
+    [Kill, Pause, Isolate, Loss, Duplicate, Reorder, Corrupt, KillSwitch]
+};
+
 pub(super) fn add(universe: &mut Universe, chance: &mut Chance) {
     let Some(rarity) = chance.pick(&[None, Some(6), Some(6), Some(3), Some(3), Some(1)]) else { return };
-    for action in Action::ALL {
+    for action in ACTIONS {
         for _ in 0..how_many(chance, rarity) {
             let fault = fault(action, universe, chance);
             universe.workload.faults.push(fault);
@@ -34,11 +40,11 @@ fn fault(action: Action, universe: &Universe, chance: &mut Chance) -> Fault {
     let host = chance.pick(&[row.src, row.dst]);
     let number = if action == Action::KillSwitch { universe.workload.topology.rack_of(host) } else { host.0 };
     let target = if chance.one_in(6) { Target::All } else { Target::One(number) };
-    let percent = if action.is_outage() { 0.0 } else { chance.spread(1, 60) as f64 };
+    let value = if action.is_outage() { 0.0 } else { chance.spread(1, 60) as f64 };
     let whole_storm = !action.is_outage() && chance.one_in(2);
     let (at_ns, duration_ns) =
         if whole_storm { (0, universe.storm_ns + SECOND) } else { (at_ns, duration_ns(chance)) };
-    Fault { at_ns, action, target, duration_ns, percent }
+    Fault { at_ns, action, target, duration_ns, value }
 }
 
 /// A call, and a moment near its start.

@@ -63,7 +63,7 @@ fn without_priorities_a_short_call_waits_behind_granted_data() {
 
 #[test]
 fn a_seed_replays_a_run_exactly_and_another_seed_loses_other_packets() {
-    let loss = Fault { percent: 5.0, ..Fault::outage(0, Action::Loss, 0, 100 * MS) };
+    let loss = Fault { value: 5.0, ..Fault::outage(0, Action::Loss, 0, 100 * MS) };
     let workload = two_racks(vec![call(0, 1, 0, 1_000_000)], vec![loss]);
     let [first, again, other] = [1, 1, 2].map(|seed| run(&workload, Options { seed, ..warm() }));
     assert_eq!(first, again);
@@ -109,7 +109,7 @@ fn each_impairment_shows_in_the_protocols_counters() {
         (Action::Corrupt, "dropped_unauthentic"),
     ] {
         let count = |percent| {
-            let fault = Fault { percent, ..Fault::outage(0, action, 0, 1000 * MS) };
+            let fault = Fault { value: percent, ..Fault::outage(0, action, 0, 1000 * MS) };
             run(&two_racks(vec![call(0, 1, 0, 4_000_000)], vec![fault]), warm()).counters.details[counter]
         };
         assert!(count(0.0) == 0 && count(5.0) > 0, "{action:?}");

@@ -11,6 +11,8 @@ use crate::{FileError, Host, Topology};
 pub(super) const FILE: &str = "faults.csv";
 
 const COLUMNS: [&str; 5] = ["at_us", "action", "target", "duration_us", "value"];
+/// Of one `neighbour`.
+const MAX_STREAMS: u32 = 256;
 
 /// What a fault does while it lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,11 +33,17 @@ pub enum Action {
     Corrupt,
     /// The rack's switch is dead. Then it starts again.
     KillSwitch,
+    /// Other threads want `value` percent of each of the host's cores.
+    Busy,
+    /// The host's port adds from 0 to `value` microseconds to its delay, and keeps order.
+    Jitter,
+    /// `value` endless CUBIC streams from other hosts fill the host's port, at DSCP 0.
+    Neighbour,
 }
 
 impl Action {
     /// Every action.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::Kill,
         Self::Pause,
         Self::Isolate,
@@ -44,6 +52,9 @@ impl Action {
         Self::Reorder,
         Self::Corrupt,
         Self::KillSwitch,
+        Self::Busy,
+        Self::Jitter,
+        Self::Neighbour,
     ];
 
     /// How it is written in files.
@@ -57,10 +68,13 @@ impl Action {
             Self::Reorder => "reorder",
             Self::Corrupt => "corrupt",
             Self::KillSwitch => "kill_switch",
+            Self::Busy => "busy",
+            Self::Jitter => "jitter",
+            Self::Neighbour => "neighbour",
         }
     }
 
-    /// Whether it silences its hosts altogether, rather than hit a share of their packets.
+    /// Whether it silences its hosts altogether, rather than hinder them by a [`Fault::value`].
     pub fn is_outage(self) -> bool {
         matches!(self, Self::Kill | Self::Pause | Self::Isolate | Self::KillSwitch)
     }
@@ -124,14 +138,14 @@ pub struct Fault {
     pub target: Target,
     /// How long it lasts.
     pub duration_ns: u64,
-    /// The share of packets that it hits, from 0 to 100. An outage ignores it.
-    pub percent: f64,
+    /// How hard it hits: a percentage of packets, unless the [`Action`] says otherwise. An outage ignores it.
+    pub value: f64,
 }
 
 impl Fault {
     /// A kill, pause or cut of the host, or the switch, numbered `target`.
     pub fn outage(at_ns: u64, action: Action, target: u32, duration_ns: u64) -> Self {
-        Self { at_ns, action, target: Target::One(target), duration_ns, percent: 0.0 }
+        Self { at_ns, action, target: Target::One(target), duration_ns, value: 0.0 }
     }
 
     /// When it is over.
@@ -148,21 +162,30 @@ pub(super) fn read(folder: &Path, topology: &Topology) -> Result<Vec<Fault>, Fil
             action,
             target: Target::parse(target, action, topology)?,
             duration_ns: duration.microseconds()?,
-            percent: if action.is_outage() { 0.0 } else { parse_percent(value)? },
+            value: parse_value(value, action, topology)?,
         })
     })?;
     faults.sort_by_key(|fault| fault.at_ns);
     Ok(faults)
 }
 
-fn parse_percent(field: Field) -> Result<f64, String> {
-    let percent = field.text().parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
-    percent.ok_or_else(|| field.complain("a percentage from 0 to 100"))
+fn parse_value(field: Field, action: Action, topology: &Topology) -> Result<f64, String> {
+    let up_to = |most: f64, expected: &str| {
+        let value = field.text().parse().ok().filter(|value| (0.0..=most).contains(value));
+        value.ok_or_else(|| field.complain(expected))
+    };
+    match action {
+        _ if action.is_outage() => Ok(0.0),
+        Action::Jitter => up_to(1e6, "microseconds from 0 to 1000000"),
+        Action::Neighbour if topology.hosts() == 1 => Err("a neighbour's streams need a second host".into()),
+        Action::Neighbour => field.between(0, MAX_STREAMS).map(f64::from),
+        _ => up_to(100.0, "a percentage from 0 to 100"),
+    }
 }
 
 pub(super) fn write(dir: &Path, faults: &[Fault]) -> Result<(), FileError> {
     table::write(&dir.join(FILE), &COLUMNS, faults, |out, fault| {
         let (at, duration) = (Microseconds(fault.at_ns), Microseconds(fault.duration_ns));
-        write!(out, "{at},{},{},{duration},{}", fault.action.name(), fault.target, fault.percent)
+        write!(out, "{at},{},{},{duration},{}", fault.action.name(), fault.target, fault.value)
     })
 }

@@ -98,6 +98,31 @@ impl Workload {
         self.built_in.and_then(scenarios::find).map_or(Tolerance::AnyErrors, |scenario| scenario.tolerance)
     }
 
+    /// For a runner that cannot inflict `action`: fails, as bad input, if the workload has such a fault.
+    /// `works_in` says where it does work.
+    pub fn refuse(&self, action: Action, works_in: &str) -> Result<(), FileError> {
+        match self.faults.iter().any(|fault| fault.action == action) {
+            true => Err(self.unsupported(faults::FILE, action.name(), works_in)),
+            false => Ok(()),
+        }
+    }
+
+    /// For a runner whose switches cannot be limited: fails, as bad input, if `switch_packets_per_s` is set.
+    pub fn refuse_switch_limit(&self, works_in: &str) -> Result<(), FileError> {
+        match self.topology.switch_packets_per_s {
+            Some(_) => Err(self.unsupported(topology::FILE, "switch_packets_per_s", works_in)),
+            None => Ok(()),
+        }
+    }
+
+    /// Points at the first line of `file` that has `word`.
+    fn unsupported(&self, file: &str, word: &str, works_in: &str) -> FileError {
+        let path = self.folder.as_deref().unwrap_or(Path::new(self.built_in.unwrap_or_default())).join(file);
+        let text = self.folder.as_ref().and_then(|_| fs::read_to_string(&path).ok()).unwrap_or_default();
+        let line = text.lines().position(|line| line.contains(word)).map(|line| line as u64 + 1);
+        FileError { path, line, problem: format!("`{word}` cannot work here. It works in {works_in}") }
+    }
+
     /// When the last row has started and the last fault is over.
     pub fn span_ns(&self) -> u64 {
         let last_start = self.trace.last().map_or(0, |row| row.start_ns);

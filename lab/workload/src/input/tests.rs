@@ -59,6 +59,9 @@ fn a_bad_fault_or_phase_is_named_by_file_and_line() {
         ("0,kill,4,1,", "target"),
         ("0,kill_switch,2,1,", "from 0 to 1"),
         ("0,loss,all,1,101", "percentage"),
+        ("0,busy,0,1,101", "percentage"),
+        ("0,jitter,0,1,-1", "microseconds"),
+        ("0,neighbour,0,1,1.5", "value"),
     ] {
         assert_refused("faults.csv", &format!("{FAULTS}{fault}\n"), 2, words);
     }
@@ -72,6 +75,15 @@ fn a_bad_topology_is_named_by_file_and_line() {
     assert_refused("topology.json", &on_lines.replace("0.5", "0"), 3, "link_gbps");
     assert_refused("topology.json", &on_lines.replace("9000", "-1"), 4, "-1");
     assert_refused("topology.json", "{}", 1, "racks");
+}
+
+#[test]
+fn a_fault_that_a_runner_cannot_inflict_is_named_by_file_and_line_with_where_it_works() {
+    let folder = folder_with("faults.csv", &format!("{FAULTS}9,busy,0,1,50\n0,jitter,0,1,20000\n"));
+    let workload = Workload::read(folder.path()).unwrap();
+    let error = workload.refuse(Action::Jitter, "the simulator").unwrap_err().to_string();
+    assert!(error.contains("faults.csv:3: ") && error.contains("the simulator"), "{error}");
+    assert!(workload.refuse(Action::Neighbour, "").is_ok() && workload.refuse_switch_limit("").is_ok());
 }
 
 #[test]

@@ -57,6 +57,13 @@ pub struct Topology {
     /// The buffer of an uplink port.
     #[serde(default = "default::<4_000_000>")]
     pub uplink_buffer_bytes: u64,
+    /// Beyond this a switch queues up to 20 ms of packets and then drops, whatever their priority, as a cloud's
+    /// virtual switch does. A packet counts once at each switch that it crosses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch_packets_per_s: Option<f64>,
+    /// The most that a host's socket may have.
+    #[serde(default = "default::<4_194_304>")]
+    pub socket_buffer_bytes: u64,
     /// What a simulated lane spends to send or receive one packet or one batch.
     #[serde(default = "default::<1_000>")]
     pub packet_cost_ns: u64,
@@ -112,6 +119,8 @@ impl Topology {
             (self.port_buffer_bytes >= self.mtu, "port_buffer_bytes", buffer),
             (self.host_queue_bytes >= self.mtu, "host_queue_bytes", buffer),
             (self.uplink_buffer_bytes >= self.mtu, "uplink_buffer_bytes", buffer),
+            (self.socket_buffer_bytes >= self.mtu, "socket_buffer_bytes", buffer),
+            (self.switch_packets_per_s.is_none_or(|rate| rate >= 1.0), "switch_packets_per_s", "1 or more"),
             (self.delay_ns.unwrap_or(0) <= crate::SECOND, "delay_ns", "at most a second"),
             (self.packet_cost_ns <= crate::SECOND, "packet_cost_ns", "at most a second"),
             ((1..=64).contains(&self.lane_threads), "lane_threads", "from 1 to 64"),

@@ -48,6 +48,7 @@ impl Builder {
     pub fn finish(mut self) -> Workload {
         self.workload.topology.link_gbps *= self.scale;
         self.workload.topology.uplink_gbps *= self.scale;
+        self.workload.topology.switch_packets_per_s.iter_mut().for_each(|limit| *limit *= self.scale);
         self.workload.trace.sort_by_key(|row| row.start_ns);
         self.workload.faults.sort_by_key(|fault| fault.at_ns);
         self.workload

@@ -5,7 +5,10 @@ use super::rounds::{self, SHARD_BYTES, lone_calls, shard_senders, short_calls};
 use crate::{Action, Fault, Host, Load, MS, Row, SECOND, Topology, US};
 
 fn impair_receiver(builder: &mut Builder, action: Action, percent: f64, duration_ns: u64) {
-    builder.workload.faults.push(Fault { percent, ..Fault::outage(0, action, RECEIVER.0, duration_ns) });
+    builder
+        .workload
+        .faults
+        .push(Fault { value: percent, ..Fault::outage(0, action, RECEIVER.0, duration_ns) });
 }
 
 /// The receiver of 300 messages is killed in their midst, while the network duplicates its packets.
@@ -59,6 +62,26 @@ pub(super) fn steps_kill(builder: &mut Builder) {
     let shards = workload.trace.iter().filter(|row| row.dst == victim && !row.is_short());
     let kills = shards.map(|row| Fault::outage(row.start_ns + 100 * MS, Action::Kill, victim.0, 400 * MS));
     workload.faults.extend(kills);
+}
+
+/// A steady load that fits, one switch down for 0.4 s, and the same load again. Does the cluster come back?
+pub(super) fn relapse(builder: &mut Builder) {
+    const CALLS_PER_S: f64 = 70_000.0;
+    const FAN_OUT: usize = 12;
+    // At two packets a call, of which 80 in 119 cross two of the three switches, the load takes 60% of this.
+    let switch_packets_per_s = Some(130_000.0);
+    builder.workload.topology = Topology { switch_packets_per_s, ..Topology::new(3, 40, 10.0, 100.0) };
+    let mut hosts = Vec::from_iter((0..builder.workload.topology.hosts()).map(Host));
+    for (step, start_ns) in (0..).zip(builder.poisson(CALLS_PER_S / FAN_OUT as f64, 0..8 * SECOND)) {
+        // The load ramps up for a second, so that the start is not itself the disturbance.
+        if builder.rng.u64(..SECOND) <= start_ns {
+            builder.rng.shuffle(&mut hosts);
+            for &dst in &hosts[1..=FAN_OUT] {
+                builder.add(Row { step: Some(step), ..Row::new(start_ns, hosts[0], dst, 100, 100) });
+            }
+        }
+    }
+    builder.workload.faults.push(Fault::outage(2 * SECOND, Action::KillSwitch, 0, 400 * MS));
 }
 
 /// Uneven calls of many sizes among 48 hosts, through more than 1,000 outages in 45 s.

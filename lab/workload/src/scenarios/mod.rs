@@ -46,6 +46,8 @@ pub const ALL: &[Scenario] = &[
     scenario("crash", AnyErrors, failures::crash),
     scenario("overload", AnyErrors, |b| pressure::overload(b, Direction::Push)),
     scenario("fleet", NoErrors, |b| fleet::fleet(b, 60, 100.0)),
+    scenario("steps-few", NoErrors, rounds::steps_few),
+    scenario("relapse", NoErrors, failures::relapse),
     scenario("incast-25g", NoErrors, |b| rounds::incast(b, Direction::Push, 25.0)),
     scenario("incast-pull-25g", NoErrors, |b| rounds::incast(b, Direction::Pull, 25.0)),
     scenario("steps-25g", NoErrors, |b| rounds::steps(b, 25.0)),

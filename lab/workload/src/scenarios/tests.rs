@@ -53,6 +53,21 @@ fn an_incast_has_eight_waves_of_25_senders_a_rack_beside_45_thousand_calls_a_sec
 }
 
 #[test]
+fn in_steps_few_twelve_servers_hold_the_fifty_shards_of_a_wave() {
+    let shards = Vec::from_iter(build("steps-few").trace.into_iter().filter(|row| !row.is_short()));
+    assert_eq!(shards.len(), 8 * 50);
+    assert!((1..=12).all(|host| shards[..50].iter().filter(|row| row.dst == Host(host)).count() >= 4));
+}
+
+#[test]
+fn the_steady_load_of_relapse_takes_sixty_percent_of_a_switch() {
+    let Workload { topology, trace, .. } = build("relapse");
+    let steady = trace.iter().filter(|row| row.start_ns >= 1000 * MS);
+    let calls = steady.filter(|row| topology.rack_of(row.src) == 0 || topology.rack_of(row.dst) == 0);
+    assert_near(2.0 * calls.count() as f64 / 7.0, 0.6 * topology.switch_packets_per_s.unwrap(), 0.02);
+}
+
+#[test]
 fn scaling_down_shrinks_links_shards_and_rates_alike() {
     let workload = find("incast").unwrap().build(1, 0.1);
     assert_eq!(workload.topology.link_gbps, 1.0);
