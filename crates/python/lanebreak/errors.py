@@ -134,4 +134,4 @@ class ObjectChanged(TransferError):
 
 
 class Superseded(TransferError):
-    """A later push of the same name has taken over."""
+    """Another push of the same name has taken over, or the object was replaced after this push began."""

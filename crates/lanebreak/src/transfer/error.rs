@@ -23,7 +23,7 @@ pub enum TransferError {
     Refused { peer: SocketAddr, name: String, reason: String },
     #[error("the object changed while it was being sent; start again once it is complete")]
     Changed,
-    #[error("a later push of the same name has taken over")]
+    #[error("another push of the same name has taken over, or the object was replaced after this push began")]
     Superseded,
     #[error("the transfer was cancelled")]
     Cancelled,
@@ -36,7 +36,7 @@ pub enum TransferError {
 }
 
 /// It travels as the text of a handler's error.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(super) enum Objection {
     #[error("not found")]
     NotFound,

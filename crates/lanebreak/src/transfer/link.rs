@@ -130,8 +130,8 @@ impl<'a> Link<'a> {
         }
     }
 
-    pub fn ask_for_offer(&mut self, verb: Verb, length: u64) -> Result<Offer, Setback> {
-        let answer = self.ask(&self.header(verb, Ticket::default(), 0..length))?;
+    pub fn find(&mut self) -> Result<Offer, Setback> {
+        let answer = self.ask(&self.header(Verb::Find, Ticket::default(), 0..0))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
     }
 

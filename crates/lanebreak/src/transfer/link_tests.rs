@@ -53,5 +53,5 @@ fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
     let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
 
     link.lost_since = Some(Instant::now() - STALLED_AFTER);
-    assert!(matches!(link.ask_for_offer(Verb::Find, 0), Err(Setback::Failed(TransferError::Stalled { .. }))));
+    assert!(matches!(link.find(), Err(Setback::Failed(TransferError::Stalled { .. }))));
 }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::fence::Claim;
+
 pub(super) const METHOD: &str = "lanebreak.transfer";
 /// The most that one call moves or compares.
 pub(super) const MAX_PIECE_BYTES: u64 = 2 << 20;
@@ -17,7 +19,8 @@ pub(super) enum Verb {
     Read,
     /// The response is the hash of a piece of the object.
     HashObject,
-    /// Begins a push of an object that ends where the range does. The response is an [`Offer`] of the draft.
+    /// Opens the draft of an object that ends where the range does. The push's [`Claim`] follows the header.
+    /// The response is that claim as it was admitted, and an [`Offer`] of the draft.
     Begin,
     /// A piece of the draft follows the header.
     Write,
@@ -25,11 +28,21 @@ pub(super) enum Verb {
     HashDraft,
     /// Makes the draft the object.
     Commit,
+    /// Starts a push. The response is its [`Claim`].
+    Claim,
 }
 
 impl Verb {
-    const ALL: [Self; 7] =
-        [Self::Find, Self::Read, Self::HashObject, Self::Begin, Self::Write, Self::HashDraft, Self::Commit];
+    const ALL: [Self; 8] = [
+        Self::Find,
+        Self::Read,
+        Self::HashObject,
+        Self::Begin,
+        Self::Write,
+        Self::HashDraft,
+        Self::Commit,
+        Self::Claim,
+    ];
 }
 
 /// Names one version of an object, or one push's hold on a draft.
@@ -68,9 +81,14 @@ impl<'a> Header<'a> {
         let name_bytes = bytes.try_get_u16_le().ok()?.into();
         let (name, data) = bytes.split_at_checked(name_bytes)?;
         let length = range.end.checked_sub(range.start)?;
+        let data_bytes = match verb {
+            Verb::Write => length,
+            Verb::Begin => Claim::BYTES as u64,
+            _ => 0,
+        };
         let valid = name_bytes <= MAX_NAME_BYTES
             && (verb == Verb::Begin || length <= MAX_PIECE_BYTES)
-            && data.len() as u64 == if verb == Verb::Write { length } else { 0 };
+            && data.len() as u64 == data_bytes;
         valid.then_some((Self { verb, ticket, range, name: str::from_utf8(name).ok()? }, data))
     }
 }

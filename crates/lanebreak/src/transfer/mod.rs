@@ -9,6 +9,7 @@
 
 mod destination;
 mod error;
+mod fence;
 mod folder;
 mod handle;
 mod link;
@@ -31,7 +32,7 @@ pub use self::folder::Folder;
 pub use self::handle::{Progress, Transfer};
 pub use self::shelf::Shelf;
 pub use self::source::Source;
-pub use self::store::{Draft, Store};
+pub use self::store::{Draft, Store, Version};
 use crate::{Builder, Endpoint, ToPeer};
 
 impl Builder {
@@ -47,10 +48,11 @@ impl Endpoint {
         self.handle(message::METHOD, service::handler(store));
     }
 
-    /// Puts `source` into the store of `peer` as `name`, in place of any object of that name.
+    /// Puts `source` into the store of `peer` as `name`, in place of the object that has that name now.
+    /// It fails as [`Superseded`](TransferError::Superseded) rather than replace a newer one.
     pub fn push(&self, peer: impl ToPeer, name: &str, source: impl Into<Source>) -> Transfer<()> {
-        let source = source.into();
-        Transfer::start(self, peer.to_peer(), name, move |link| push::run(link, &source))
+        let mut push = push::Push::new(source.into());
+        Transfer::start(self, peer.to_peer(), name, move |link| push.run(link))
     }
 
     /// Fetches the object `name` from `peer`, into memory.

@@ -21,7 +21,10 @@ pub(super) trait Direction {
     fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8>;
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback>;
     fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback>;
-    fn moved(&mut self, link: &Link<'_>, piece: &Range<u64>, answer: &[u8]) -> Result<(), Setback>;
+
+    fn moved(&mut self, _: &Link<'_>, _piece: &Range<u64>, _answer: &[u8]) -> Result<(), Setback> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -18,7 +18,7 @@ pub(super) fn run<D: Destination>(
     destination: &mut D,
 ) -> Result<D::Output, TransferError> {
     link.persist(|link| {
-        let object = link.ask_for_offer(Verb::Find, 0)?;
+        let object = link.find()?;
         let draft = loop {
             match destination.draft(object.bytes) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => link.pause(PAUSE)?,

@@ -1,29 +1,85 @@
-//! A push: take the peer's draft, make one pass over it, commit it.
+//! A push: claim the name, take the peer's draft, make one pass over it, commit it. Only the claim outlasts a
+//! restart of the peer, and so the push keeps its place among its rivals.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::error::Setback;
+use super::fence::Claim;
 use super::link::{Link, Pending};
-use super::message::{Ticket, Verb, hash};
+use super::message::{Offer, Ticket, Verb, hash};
 use super::pass::{self, Direction};
 use super::{Source, TransferError};
 
-pub(super) fn run(link: &mut Link<'_>, source: &Source) -> Result<(), TransferError> {
-    link.persist(|link| {
-        let draft = link.ask_for_offer(Verb::Begin, source.length)?;
-        pass::run(link, Push { source, ticket: draft.ticket }, source.length, draft.bytes)?;
-        link.ask(&link.header(Verb::Commit, draft.ticket, 0..0)).map(drop)
-    })
+pub(super) struct Push {
+    source: Source,
+    claim: Option<Claim>,
+    /// Whether the peer's object may be this push's own work, done with no answer.
+    has_asked_to_commit: bool,
 }
 
-struct Push<'a> {
+impl Push {
+    pub fn new(source: Source) -> Self {
+        Self { source, claim: None, has_asked_to_commit: false }
+    }
+
+    pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
+        link.persist(|link| {
+            let draft = match self.begin(link) {
+                Err(Setback::Failed(TransferError::Superseded)) if self.has_asked_to_commit => {
+                    self.claim_identical_object(link)?;
+                    self.begin(link)?
+                }
+                draft => draft?,
+            };
+            let fill = FillDraft { source: &self.source, ticket: draft.ticket };
+            pass::run(link, fill, self.source.length, draft.bytes)?;
+            self.has_asked_to_commit = true;
+            link.ask(&link.header(Verb::Commit, draft.ticket, 0..0)).map(drop)
+        })
+    }
+
+    fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, Setback> {
+        let claim = match &mut self.claim {
+            Some(claim) => claim,
+            none => none.insert(new_claim(link)?),
+        };
+        let header = link.header(Verb::Begin, Ticket::default(), 0..self.source.length);
+        let answer = link.ask(&[header, claim.encode()].concat())?;
+        let (admitted, draft) = answer.split_at_checked(Claim::BYTES).ok_or_else(|| link.garbled())?;
+        *claim = Claim::parse(admitted).ok_or_else(|| link.garbled())?;
+        Offer::parse(draft).ok_or_else(|| link.garbled())
+    }
+
+    /// Extends the claim to the peer's object if that has the source's bytes, since replacing it then loses
+    /// nothing. The push is still made again: the peer may have died before the object was safe on its disk.
+    fn claim_identical_object(&mut self, link: &mut Link<'_>) -> Result<(), Setback> {
+        // Taken first, so that it cannot be a newer version than the one compared.
+        let version = new_claim(link)?.replaces;
+        if version.is_some() {
+            let (object, length) = (link.find()?, self.source.length);
+            if object.bytes != length {
+                return Err(TransferError::Superseded.into());
+            }
+            pass::run(link, CompareObject { source: &self.source, ticket: object.ticket }, length, length)?;
+        }
+        self.claim.iter_mut().for_each(|claim| claim.replaces = version);
+        Ok(())
+    }
+}
+
+fn new_claim(link: &mut Link<'_>) -> Result<Claim, Setback> {
+    let answer = link.ask(&link.header(Verb::Claim, Ticket::default(), 0..0))?;
+    Claim::parse(&answer).ok_or_else(|| link.garbled())
+}
+
+struct FillDraft<'a> {
     source: &'a Source,
     ticket: Ticket,
 }
 
-impl Direction for Push<'_> {
+impl Direction for FillDraft<'_> {
     fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8> {
         link.header(Verb::HashDraft, self.ticket, piece)
     }
@@ -36,8 +92,24 @@ impl Direction for Push<'_> {
         let data = self.source.read(&piece)?;
         Ok(link.call(&link.header(Verb::Write, self.ticket, piece), data))
     }
+}
 
-    fn moved(&mut self, _: &Link<'_>, _: &Range<u64>, _: &[u8]) -> Result<(), Setback> {
-        Ok(())
+/// Moves nothing. A piece that differs shows that the object is a rival's.
+struct CompareObject<'a> {
+    source: &'a Source,
+    ticket: Ticket,
+}
+
+impl Direction for CompareObject<'_> {
+    fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8> {
+        link.header(Verb::HashObject, self.ticket, piece)
+    }
+
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
+        Ok(hash(&self.source.read(piece)?))
+    }
+
+    fn start_move(&self, _: &Link<'_>, _: Range<u64>) -> Result<Pending, Setback> {
+        Err(TransferError::Superseded.into())
     }
 }

@@ -1,5 +1,5 @@
-//! The serving end. A pull leaves nothing here. A push holds a ticket, and only the latest ticket for a name
-//! can touch its draft, so neither a late call nor a rival push can spoil an object.
+//! The serving end. A pull leaves nothing here. A push that the fence admits gets a ticket, and only the latest
+//! ticket for a name can touch its draft, so neither a late call nor a rival push can spoil an object.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::error::Objection;
+use super::fence::{Claim, Fence};
 use super::message::{Header, Offer, Ticket, Verb, hash};
 use super::{Draft, Store};
 use crate::{Handler, Request};
@@ -20,12 +21,18 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) fn handler(store: impl Store) -> Handler {
     let uploads = Uploads { by_name: HashMap::new(), swept_at: Instant::now() };
-    let service = Service { store: Box::new(store), uploads: Mutex::new(uploads), places: Arc::new(()) };
+    let service = Service {
+        store: Box::new(store),
+        fence: Fence::new(),
+        uploads: Mutex::new(uploads),
+        places: Arc::new(()),
+    };
     Handler::blocking(move |request| Ok(service.answer(&request)?))
 }
 
 struct Service {
     store: Box<dyn Store>,
+    fence: Fence,
     uploads: Mutex<Uploads>,
     /// Each open draft holds a clone.
     places: Arc<()>,
@@ -39,6 +46,8 @@ struct Uploads {
 
 #[derive(Default)]
 struct Upload {
+    /// Of the latest push. After its commit, this may replace what the push wrote.
+    claim: Option<Claim>,
     ticket: Ticket,
     state: State,
 }
@@ -53,7 +62,7 @@ enum State {
         _place: Arc<()>,
     },
     /// Kept so that a commit whose response was lost can be asked for again.
-    Committed(Result<(), String>),
+    Committed(Result<(), Objection>),
 }
 
 impl Service {
@@ -66,17 +75,18 @@ impl Service {
             }
             Verb::Read => self.read(&header),
             Verb::HashObject => Ok(hash(&self.read(&header)?)),
-            Verb::Begin => self.begin(&header, request),
-            Verb::Write => self.as_holder(&header, |state| {
-                state.draft_for(&header)?.write_at(header.range.start, data)?;
+            Verb::Claim => Ok(self.fence.claim(self.store.version(header.name)?).encode().into()),
+            Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),
+            Verb::Write => self.as_holder(&header, |upload| {
+                upload.state.draft_for(&header)?.write_at(header.range.start, data)?;
                 Ok(Bytes::new())
             }),
             Verb::HashDraft => {
-                self.as_holder(&header, |state| Ok(state.draft_for(&header)?.hash(&header.range)?))
+                self.as_holder(&header, |upload| Ok(upload.state.draft_for(&header)?.hash(&header.range)?))
             }
             // A sync can take minutes. Its caller asks again meanwhile, and must not take a thread each time.
             Verb::Commit if self.is_in_use(header.name) => Err(Objection::Busy),
-            Verb::Commit => self.as_holder(&header, State::commit),
+            Verb::Commit => self.as_holder(&header, |upload| self.commit(header.name, upload)),
         }
     }
 
@@ -91,43 +101,69 @@ impl Service {
         Ok(source.read(&header.range)?)
     }
 
-    fn begin(&self, header: &Header<'_>, request: &Request) -> Result<Bytes, Objection> {
+    fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, Objection> {
         let (upload, length) = (self.upload(header.name), header.range.end);
         let mut upload = lock(&upload);
-        // After a long wait for the lock the caller has asked again, and this must not supersede that.
+        // After a long wait for the lock the caller has asked again, and may have finished.
         if request.is_cancelled() {
             return Err(Objection::Busy);
         }
-        upload.ticket = Ticket::random();
-        if let State::Open { draft, length: old_length, .. } = &upload.state
-            && *old_length == length
-        {
-            return Ok(Offer { ticket: upload.ticket, bytes: draft.held() }.encode());
-        }
-        upload.state = State::Closed;
-        let place = self.places.clone();
-        if Arc::strong_count(&place) > MAX_OPEN_DRAFTS + 1 {
-            return Err(Objection::Busy);
-        }
-        let draft = self.store.draft(header.name, length)?;
-        let offer = Offer { ticket: upload.ticket, bytes: draft.held() };
-        upload.state = State::Open { draft, length, _place: place };
-        Ok(offer.encode())
+        let current = self.store.version(header.name)?;
+        let claim = self.fence.admit(claim, upload.claim.as_ref(), current).ok_or(Objection::Superseded)?;
+        let held = match &upload.state {
+            State::Open { draft, length: old_length, .. } if *old_length == length => draft.held(),
+            _ => {
+                upload.state = State::Closed;
+                let place = self.places.clone();
+                if Arc::strong_count(&place) > MAX_OPEN_DRAFTS + 1 {
+                    return Err(Objection::Busy);
+                }
+                let draft = self.store.draft(header.name, length)?;
+                let held = draft.held();
+                upload.state = State::Open { draft, length, _place: place };
+                held
+            }
+        };
+        (upload.claim, upload.ticket) = (Some(claim), Ticket::random());
+        Ok([&claim.encode()[..], &Offer { ticket: upload.ticket, bytes: held }.encode()].concat().into())
     }
 
-    /// Runs `work` if the request's ticket is the latest for its name.
+    fn commit(&self, name: &str, upload: &mut Upload) -> Result<Bytes, Objection> {
+        let result = match (std::mem::take(&mut upload.state), &mut upload.claim) {
+            (State::Open { draft, .. }, Some(claim)) => self.compare_and_swap(name, draft, claim),
+            (State::Committed(result), _) => result,
+            _ => return Err(Objection::Stale),
+        };
+        upload.state = State::Committed(result.clone());
+        result.map(|()| Bytes::new())
+    }
+
+    /// No rival can commit between the two, since it would need the draft.
+    fn compare_and_swap(
+        &self,
+        name: &str,
+        draft: Box<dyn Draft>,
+        claim: &mut Claim,
+    ) -> Result<(), Objection> {
+        let failed = |error: std::io::Error| Objection::Other(error.to_string());
+        if !claim.may_replace(self.store.version(name).map_err(failed)?) {
+            return Err(Objection::Superseded);
+        }
+        draft.commit().map_err(failed)?;
+        claim.replaces = self.store.version(name).ok().flatten();
+        Ok(())
+    }
+
+    /// Runs `work` if the request's ticket is the latest for its name. If not, the push begins again, and the
+    /// fence says whether it may.
     fn as_holder(
         &self,
         header: &Header<'_>,
-        work: impl FnOnce(&mut State) -> Result<Bytes, Objection>,
+        work: impl FnOnce(&mut Upload) -> Result<Bytes, Objection>,
     ) -> Result<Bytes, Objection> {
         let upload = self.upload(header.name);
         let mut upload = lock(&upload);
-        match upload.state {
-            State::Closed => Err(Objection::Stale),
-            _ if upload.ticket != header.ticket => Err(Objection::Superseded),
-            _ => work(&mut upload.state),
-        }
+        if upload.ticket == header.ticket { work(&mut upload) } else { Err(Objection::Stale) }
     }
 
     fn is_in_use(&self, name: &str) -> bool {
@@ -168,16 +204,6 @@ impl State {
             Self::Open { .. } => Err(malformed()),
             _ => Err(Objection::Stale),
         }
-    }
-
-    fn commit(&mut self) -> Result<Bytes, Objection> {
-        let result = match std::mem::take(self) {
-            Self::Open { draft, .. } => draft.commit().map_err(|error| error.to_string()),
-            Self::Committed(result) => result,
-            Self::Closed => return Err(Objection::Stale),
-        };
-        *self = Self::Committed(result.clone());
-        result.map(|()| Bytes::new()).map_err(Objection::Other)
     }
 }
 

@@ -16,9 +16,22 @@ pub trait Store: Send + Sync + 'static {
     /// The object as it is now. It is asked for again for every piece.
     fn source(&self, name: &str) -> io::Result<Source>;
 
+    /// Which version of the object there is now, if any. A push replaces only the version that it found when it
+    /// began, so that one which stalls cannot undo a later one.
+    ///
+    /// The default is the version of [`source`](Self::source), which outlasts a restart only if that is a file.
+    /// A store that cannot be read, or that keeps its objects in some other lasting form, must give its own.
+    fn version(&self, name: &str) -> io::Result<Option<Version>> {
+        Ok(if_found(self.source(name))?.map(|source| Version(source.version.0)))
+    }
+
     /// Room for a new object of `length` bytes, holding whatever an earlier attempt left.
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>>;
 }
+
+/// Tells an object from every other that has had its name, even one with the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version(pub u64);
 
 /// An object that is arriving, in any order, and that nobody can see yet.
 pub trait Draft: Send {
@@ -40,6 +53,13 @@ impl dyn Draft + '_ {
         let mut bytes = vec![0; length_of(piece)];
         self.read_at(piece.start, &mut bytes)?;
         Ok(hash(&bytes))
+    }
+}
+
+pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Condvar, Mutex};
 
-use lanebreak::transfer::{Draft, Source, Store};
+use lanebreak::transfer::{Draft, Source, Store, Version};
 
 /// Lets a number of reads, writes and commits through, and holds the rest until it is opened.
 #[derive(Clone)]
@@ -14,6 +14,7 @@ struct State {
     passes: usize,
     waiting: bool,
     broken: bool,
+    shuts_after_commit: bool,
 }
 
 impl Gate {
@@ -24,6 +25,20 @@ impl Gate {
 
     pub fn shut() -> Self {
         Self(Arc::default())
+    }
+
+    pub fn opened() -> Self {
+        Self(Arc::new((Mutex::new(State { passes: usize::MAX, ..State::default() }), Condvar::new())))
+    }
+
+    /// From now on it is like a new one.
+    pub fn shut_part_way(&self) {
+        *self.0.0.lock().unwrap() = State { passes: 14, ..State::default() };
+    }
+
+    /// Holds the next commit once its object is in place.
+    pub fn shut_after_commit(&self) {
+        self.0.0.lock().unwrap().shuts_after_commit = true;
     }
 
     pub fn before<S: Store>(&self, store: S) -> impl Store + use<S> {
@@ -62,6 +77,10 @@ impl<S: Store> Store for Gated<S> {
         self.1.source(name)
     }
 
+    fn version(&self, name: &str) -> io::Result<Option<Version>> {
+        self.1.version(name)
+    }
+
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
         Ok(Box::new(Gated(self.0.clone(), self.1.draft(name, length)?)))
     }
@@ -83,6 +102,11 @@ impl Draft for Gated<Box<dyn Draft>> {
 
     fn commit(self: Box<Self>) -> io::Result<()> {
         self.0.pass()?;
-        self.1.commit()
+        self.1.commit()?;
+        if self.0.0.0.lock().unwrap().shuts_after_commit {
+            self.0.0.0.lock().unwrap().passes = 0;
+            self.0.pass()?;
+        }
+        Ok(())
     }
 }

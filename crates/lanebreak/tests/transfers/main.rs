@@ -7,6 +7,7 @@ mod gate;
 mod load;
 mod moving;
 mod restarts;
+mod rivals;
 
 use std::time::{Duration, Instant};
 

@@ -122,10 +122,12 @@ fn malformed_requests_are_refused_and_nothing_panics() {
         [&[verb], ticket, &start.to_le_bytes(), &end.to_le_bytes(), b"\x01\0a", data].concat()
     };
     let object = call(request(0, &[0; 8], 0, 0, b"")).unwrap().slice(..8);
-    let draft = call(request(3, &[0; 8], 0, 6, b"")).unwrap().slice(..8);
+    let claim = call(request(7, &[0; 8], 0, 0, b"")).unwrap();
+    let draft = call(request(3, &[0; 8], 0, 6, &claim)).unwrap().slice(claim.len()..claim.len() + 8);
     for bad in [
         Vec::new(),
-        request(7, &object, 0, 1, b""),
+        request(8, &object, 0, 1, b""),
+        request(3, &[0; 8], 0, 6, &claim[1..]),
         request(1, &object, 0, 7, b""),
         request(1, &object, 3, 2, b""),
         request(2, &object, u64::MAX - 1, u64::MAX, b""),

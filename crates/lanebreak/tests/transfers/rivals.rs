@@ -1,0 +1,208 @@
+//! The fence: no push replaces what a later one wrote, and a push with no rival goes on.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use lanebreak::transfer::{Draft, Transfer};
+
+use crate::address::own_address;
+use crate::*;
+
+const LENGTH: usize = 40 * MB;
+
+/// A store that outlives its servers, and has only the methods that a store must have.
+#[derive(Clone)]
+struct Plain(Arc<dyn Store>);
+
+impl Store for Plain {
+    fn source(&self, name: &str) -> io::Result<Source> {
+        self.0.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        self.0.draft(name, length)
+    }
+}
+
+type Starter = Box<dyn Fn(SocketAddr, &Gate) -> Endpoint>;
+
+/// One store, and the server that has it for now.
+struct Site {
+    start: Starter,
+    server: Endpoint,
+    gate: Gate,
+    client: Endpoint,
+}
+
+impl Site {
+    /// Each kind of store, with and without an old object named "a".
+    fn all() -> impl Iterator<Item = Self> {
+        [None, Some("old")].into_iter().flat_map(|old| {
+            let (there, shelf, plain) = (TempDir::new().unwrap(), shelf(), Plain(Arc::new(shelf())));
+            [
+                Self::new(move || folder(&there), old),
+                Self::new(move || shelf.clone(), old),
+                Self::new(move || plain.clone(), old),
+            ]
+        })
+    }
+
+    fn new<S: Store>(store: impl Fn() -> S + 'static, old: Option<&'static str>) -> Self {
+        let start: Starter =
+            Box::new(move |address, gate| builder().serve(gate.before(store())).bind(address).unwrap());
+        let (gate, client) = (Gate::opened(), bind(builder()));
+        let site = Self { server: start(own_address(), &gate), start, gate, client };
+        old.into_iter().for_each(|old| site.push(old).wait().unwrap());
+        site
+    }
+
+    fn push(&self, object: impl Into<Source>) -> Transfer<()> {
+        self.client.push(self.server.address(), "a", object)
+    }
+
+    fn object(&self) -> Bytes {
+        self.client.pull(self.server.address(), "a").wait().unwrap()
+    }
+
+    /// A push that has got part of the way, and waits to be resumed.
+    fn stalled_push(&self, seed: u64) -> Transfer<()> {
+        self.gate.shut_part_way();
+        let mut push = self.push(object(LENGTH, seed));
+        self.gate.wait_until_reached();
+        push.cancel();
+        assert!(matches!(push.wait(), Err(TransferError::Cancelled)));
+        self.gate.open();
+        push
+    }
+
+    /// A push whose object is in place, though the server dies before it can say so.
+    fn unconfirmed_push(&mut self) -> Transfer<()> {
+        self.gate.shut_after_commit();
+        let mut push = self.push(object(MB, 1));
+        self.gate.wait_until_reached();
+        push.cancel();
+        assert!(matches!(push.wait(), Err(TransferError::Cancelled)));
+        self.restart();
+        push
+    }
+
+    fn restart(&mut self) {
+        self.server.close();
+        std::mem::replace(&mut self.gate, Gate::opened()).demolish();
+        self.server = (self.start)(self.server.address(), &self.gate);
+    }
+}
+
+fn resumed(mut push: Transfer<()>) -> Result<(), TransferError> {
+    push.resume();
+    push.wait()
+}
+
+#[test]
+fn a_stalled_push_does_not_replace_a_later_one_whether_the_server_restarts_before_that_or_after() {
+    for (before, after) in [(false, true), (true, false), (true, true)] {
+        for mut site in Site::all() {
+            let earlier = site.stalled_push(1);
+            before.then(|| site.restart());
+            // The same bytes as the old object, which must not pass for it.
+            site.push("old").wait().unwrap();
+            after.then(|| site.restart());
+            assert!(matches!(resumed(earlier), Err(TransferError::Superseded)));
+            assert_eq!(site.object(), "old");
+        }
+    }
+}
+
+#[test]
+fn a_push_that_rides_out_a_restart_by_itself_does_not_replace_a_later_one() {
+    for mut site in Site::all() {
+        site.gate.shut_part_way();
+        let mut earlier = site.push(object(LENGTH, 1));
+        site.gate.wait_until_reached();
+        site.server.close();
+        site.gate.demolish();
+        let elsewhere = (site.start)(own_address(), &Gate::opened());
+        site.client.push(elsewhere.address(), "a", "later").wait().unwrap();
+        site.restart();
+        assert!(matches!(earlier.wait(), Err(TransferError::Superseded)));
+        assert_eq!(site.object(), "later");
+    }
+}
+
+#[test]
+fn a_push_with_no_rival_resumes_after_a_restart() {
+    for mut site in Site::all() {
+        let push = site.stalled_push(1);
+        site.restart();
+        resumed(push).unwrap();
+        assert!(site.object() == object(LENGTH, 1));
+    }
+}
+
+#[test]
+fn an_earlier_push_does_not_take_the_draft_back_from_a_later_one_after_a_restart() {
+    for mut site in Site::all() {
+        let (earlier, mut later) = (site.stalled_push(1), site.stalled_push(2));
+        site.restart();
+        site.gate.shut_part_way();
+        later.resume();
+        site.gate.wait_until_reached();
+        later.cancel();
+        later.wait().unwrap_err();
+        site.gate.open();
+        assert!(matches!(resumed(earlier), Err(TransferError::Superseded)));
+        resumed(later).unwrap();
+        assert!(site.object() == object(LENGTH, 2));
+    }
+}
+
+#[test]
+fn a_later_push_replaces_an_earlier_one_that_was_quicker_to_come_back_after_a_restart() {
+    for mut site in Site::all() {
+        let (earlier, later) = (site.stalled_push(1), site.stalled_push(2));
+        site.restart();
+        resumed(earlier).unwrap();
+        resumed(later).unwrap();
+        assert!(site.object() == object(LENGTH, 2));
+    }
+}
+
+#[test]
+fn a_push_whose_commit_was_never_answered_knows_its_own_object() {
+    for mut site in Site::all() {
+        resumed(site.unconfirmed_push()).unwrap();
+        assert!(site.object() == object(MB, 1));
+    }
+}
+
+#[test]
+fn a_push_whose_commit_was_never_answered_does_not_take_a_later_object_for_its_own() {
+    let mut last_bit_off = object(MB, 1).to_vec();
+    last_bit_off[MB - 1] ^= 1;
+    for later in [last_bit_off.into(), object(MB + 8, 1), Bytes::new()] {
+        for mut site in Site::all() {
+            let earlier = site.unconfirmed_push();
+            site.push(later.clone()).wait().unwrap();
+            site.restart();
+            assert!(matches!(resumed(earlier), Err(TransferError::Superseded)));
+            assert!(site.object() == later);
+        }
+    }
+}
+
+#[test]
+fn a_push_goes_on_if_the_old_object_is_removed_and_fails_if_the_server_itself_replaces_it() {
+    for is_replaced in [false, true] {
+        let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
+        shelf.insert("a", "old");
+        let server = serve(gate.before(shelf.clone()));
+        let mut push = client.push(server.address(), "a", object(LENGTH, 1));
+        gate.wait_until_reached();
+        shelf.remove("a");
+        is_replaced.then(|| shelf.insert("a", "new"));
+        gate.open();
+        assert_eq!(matches!(push.wait(), Err(TransferError::Superseded)), is_replaced);
+        assert!(shelf.get("a").unwrap() == if is_replaced { "new".into() } else { object(LENGTH, 1) });
+    }
+}
