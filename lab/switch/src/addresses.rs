@@ -1,9 +1,9 @@
 //! Where hosts and switches listen, so that ordinary sockets on one machine talk only through the switches.
 //!
-//! *On loopback*, every host has an IP address of its own in 127/8, and all use the same two ports. Each switch
-//! has two ports of its own, on every address. A host reaches a peer at the peer's IP address and its own
-//! switch's port, and the switch passes the packet on from the sender's IP address. So a packet always shows its
-//! true source and destination, and a reply to the address that it came from just works.
+//! *On loopback*, every host has an IP address of its own in 127/8, and all use the same [`HOST_PORTS`] ports. Each
+//! switch has as many ports of its own, on every address. A host reaches a peer's nth port at the peer's IP address
+//! and its own switch's nth port, and the switch passes the packet on from the sender's IP address. So a packet
+//! always shows its true source and destination, and a reply to the address that it came from just works.
 //!
 //! *On TUN ports*, every host has a network namespace and an address in 10/8, and reaches a peer at the address
 //! that the peer binds.
@@ -21,21 +21,21 @@ use crate::model::Fabric;
 /// The ports that plans are cut from. Linux hands out those above to sockets that ask for any.
 const PORTS: std::ops::Range<u16> = 10_240..32_768;
 
-/// One plan's ports: the reservation, a spare, the hosts' pair, and a pair for each switch.
-const PORTS_PER_PLAN: u16 = 512;
-const HOSTS_OFFSET: u16 = 2;
-const SWITCHES_OFFSET: u16 = 4;
-const MAX_RACKS: usize = (PORTS_PER_PLAN - SWITCHES_OFFSET) as usize / 2;
+/// How many consecutive UDP ports a host may send from and receive at, counting from the one in its address.
+pub const HOST_PORTS: u16 = 17;
+
+/// The ports of all hosts, or of one switch, and then one that a [`Reservation`] holds.
+const BLOCK_PORTS: u16 = HOST_PORTS + 1;
 
 pub(crate) const FIRST_LOOPBACK_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const FIRST_TUN_HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);
 
-/// A network, and the address of every host and switch in it. Each address is the express lane's; the bulk
-/// lane's port is the next.
+/// A network, and the address of every host and switch in it. Each address has the first of its ports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressPlan {
     fabric: Fabric,
-    first_port: u16,
+    /// The first port of the hosts' block, and then of each switch's.
+    first_ports: Vec<u16>,
     /// Each host's network namespace, on TUN ports.
     namespaces: Option<Vec<PathBuf>>,
 }
@@ -43,32 +43,38 @@ pub struct AddressPlan {
 /// Keeps other plans, in any process, off a plan's ports, and keeps its namespaces, until it is dropped.
 #[derive(Debug)]
 pub struct Reservation {
-    _first_port: UdpSocket,
+    _guards: Vec<UdpSocket>,
     _namespaces: Vec<File>,
 }
 
 impl AddressPlan {
     /// A plan for UDP on loopback, which needs no root. Finds ports that nothing else on this machine uses.
     pub fn reserve(fabric: Fabric) -> io::Result<(Self, Reservation)> {
-        if fabric.racks > MAX_RACKS {
-            let message =
-                format!("{} racks are too many for one machine: the most is {MAX_RACKS}", fabric.racks);
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        let claim = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).ok();
+        let claim_block = |first: u16| {
+            let guard = claim(first + HOST_PORTS)?;
+            (first..first + HOST_PORTS).all(|port| claim(port).is_some()).then_some((first, guard))
+        };
+        let blocks = (PORTS.start..=PORTS.end - BLOCK_PORTS).step_by(BLOCK_PORTS.into()).rev();
+        let (first_ports, guards): (Vec<_>, _) =
+            blocks.filter_map(claim_block).take(1 + fabric.racks).unzip();
+        if first_ports.len() <= fabric.racks {
+            let message = format!(
+                "each of {} racks needs {BLOCK_PORTS} free UDP ports in {PORTS:?}, and an open file (`ulimit -n`)",
+                fabric.racks
+            );
+            return Err(io::Error::new(io::ErrorKind::AddrInUse, message));
         }
-        let claim = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port));
-        for first_port in PORTS.step_by(PORTS_PER_PLAN.into()) {
-            let Ok(guard) = claim(first_port) else { continue };
-            let plan = Self { fabric, first_port, namespaces: None };
-            if (plan.host_port()..plan.switch_port(fabric.racks)).all(|port| claim(port).is_ok()) {
-                return Ok((plan, Reservation { _first_port: guard, _namespaces: vec![] }));
-            }
-        }
-        Err(io::Error::new(io::ErrorKind::AddrInUse, format!("no block of UDP ports in {PORTS:?} is free")))
+        Ok((
+            Self { fabric, first_ports, namespaces: None },
+            Reservation { _guards: guards, _namespaces: vec![] },
+        ))
     }
 
     /// A plan for any IPv4 traffic on TUN ports. Needs root (or a user namespace) and iproute2.
     ///
-    /// Traffic with the bulk port at either end is relayed by the bulk threads, and all else by the express.
+    /// Traffic from a host's second port, or to any of its [`Lane::Bulk`](crate::Lane::Bulk) ports, is relayed by the
+    /// bulk threads, and all else by the express.
     pub fn reserve_tun(fabric: Fabric) -> io::Result<(Self, Reservation)> {
         let (plan, reservation) = Self::reserve(fabric)?;
         let mut plan = Self { namespaces: Some(vec![]), ..plan };
@@ -118,11 +124,11 @@ impl AddressPlan {
     }
 
     pub(crate) fn host_port(&self) -> u16 {
-        self.first_port + HOSTS_OFFSET
+        self.first_ports[0]
     }
 
     pub(crate) fn switch_port(&self, rack: usize) -> u16 {
-        self.first_port + SWITCHES_OFFSET + 2 * rack as u16
+        self.first_ports[1 + rack]
     }
 }
 

@@ -18,9 +18,9 @@ pub struct Config {
     pub panel: PathBuf,
     /// Decides which packets the faults hit.
     pub seed: u64,
-    /// The threads that relay the hosts' first port.
+    /// The threads that relay [`Lane::Express`].
     pub express: Threads,
-    /// The threads that relay the hosts' second port.
+    /// The threads that relay [`Lane::Bulk`].
     pub bulk: Threads,
     /// A folder in which to write `rack-R-start-N.pcap`: the first 256 bytes of each packet that this switch
     /// delivers to a host, as it was before any corruption.
@@ -41,12 +41,19 @@ impl Config {
         }
     }
 
+    /// Every relaying thread: its lane, and its number there.
+    pub(crate) fn relays(&self) -> impl Iterator<Item = (Lane, usize)> {
+        Lane::ALL.into_iter().flat_map(|lane| (0..self.threads(lane).count).map(move |thread| (lane, thread)))
+    }
+
     pub(crate) fn validate(&self) -> io::Result<()> {
         let fabric = self.plan.fabric();
         let problem = if self.rack >= fabric.racks {
             format!("there is no rack {} in a network of {}", self.rack, fabric.racks)
         } else if fabric.link_bits_per_second == 0 || fabric.uplink_bits_per_second == 0 {
             "a link's rate must be at least 1 bit/s".to_owned()
+        } else if fabric.paths == 0 || fabric.switch_packets_per_second == Some(0) {
+            "a switch needs at least 1 path and 1 packet a second".to_owned()
         } else if Lane::ALL.iter().any(|&lane| !(1..=Threads::MAX).contains(&self.threads(lane).count)) {
             format!("each lane of a switch needs from 1 to {} threads", Threads::MAX)
         } else {
@@ -81,13 +88,13 @@ pub enum Waiting {
     Sleep,
 }
 
-/// Which of a host's two consecutive ports a packet uses. Each lane has its own threads, so that a small
+/// Which threads relay a packet, by the port that it goes to. Each lane has its own, so that a small
 /// packet never waits for a copy of a large batch. Both lanes share every switch port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// The port in the host's address.
+    /// The port in the host's address, and every second one after it.
     Express,
-    /// The port after it.
+    /// The ports between those.
     Bulk,
 }
 
@@ -95,9 +102,14 @@ impl Lane {
     /// Both lanes.
     pub const ALL: [Self; 2] = [Self::Express, Self::Bulk];
 
-    /// This lane's port, given the express lane's.
-    pub(crate) fn port(self, express_port: u16) -> u16 {
-        express_port + self as u16
+    /// The lane of a port, counted from the one in a host's address.
+    pub(crate) fn of_port(port: u16) -> Self {
+        Self::ALL[usize::from(port % 2)]
+    }
+
+    /// This lane's first port, counted likewise.
+    pub(crate) fn first_port(self) -> u16 {
+        self as u16
     }
 
     pub(crate) fn role(self, thread: usize) -> Role {

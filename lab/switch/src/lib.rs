@@ -5,7 +5,7 @@
 //! - [`run`] is the switch: threads that move packets from a medium, through the model, and back.
 //! - [`Panel`] is how another process turns faults on and reads statistics, even after the switch is killed.
 //!
-//! The switch reads addresses, length, DSCP and ECN, and nothing of the protocol that it carries.
+//! The switch reads addresses, ports, length, DSCP and ECN, and nothing of the protocol that it carries.
 
 mod addresses;
 mod capture;
@@ -17,7 +17,7 @@ mod panel;
 mod relay;
 mod switch;
 
-pub use addresses::{AddressPlan, Reservation};
+pub use addresses::{AddressPlan, HOST_PORTS, Reservation};
 pub use config::{Config, Lane, Role, Threads, Waiting};
 pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};
 pub use switch::{run, run_until};

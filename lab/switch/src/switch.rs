@@ -2,19 +2,22 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use lanebreak_udp::Doorbell;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::capture::Capture;
 use crate::clock::now_ns;
 use crate::medium::{DropCount, Loopback, Medium, Tun};
-use crate::model::Fabric;
+use crate::model::{Fabric, Flow, Forwarder};
 use crate::relay::{Relay, SharedPort};
-use crate::{Config, Counter, Lane, Panel, PortId, QueueSample, Role};
+use crate::{Config, Counter, Panel, PortId, QueueSample, Role};
 
 /// Is the switch of `config.rack` until the process ends. Returns only an error.
 ///
@@ -32,11 +35,14 @@ pub fn run_until(
     stop: &AtomicBool,
 ) -> io::Result<()> {
     config.validate()?;
+    // Every thread has a socket for each of its ports, or a queue for each host.
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let rack = Rack::new(config)?;
     if config.plan.is_tun() {
-        serve(&rack, config, Tun::open, &on_thread_start, stop)
+        serve::<Tun>(&rack, config, &on_thread_start, stop)
     } else {
-        serve(&rack, config, Loopback::open, &on_thread_start, stop)
+        serve::<Loopback>(&rack, config, &on_thread_start, stop)
     }
 }
 
@@ -46,6 +52,7 @@ pub(crate) struct Rack {
     pub(crate) fabric: Fabric,
     pub(crate) panel: Panel,
     pub(crate) capture: Option<Capture>,
+    pub(crate) forwarder: Option<CachePadded<Mutex<Forwarder>>>,
     ports: Vec<SharedPort>,
 }
 
@@ -57,25 +64,31 @@ impl Rack {
         let pcap_name = format!("rack-{}-start-{}.pcap", config.rack, panel.starts());
         let capture =
             config.pcap_folder.as_ref().map(|folder| Capture::create(&folder.join(pcap_name))).transpose()?;
-        Ok(Self { number: config.rack, fabric, panel, capture, ports: ports.collect() })
+        let forwarder = fabric.forwarder().map(|forwarder| Mutex::new(forwarder).into());
+        Ok(Self { number: config.rack, fabric, panel, capture, forwarder, ports: ports.collect() })
     }
 
-    pub(crate) fn port(&self, id: PortId) -> &SharedPort {
-        &self.ports[id.index(&self.fabric)]
+    /// The port with this [`PortId::index`].
+    pub(crate) fn port(&self, index: usize) -> &SharedPort {
+        &self.ports[index]
     }
 
     /// The port that a packet comes in by, unless it has no business in this rack.
-    pub(crate) fn ingress(&self, source: usize, destination: usize) -> Option<PortId> {
-        if self.holds(source) {
-            Some(PortId::HostLink(source))
+    pub(crate) fn ingress(&self, flow: Flow) -> Option<PortId> {
+        if self.holds(flow.source) {
+            Some(PortId::HostLink(flow.source))
         } else {
-            self.holds(destination).then_some(PortId::UplinkIn(self.number))
+            self.holds(flow.destination).then(|| PortId::UplinkIn(self.number, self.fabric.path_of(flow)))
         }
     }
 
     /// The port that a packet leaves by.
-    pub(crate) fn egress(&self, destination: usize) -> PortId {
-        if self.holds(destination) { PortId::Downlink(destination) } else { PortId::UplinkOut(self.number) }
+    pub(crate) fn egress(&self, flow: Flow) -> PortId {
+        if self.holds(flow.destination) {
+            PortId::Downlink(flow.destination)
+        } else {
+            PortId::UplinkOut(self.number, self.fabric.path_of(flow))
+        }
     }
 
     pub(crate) fn holds(&self, host: usize) -> bool {
@@ -95,17 +108,14 @@ impl Rack {
 fn serve<M: Medium>(
     rack: &Rack,
     config: &Config,
-    open: impl Fn(&Config, Lane) -> io::Result<Vec<M>>,
     on_thread_start: &(impl Fn(Role) + Sync),
     stop: &AtomicBool,
 ) -> io::Result<()> {
     let (mut relays, mut drop_counts) = (Vec::new(), Vec::new());
-    for lane in Lane::ALL {
-        for (thread, mut medium) in open(config, lane)?.into_iter().enumerate() {
-            drop_counts.push(medium.kernel_drops());
-            let role = lane.role(thread);
-            relays.push((role, Relay::new(rack, role, config.threads(lane).waiting, medium, config.seed)?));
-        }
+    for ((lane, thread), mut medium) in config.relays().zip(M::open(config)?) {
+        drop_counts.push(medium.kernel_drops());
+        let role = lane.role(thread);
+        relays.push((role, Relay::new(rack, role, config.threads(lane).waiting, medium, config.seed)?));
     }
     let doorbells = relays.iter().map(|_| Doorbell::new()).collect::<io::Result<Vec<_>>>()?;
     let (halt, starting) = (AtomicBool::new(false), AtomicUsize::new(relays.len()));

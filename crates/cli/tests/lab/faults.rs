@@ -101,3 +101,24 @@ fn calls_survive_each_harm_to_packets_and_the_switch_counts_that_harm_alone() {
         }
     }
 }
+
+#[test]
+fn jitter_makes_calls_slower_and_loses_nothing() {
+    let jitter = Fault { value: 100_000.0, ..outage(0, Action::Jitter, 0, 2000) };
+    let history = run_with(&[jitter], (0..8).map(|nth| call(200 + 200 * nth, 1, 0)));
+    assert_all_ok(&history);
+    let waited_ns: u64 =
+        history.calls.iter().map(|call| call.ended_ns.unwrap() - call.issued_ns.unwrap()).sum();
+    assert!(waited_ns > 300 * MS, "16 crossings of up to 100 ms took {waited_ns} ns in all");
+    assert_eq!(history.counters.switch_drops, 0);
+}
+
+#[test]
+fn a_long_call_crosses_a_switch_no_faster_than_its_limit_on_packets() {
+    let mut workload = workload([Row { request_bytes: 100_000, ..call(0, 1, 0) }]);
+    workload.topology.switch_packets_per_s = Some(500.0);
+    let history = run(&workload, &["--warm"]);
+    assert_all_ok(&history);
+    assert!(history.calls[0].ended_ns.unwrap() > 130 * MS, "68 packets crossed too soon");
+    assert_eq!(history.counters.details["packets_over_switch_limit"], history.counters.switch_drops);
+}

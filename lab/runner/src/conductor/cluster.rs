@@ -119,6 +119,8 @@ fn fabric(topology: &Topology, priorities: bool) -> Fabric {
         hosts_per_rack: topology.hosts_per_rack as usize,
         link_bits_per_second: (topology.link_gbps * 1e9).round() as u64,
         uplink_bits_per_second: (topology.uplink_gbps * 1e9).round() as u64,
+        paths: 1,
+        switch_packets_per_second: topology.switch_packets_per_s.map(|rate| rate.round() as u64),
         port_buffer_bytes: topology.port_buffer_bytes,
         uplink_buffer_bytes: topology.uplink_buffer_bytes,
         host_queue_bytes: topology.host_queue_bytes,

@@ -1,14 +1,14 @@
 //! Inflicts the faults, and notes when each really began and ended. An event's span always covers its effect:
 //! its beginning is read off the clock before acting, and its end afterwards.
 //!
-//! Faults may overlap. A host is down, or paused, while any fault says so, and of several shares of packets for
+//! Faults may overlap. A host is down, or paused, while any fault says so, and of several values for
 //! one action the largest holds.
 
 use std::io;
 use std::ops::Range;
 
 use lanebreak_switch::model::Fault as PortFault;
-use lanebreak_workload::{Action, Event, Fault, Topology, Workload};
+use lanebreak_workload::{Action, Event, Fault, Topology, US, Workload};
 
 use super::cluster::Cluster;
 use crate::clock::TraceClock;
@@ -114,22 +114,22 @@ impl<'a> Faults<'a> {
     }
 
     fn set_port(&self, action: Action, host: usize, cluster: &Cluster) {
-        let percent = |fault: &Fault| if action == Action::Isolate { 100.0 } else { fault.value };
-        let percent = self.in_force(action, host).map(percent).fold(0.0, f64::max);
+        let value = |fault: &Fault| if action == Action::Isolate { 100.0 } else { fault.value };
+        let value = self.in_force(action, host).map(value).fold(0.0, f64::max);
+        let panel = &cluster.switches[host / self.topology.hosts_per_rack as usize].panel;
         let port_fault = match action {
             Action::Isolate => PortFault::Isolate,
             Action::Loss => PortFault::Loss,
             Action::Duplicate => PortFault::Duplicate,
             Action::Reorder => PortFault::Reorder,
             Action::Corrupt => PortFault::Corrupt,
+            Action::Jitter => return panel.set_jitter(host, (value * US as f64) as u64),
             Action::Kill | Action::KillSwitch | Action::Pause => {
                 unreachable!("{action:?} is done to a process")
             }
-            Action::Busy | Action::Jitter | Action::Neighbour => unreachable!("{action:?} was refused"),
+            Action::Busy | Action::Neighbour => unreachable!("{action:?} was refused"),
         };
-        cluster.switches[host / self.topology.hosts_per_rack as usize]
-            .panel
-            .set_fault(host, port_fault, percent);
+        panel.set_fault(host, port_fault, value);
     }
 
     fn in_force(&self, action: Action, target: usize) -> impl Iterator<Item = &Fault> {

@@ -9,10 +9,11 @@ use super::cluster::Cluster;
 use super::hosts::HostProcess;
 use crate::ledger::note_lag;
 
-const DETAILS: [(&str, Counter); 8] = [
+const DETAILS: [(&str, Counter); 9] = [
     ("switch_packets", Counter::Forwarded),
     ("switch_batches", Counter::ForwardedBatches),
     ("switch_ecn_marks", Counter::Marked),
+    ("packets_over_switch_limit", Counter::ForwarderDrops),
     ("packets_isolated", Counter::Isolated),
     ("packets_lost", Counter::Lost),
     ("packets_duplicated", Counter::Duplicated),

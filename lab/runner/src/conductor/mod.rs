@@ -68,10 +68,9 @@ pub fn run(
     options: &Options,
     interrupt: &AtomicBool,
 ) -> anyhow::Result<History> {
-    for action in [Action::Busy, Action::Jitter, Action::Neighbour] {
+    for action in [Action::Busy, Action::Neighbour] {
         workload.refuse(action, "no runner yet")?;
     }
-    workload.refuse_switch_limit("no runner yet")?;
     // On a thread of its own, so that the caller keeps its affinity.
     thread::scope(|scope| scope.spawn(|| conduct(workload, machine, options, interrupt)).join())
         .unwrap_or_else(|panic| panic::resume_unwind(panic))

@@ -6,6 +6,8 @@ use std::ops::Range;
 pub(super) const TRAFFIC_CLASS: usize = 1;
 const TOTAL_LENGTH: usize = 2;
 pub(super) const IDENTIFICATION: usize = 4;
+const FRAGMENT: usize = 6;
+const PROTOCOL: usize = 9;
 const CHECKSUM: usize = 10;
 pub(super) const SOURCE: Range<usize> = 12..16;
 pub(super) const DESTINATION: Range<usize> = 16..20;
@@ -21,6 +23,13 @@ pub(crate) type Headers = smallvec::SmallVec<[u8; 160]>;
 pub(super) fn header_bytes(packet: &[u8]) -> Option<usize> {
     let first = packet.first()?;
     Some(usize::from(first & 0xf) * 4).filter(|&bytes| first >> 4 == 4 && bytes >= PLAIN_HEADER_BYTES)
+}
+
+/// The source and destination ports, if the packet is TCP or UDP and no fragment.
+pub(super) fn ports(header: &[u8], transport: &[u8]) -> Option<[u16; 2]> {
+    let is_whole = get_u16(header, FRAGMENT) & 0x3fff == 0;
+    let has_ports = matches!(header[PROTOCOL].into(), libc::IPPROTO_TCP | libc::IPPROTO_UDP);
+    (is_whole && has_ports && transport.len() >= 4).then(|| [get_u16(transport, 0), get_u16(transport, 2)])
 }
 
 /// Sets a header's traffic class and length, and then its checksum.

@@ -2,6 +2,8 @@
 
 mod ipv4;
 mod loopback;
+mod readable;
+mod sockets;
 mod tun;
 
 use std::io;
@@ -13,7 +15,8 @@ pub(crate) use ipv4::Headers;
 pub(crate) use loopback::Loopback;
 pub(crate) use tun::{Tun, namespaces};
 
-use crate::model::{BitFlip, Ecn};
+use crate::Config;
+use crate::model::{BitFlip, Ecn, Flow};
 
 /// The room that [`Medium::receive`] needs: the longest IP packet, and a medium's own header.
 pub(crate) const MAX_FRAME_BYTES: usize = (1 << 16) + 64;
@@ -23,6 +26,9 @@ pub(crate) type DropCount = Box<dyn FnMut() -> u64>;
 
 /// One thread's share of one lane. Its descriptor is readable when a batch waits.
 pub(crate) trait Medium: AsFd + Send + Sized {
+    /// One for each of [`Config::relays`], in order.
+    fn open(config: &Config) -> io::Result<Vec<Self>>;
+
     /// Reads one batch into `frame`, without blocking.
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received>;
 
@@ -53,8 +59,7 @@ impl From<Option<Arrival>> for Received {
 /// All that the switch reads of a batch.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Arrival {
-    pub(crate) source: usize,
-    pub(crate) destination: usize,
+    pub(crate) flow: Flow,
     pub(crate) dscp: u8,
     pub(crate) ecn: Ecn,
     /// The IP and transport headers that each packet has on a wire.

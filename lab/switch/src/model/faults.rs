@@ -31,6 +31,14 @@ pub struct Faults {
     percent: [f64; Fault::ALL.len()],
 }
 
+/// A random delay that keeps packets in order, for one direction of one port.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Jitter {
+    most_ns: u64,
+    /// Just after the last packet that was delayed.
+    clear_ns: u64,
+}
+
 /// The seeded chance that decides which packets are hit.
 #[derive(Clone, Debug)]
 pub struct Dice(fastrand::Rng);
@@ -81,6 +89,24 @@ impl Faults {
     fn hits(&self, fault: Fault, dice: &mut Dice) -> bool {
         let percent = self.percent[fault as usize];
         percent > 0.0 && dice.0.f64() * 100.0 < percent
+    }
+}
+
+impl Jitter {
+    /// Adds from 0 to `most_ns` from now on. 0 ends it.
+    pub fn set(&mut self, most_ns: u64) {
+        self.most_ns = most_ns;
+    }
+
+    /// How long to hold the next packet, which left the port at `at_ns`: its own draw, or until a nanosecond after
+    /// the packet before it if that is longer. A port without jitter leaves the dice untouched.
+    pub fn delay_ns(&mut self, at_ns: u64, dice: &mut Dice) -> u64 {
+        let drawn_ns = if self.most_ns > 0 { dice.0.u64(..=self.most_ns) } else { 0 };
+        let delay_ns = drawn_ns.max(self.clear_ns.saturating_sub(at_ns));
+        if delay_ns > 0 {
+            self.clear_ns = at_ns + delay_ns + 1;
+        }
+        delay_ns
     }
 }
 

@@ -50,3 +50,26 @@ fn corruption_flips_one_bit_anywhere_in_the_payload() {
     }
     assert_eq!(reached, [0xff; 10]);
 }
+
+#[test]
+fn jitter_delays_lone_packets_evenly_from_nothing_to_its_value() {
+    let (mut jitter, mut dice, mut tenths) = (Jitter::default(), Dice::new(1), [0; 10]);
+    jitter.set(999);
+    (0..10_000).for_each(|packet| tenths[jitter.delay_ns(packet * 1_000, &mut dice) as usize / 100] += 1);
+    assert!(tenths.iter().all(|count| (880..1_120).contains(count)), "{tenths:?}");
+}
+
+#[test]
+fn jitter_keeps_close_packets_in_order_and_within_its_value_even_as_it_ends() {
+    let (mut jitter, mut dice) = (Jitter::default(), Dice::new(1));
+    let delay = |packet: u64| {
+        jitter.set(if packet < 10_000 { 50_000 } else { 0 });
+        jitter.delay_ns(packet * 100, &mut dice)
+    };
+    let delays: Vec<_> = (0..11_000).map(delay).collect();
+    assert!(delays.iter().all(|&delay_ns| delay_ns <= 50_000));
+    assert!(
+        delays.iter().zip(0..).map(|(delay_ns, packet)| packet * 100 + delay_ns).is_sorted_by(|a, b| a < b)
+    );
+    assert!(delays[10_000] > 0 && delays[10_999] == 0);
+}

@@ -18,7 +18,7 @@ pub use statistics::{Counter, Lag, LaneLag, PortId, QueueSample, Statistics};
 pub(crate) use tally::{Delay, Tally};
 use words::SharedWords;
 
-use crate::model::{Fabric, Fault, Faults, PRIORITIES};
+use crate::model::{FAULTY_PATH, Fabric, Fault, Faults, PRIORITIES};
 use crate::{Lane, Role, Threads};
 
 /// A sample is its port, its time and its depths.
@@ -39,6 +39,8 @@ pub struct Panel {
 struct Layout {
     tallies: Range<usize>,
     faults: Range<usize>,
+    jitters: Range<usize>,
+    path_loss: usize,
     peaks: Range<usize>,
     starts: usize,
     sample_count: usize,
@@ -57,6 +59,8 @@ impl Layout {
         Self {
             tallies: part(Role::MAX * Tally::WORDS),
             faults: part(fabric.hosts_per_rack * Fault::ALL.len()),
+            jitters: part(fabric.hosts_per_rack),
+            path_loss: part(1).start,
             peaks: part(PortId::all(fabric, 0).len()),
             starts: part(1).start,
             sample_count: part(1).start,
@@ -100,6 +104,21 @@ impl Panel {
         self.fault_words(host)[fault as usize].store(percent.to_bits(), Release);
     }
 
+    /// From now on, the port of `host` delays each packet by up to `most_ns`, each way and in order. 0 ends it.
+    ///
+    /// # Panics
+    ///
+    /// If `host` is in another rack.
+    pub fn set_jitter(&self, host: usize, most_ns: u64) {
+        assert_eq!(self.fabric.rack_of(host), self.rack, "host {host} is not in this panel's rack");
+        self.jitter_word(host).store(most_ns, Release);
+    }
+
+    /// From now on, the uplink's [`FAULTY_PATH`] loses `percent` of its packets, each way. 0 ends it.
+    pub fn set_path_loss(&self, percent: f64) {
+        self.words[self.layout.path_loss].store(percent.to_bits(), Release);
+    }
+
     /// What the switch has seen so far. Kernel drops and queue samples lag by up to 50 ms.
     pub fn statistics(&self) -> Statistics {
         let tallies: Vec<_> = self.tallies().collect();
@@ -124,12 +143,26 @@ impl Panel {
         self.words[self.layout.starts].fetch_add(1, Release);
     }
 
-    pub(crate) fn faults(&self, host: usize) -> Faults {
+    pub(crate) fn faults(&self, port: PortId) -> Faults {
         let mut faults = Faults::default();
-        for (fault, word) in Fault::ALL.into_iter().zip(self.fault_words(host)) {
-            faults.set(fault, f64::from_bits(word.load(Acquire)));
+        let mut set = |fault, word: &AtomicU64| faults.set(fault, f64::from_bits(word.load(Acquire)));
+        match port {
+            PortId::HostLink(host) | PortId::Downlink(host) => {
+                Fault::ALL.into_iter().zip(self.fault_words(host)).for_each(|(fault, word)| set(fault, word));
+            }
+            PortId::UplinkOut(_, FAULTY_PATH) | PortId::UplinkIn(_, FAULTY_PATH) => {
+                set(Fault::Loss, &self.words[self.layout.path_loss]);
+            }
+            PortId::UplinkOut(..) | PortId::UplinkIn(..) => {}
         }
         faults
+    }
+
+    pub(crate) fn jitter_ns(&self, port: PortId) -> u64 {
+        match port {
+            PortId::HostLink(host) | PortId::Downlink(host) => self.jitter_word(host).load(Acquire),
+            PortId::UplinkOut(..) | PortId::UplinkIn(..) => 0,
+        }
     }
 
     pub(crate) fn tally(&self, role: Role) -> Tally<'_> {
@@ -171,6 +204,10 @@ impl Panel {
     fn fault_words(&self, host: usize) -> &[AtomicU64] {
         let first = host % self.fabric.hosts_per_rack * Fault::ALL.len();
         &self.words[self.layout.faults.start + first..][..Fault::ALL.len()]
+    }
+
+    fn jitter_word(&self, host: usize) -> &AtomicU64 {
+        &self.words[self.layout.jitters.start + host % self.fabric.hosts_per_rack]
     }
 
     fn peak_word(&self, port: PortId) -> &AtomicU64 {

@@ -20,6 +20,8 @@ pub enum Counter {
     DownlinkDrops,
     /// Dropped by a full uplink port.
     UplinkDrops,
+    /// Dropped for exceeding the switch's limit on packets a second.
+    ForwarderDrops,
     /// Dropped for being longer than the MTU.
     OversizeDrops,
     /// Batches that the kernel dropped on their way into or out of the switch. No part of the model.
@@ -30,7 +32,7 @@ pub enum Counter {
     Uncaptured,
     /// Dropped by an `isolate` fault.
     Isolated,
-    /// Dropped by a `loss` fault.
+    /// Dropped by a `loss` or `path_loss` fault.
     Lost,
     /// Hit by a `duplicate` fault.
     Duplicated,
@@ -51,26 +53,28 @@ pub enum PortId {
     HostLink(usize),
     /// From the switch to this host.
     Downlink(usize),
-    /// Out of this rack.
-    UplinkOut(usize),
-    /// Into this rack.
-    UplinkIn(usize),
+    /// Out of this rack, by this path.
+    UplinkOut(usize, usize),
+    /// Into this rack, by this path.
+    UplinkIn(usize, usize),
 }
 
 impl PortId {
     /// The ports of `rack`, in the order of [`PortId::index`].
     pub(crate) fn all(fabric: &Fabric, rack: usize) -> Vec<Self> {
         let hosts = fabric.hosts_in(rack).flat_map(|host| [Self::HostLink(host), Self::Downlink(host)]);
-        [Self::UplinkOut(rack), Self::UplinkIn(rack)].into_iter().chain(hosts).collect()
+        let uplinks =
+            (0..fabric.paths).flat_map(|path| [Self::UplinkOut(rack, path), Self::UplinkIn(rack, path)]);
+        uplinks.chain(hosts).collect()
     }
 
     /// The port's place among those of its rack.
     pub(crate) fn index(self, fabric: &Fabric) -> usize {
         match self {
-            Self::UplinkOut(_) => 0,
-            Self::UplinkIn(_) => 1,
-            Self::HostLink(host) => 2 + 2 * (host % fabric.hosts_per_rack),
-            Self::Downlink(host) => 3 + 2 * (host % fabric.hosts_per_rack),
+            Self::UplinkOut(_, path) => 2 * path,
+            Self::UplinkIn(_, path) => 2 * path + 1,
+            Self::HostLink(host) => 2 * (fabric.paths + host % fabric.hosts_per_rack),
+            Self::Downlink(host) => 2 * (fabric.paths + host % fabric.hosts_per_rack) + 1,
         }
     }
 }
@@ -80,8 +84,8 @@ impl fmt::Display for PortId {
         match self {
             Self::HostLink(host) => write!(out, "link from host {host}"),
             Self::Downlink(host) => write!(out, "port to host {host}"),
-            Self::UplinkOut(rack) => write!(out, "uplink out of rack {rack}"),
-            Self::UplinkIn(rack) => write!(out, "uplink into rack {rack}"),
+            Self::UplinkOut(rack, path) => write!(out, "uplink {path} out of rack {rack}"),
+            Self::UplinkIn(rack, path) => write!(out, "uplink {path} into rack {rack}"),
         }
     }
 }
@@ -139,10 +143,14 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    /// The packets that the model dropped, for a full buffer or their size. Faults are not among them.
+    /// The packets that the model dropped, for a full queue or their size. Faults are not among them.
     pub fn switch_drops(&self) -> u64 {
-        use Counter::{DownlinkDrops, HostLinkDrops, OversizeDrops, UplinkDrops};
-        self[HostLinkDrops] + self[DownlinkDrops] + self[UplinkDrops] + self[OversizeDrops]
+        use Counter::{DownlinkDrops, ForwarderDrops, HostLinkDrops, OversizeDrops, UplinkDrops};
+        self[HostLinkDrops]
+            + self[DownlinkDrops]
+            + self[UplinkDrops]
+            + self[ForwarderDrops]
+            + self[OversizeDrops]
     }
 
     /// The most that any port facing a host held.

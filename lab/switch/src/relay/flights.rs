@@ -30,8 +30,8 @@ pub(super) struct Ticket {
     pub(super) owner: u8,
     pub(super) flight: FlightId,
     pub(super) packet: u16,
-    /// The host that the packet is for.
-    pub(super) to: u32,
+    /// The index of the port that the packet leaves the switch by.
+    pub(super) egress: u32,
     pub(super) flip: Option<BitFlip>,
 }
 

@@ -1,10 +1,13 @@
 //! One thread of a switch: it reads batches, walks their packets through the model, and sends what comes out.
 //!
-//! The thread that reads a batch is the one that sends it. Threads meet only inside a [`SharedPort`].
+//! The thread that reads a batch is the one that sends it. Threads meet only inside a [`SharedPort`], and in the
+//! switch's forwarder if it has one.
 
 mod cable;
+mod crossing;
 mod flights;
 mod shared_port;
+mod spin;
 mod stage;
 
 use std::io;
@@ -12,6 +15,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crossing::Crossing;
 use flights::{Flights, Outgoing, Ticket};
 use lanebreak_udp::Doorbell;
 pub(crate) use shared_port::SharedPort;
@@ -46,9 +50,10 @@ pub(crate) struct Relay<'a, M> {
     medium: M,
     flights: Flights,
     ingress: Stage<'a>,
+    crossing: Crossing<'a>,
     egress: Stage<'a>,
-    /// Packets on their way from `ingress` to `egress`. Empty between turns.
-    crossing: Vec<Departure<Ticket>>,
+    /// Packets on their way from `crossing` to `egress`. Empty between turns.
+    crossed: Vec<Departure<Ticket>>,
 }
 
 impl<'a, M: Medium> Relay<'a, M> {
@@ -79,7 +84,8 @@ impl<'a, M: Medium> Relay<'a, M> {
             })?,
             ingress: stage(stream),
             egress: stage(stream + 1),
-            crossing: vec![],
+            crossing: Crossing::new(rack, rack.panel.tally(role)),
+            crossed: vec![],
         })
     }
 
@@ -114,7 +120,7 @@ impl<'a, M: Medium> Relay<'a, M> {
 
     /// A batch enters the model at the time the kernel got it, so that a late read does not make a burst.
     fn admit(&mut self, arrival: Arrival) {
-        let Some(port) = self.rack.ingress(arrival.source, arrival.destination) else {
+        let Some(ingress) = self.rack.ingress(arrival.flow) else {
             return self.tally.add(Counter::Strays, 1);
         };
         let ip_bytes =
@@ -127,24 +133,25 @@ impl<'a, M: Medium> Relay<'a, M> {
         let now_ns = now_ns();
         let at_ns = now_ns.saturating_sub(age_ns.unwrap_or(0));
         let (owner, flight) = (self.role.index() as u8, self.flights.begin(arrival.clone()));
+        let egress = self.rack.egress(arrival.flow).index(&self.rack.fabric) as u32;
         let packets = (0..arrival.packets()).map(|index| {
-            let cargo =
-                Ticket { owner, flight, packet: index as u16, to: arrival.destination as u32, flip: None };
+            let cargo = Ticket { owner, flight, packet: index as u16, egress, flip: None };
             let priority = Priority::of_dscp(arrival.dscp);
             (at_ns, Packet { ip_bytes: ip_bytes(index), priority, ecn: arrival.ecn, cargo })
         });
-        self.ingress.offer(port, packets, &mut self.flights, now_ns);
+        self.ingress.offer(ingress.index(&self.rack.fabric), packets, &mut self.flights, now_ns);
     }
 
     fn advance(&mut self, now_ns: u64) {
         self.ingress.advance(&mut self.flights, now_ns);
-        self.crossing.extend(std::iter::from_fn(|| self.ingress.pop(now_ns)));
-        for bound_alike in self.crossing.chunk_by(|a, b| a.packet.cargo.to == b.packet.cargo.to) {
-            let port = self.rack.egress(bound_alike[0].packet.cargo.to as usize);
+        self.crossing.offer(std::iter::from_fn(|| self.ingress.pop(now_ns)), &mut self.flights);
+        self.crossed.extend(std::iter::from_fn(|| self.crossing.pop(now_ns)));
+        for bound_alike in self.crossed.chunk_by(|a, b| a.packet.cargo.egress == b.packet.cargo.egress) {
+            let port = bound_alike[0].packet.cargo.egress as usize;
             let packets = bound_alike.iter().map(|departure| (departure.at_ns, departure.packet));
             self.egress.offer(port, packets, &mut self.flights, now_ns);
         }
-        self.crossing.clear();
+        self.crossed.clear();
         self.egress.advance(&mut self.flights, now_ns);
         while let Some(departure) = self.egress.pop(now_ns) {
             self.flights.deliver(departure);
@@ -158,7 +165,8 @@ impl<'a, M: Medium> Relay<'a, M> {
             self.tally.add(Counter::Forwarded, packets);
             self.tally.add(Counter::ForwardedBatches, 1);
             self.tally.add(Counter::Marked, if run.ecn == arrival.ecn { 0 } else { packets });
-            if let Some(capture) = self.rack.capture.as_ref().filter(|_| self.rack.holds(arrival.destination))
+            if let Some(capture) =
+                self.rack.capture.as_ref().filter(|_| self.rack.holds(arrival.flow.destination))
             {
                 self.tally.add(Counter::Uncaptured, record(capture, &self.medium, arrival, frame, run));
             }
@@ -172,7 +180,12 @@ impl<'a, M: Medium> Relay<'a, M> {
         if self.waiting == Waiting::Poll {
             return;
         }
-        let due_ns = [self.ingress.next_due(), self.egress.next_due(), self.flights.next_due()];
+        let due_ns = [
+            self.ingress.next_due(),
+            self.crossing.next_due(),
+            self.egress.next_due(),
+            self.flights.next_due(),
+        ];
         let left_ns = due_ns.into_iter().flatten().min().map(|due_ns| due_ns.saturating_sub(now_ns));
         match (self.waiting, left_ns) {
             (_, Some(..IMMINENT_NS)) if matches!(self.role, Role::Express(_)) => {}

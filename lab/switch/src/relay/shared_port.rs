@@ -4,21 +4,19 @@
 //! and sets aside the tickets that belong to others. So no thread depends on another to make progress, and
 //! the lock is held only for arithmetic: never over a copy or a system call.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard, TryLockError};
 
 use crossbeam_utils::CachePadded;
 
 use super::flights::Ticket;
-use crate::model::{Departure, Fabric, PRIORITIES, Packet, Port};
+use super::spin;
+use crate::model::{Departure, Dice, Fabric, Jitter, PRIORITIES, Packet, Port};
 use crate::{Panel, PortId, Role};
 
 /// A queue under this, a short call or two, is not worth a sample.
 const SHALLOW_BYTES: u64 = 5_000;
-
-/// How often to try the lock before supposing that its holder has lost its core.
-const SPINS_BEFORE_YIELD: u32 = 200;
 
 pub(crate) struct SharedPort {
     pub(crate) id: PortId,
@@ -30,6 +28,7 @@ pub(crate) struct SharedPort {
 
 struct State {
     port: Port<Ticket>,
+    jitter: Jitter,
     /// For each thread, its packets that left while another thread was looking.
     set_aside: [Vec<Departure<Ticket>>; Role::MAX],
 }
@@ -39,11 +38,12 @@ impl SharedPort {
         let port = Port::new(match id {
             PortId::HostLink(_) => fabric.host_link(),
             PortId::Downlink(_) => fabric.downlink(),
-            PortId::UplinkOut(_) | PortId::UplinkIn(_) => fabric.uplink(),
+            PortId::UplinkOut(..) | PortId::UplinkIn(..) => fabric.uplink(),
         });
         Self {
             id,
-            state: Mutex::new(State { port, set_aside: Default::default() }).into(),
+            state: Mutex::new(State { port, jitter: Jitter::default(), set_aside: Default::default() })
+                .into(),
             deepest_bytes: 0.into(),
             deepest_by_priority: Default::default(),
         }
@@ -56,7 +56,7 @@ impl SharedPort {
         dropped: &mut Vec<Ticket>,
         panel: &Panel,
     ) {
-        let mut state = self.lock();
+        let mut state = spin::lock(&self.state);
         let old_peak = state.port.peak_bytes();
         dropped.extend(
             packets.filter_map(|(at_ns, packet)| Some(state.port.enqueue(at_ns, packet).err()?.cargo)),
@@ -69,18 +69,21 @@ impl SharedPort {
         }
     }
 
-    /// Adds the packets of `owner` that have left by `now_ns` to `departed`, in order. Returns when the next
-    /// packet leaves, whoever owns it.
+    /// Adds the packets of `owner` that have left by `now_ns` to `departed`, in order. Each is dated later by
+    /// up to `jitter_ns`. Returns when the next packet leaves, whoever owns it.
     pub(super) fn collect(
         &self,
         owner: u8,
         now_ns: u64,
+        (jitter_ns, dice): (u64, &mut Dice),
         departed: &mut Vec<Departure<Ticket>>,
     ) -> Option<u64> {
-        let mut state = self.lock();
+        let mut state = spin::lock(&self.state);
         self.note_depth(&state.port);
         departed.append(&mut state.set_aside[usize::from(owner)]);
-        while let Some(departure) = state.port.dequeue(now_ns) {
+        state.jitter.set(jitter_ns);
+        while let Some(mut departure) = state.port.dequeue(now_ns) {
+            departure.at_ns += state.jitter.delay_ns(departure.at_ns, dice);
             match departure.packet.cargo.owner {
                 other if other != owner => state.set_aside[usize::from(other)].push(departure),
                 _ => departed.push(departure),
@@ -105,22 +108,6 @@ impl SharedPort {
                 word.store(depth, Relaxed);
             }
             self.deepest_bytes.store(depth, Relaxed);
-        }
-    }
-
-    /// Never sleeps: waking up would take a hundred times as long as the lock is held.
-    fn lock(&self) -> MutexGuard<'_, State> {
-        let mut spins = 0;
-        loop {
-            match self.state.try_lock() {
-                Ok(state) => return state,
-                Err(TryLockError::Poisoned(_)) => panic!("another thread panicked inside the {}", self.id),
-                Err(TryLockError::WouldBlock) if spins == SPINS_BEFORE_YIELD => std::thread::yield_now(),
-                Err(TryLockError::WouldBlock) => {
-                    spins += 1;
-                    std::hint::spin_loop();
-                }
-            }
         }
     }
 }

@@ -6,7 +6,7 @@
 use super::cable::Cable;
 use super::flights::{Flights, Ticket};
 use super::shared_port::SharedPort;
-use crate::model::{Departure, Dice, Fate, Faults, Packet};
+use crate::model::{Departure, Dice, Fate, Packet};
 use crate::panel::Tally;
 use crate::switch::Rack;
 use crate::{Counter, PortId, Role};
@@ -47,10 +47,10 @@ impl<'a> Stage<'a> {
         }
     }
 
-    /// Offers packets to `port`, each with its time of arrival.
+    /// Offers packets to the port with this index, each with its time of arrival.
     pub(super) fn offer(
         &mut self,
-        port: PortId,
+        port: usize,
         packets: impl ExactSizeIterator<Item = (u64, Packet<Ticket>)>,
         flights: &mut Flights,
         now_ns: u64,
@@ -71,7 +71,8 @@ impl<'a> Stage<'a> {
         let mut visits = std::mem::take(&mut self.visits);
         visits.retain_mut(|visit| {
             if visit.due_ns <= now_ns {
-                let next = visit.port.collect(self.owner, now_ns, &mut self.departed);
+                let jitter = (self.rack.panel.jitter_ns(visit.port.id), &mut self.dice);
+                let next = visit.port.collect(self.owner, now_ns, jitter, &mut self.departed);
                 visit.tickets -= self.departed.len();
                 visit.due_ns = next.unwrap_or(0).max(now_ns + self.stride_ns);
                 self.pass_on(visit.port.id, flights);
@@ -91,10 +92,7 @@ impl<'a> Stage<'a> {
     }
 
     fn pass_on(&mut self, port: PortId, flights: &mut Flights) {
-        let faults = match port {
-            PortId::HostLink(host) | PortId::Downlink(host) => self.rack.panel.faults(host),
-            PortId::UplinkOut(_) | PortId::UplinkIn(_) => Faults::default(),
-        };
+        let faults = self.rack.panel.faults(port);
         for Departure { at_ns, mut packet } in self.departed.drain(..) {
             let fate = faults.judge(&mut self.dice);
             count(self.tally, fate);
@@ -117,7 +115,7 @@ fn overflow_counter(port: PortId) -> Counter {
     match port {
         PortId::HostLink(_) => Counter::HostLinkDrops,
         PortId::Downlink(_) => Counter::DownlinkDrops,
-        PortId::UplinkOut(_) | PortId::UplinkIn(_) => Counter::UplinkDrops,
+        PortId::UplinkOut(..) | PortId::UplinkIn(..) => Counter::UplinkDrops,
     }
 }
 

@@ -5,6 +5,8 @@
 
 mod capture;
 mod faults;
+mod limits;
 mod network;
+mod paths;
 mod ports;
 mod tun;

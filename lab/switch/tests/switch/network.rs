@@ -92,21 +92,30 @@ impl Network {
     }
 
     pub fn host(&self, number: usize, lane: Lane) -> Host {
-        let address = on_lane(self.plan.bind_address(number), lane);
+        self.host_on_port(number, lane as u16)
+    }
+
+    /// A host that sends from this port of its own to the same of others, both counted from the first.
+    pub fn host_on_port(&self, number: usize, port: u16) -> Host {
+        let address = on_port(self.plan.bind_address(number), port);
         let socket = self.on_host(number, || Socket::bind(address, &Options::default()).unwrap());
-        Host { socket, plan: self.plan.clone(), number, lane }
+        Host { socket, plan: self.plan.clone(), number, port }
     }
 }
 
 pub fn on_lane(address: SocketAddr, lane: Lane) -> SocketAddr {
-    (address.ip(), address.port() + lane as u16).into()
+    on_port(address, lane as u16)
+}
+
+pub fn on_port(address: SocketAddr, port: u16) -> SocketAddr {
+    (address.ip(), address.port() + port).into()
 }
 
 pub struct Host {
     pub socket: Socket,
     pub plan: AddressPlan,
     pub number: usize,
-    pub lane: Lane,
+    pub port: u16,
 }
 
 #[derive(Debug)]
@@ -130,7 +139,7 @@ pub fn payload(number: u16) -> Vec<u8> {
 
 impl Host {
     pub fn envelope(&self, to: usize, priority: u8) -> Envelope {
-        let to = on_lane(self.plan.peer_address(self.number, to), self.lane);
+        let to = on_port(self.plan.peer_address(self.number, to), self.port);
         Envelope { to, from: None, segment_bytes: PAYLOAD_BYTES, dscp: priority << 3, ecn: Ecn::Ect0 }
     }
 

@@ -136,7 +136,9 @@ fn a_batch_that_overflows_its_hosts_queue_loses_only_its_tail() {
 #[test]
 fn traffic_between_racks_shares_an_uplink_in_each_switch() {
     let network = Network::start(Fabric { racks: 3, uplink_bits_per_second: 8_000_000, ..fast_fabric() });
-    for (flows, port) in [([(0, 4), (1, 8)], PortId::UplinkOut(0)), ([(4, 0), (8, 1)], PortId::UplinkIn(0))] {
+    for (flows, port) in
+        [([(0, 4), (1, 8)], PortId::UplinkOut(0, 0)), ([(4, 0), (8, 1)], PortId::UplinkIn(0, 0))]
+    {
         let (receivers, start) = (flows.map(|(_, to)| network.host(to, Bulk)), Instant::now());
         flows.iter().for_each(|&(from, to)| network.host(from, Bulk).send(to, 1, 0..300));
         receivers.iter().for_each(|receiver| drop(receiver.receive(300)));

@@ -23,6 +23,15 @@ pub fn reserve_tun(fabric: Fabric) -> Option<(AddressPlan, Reservation)> {
     }
 }
 
+/// A network on loopback, and then one on TUN ports if it can be had.
+pub fn on_each_medium(fabric: Fabric) -> impl Iterator<Item = Network> {
+    let threads = Threads { count: 2, waiting: Waiting::Sleep };
+    let plans = [AddressPlan::reserve(fabric).unwrap()].into_iter().chain(reserve_tun(fabric));
+    plans.map(move |plan| {
+        Network::start_with(plan, |config| (config.express, config.bulk) = (threads, threads))
+    })
+}
+
 fn start(fabric: Fabric, count: usize) -> Option<Network> {
     let threads = Threads { count, waiting: Waiting::Sleep };
     Some(Network::start_with(reserve_tun(fabric)?, |config| {

@@ -4,12 +4,12 @@
 //! it takes the headers that a NIC would have given that part. Transport checksums stay unfinished, as the
 //! virtio header says they are, and the receiving kernel trusts them.
 
-use std::net::Ipv4Addr;
 use std::ops::Range;
 
+use crate::AddressPlan;
 use crate::medium::ipv4::{self, Headers, get_u16, set_u16};
 use crate::medium::{Arrival, Run};
-use crate::model::Ecn;
+use crate::model::{Ecn, Flow};
 
 /// `struct virtio_net_hdr`, and the offsets of its fields, which are in the machine's byte order.
 pub(super) const VIRTIO_BYTES: usize = 10;
@@ -29,8 +29,8 @@ const TCP_FLAGS: usize = 13;
 const TCP_FIN_AND_PSH: u8 = 0x09;
 const TCP_CWR: u8 = 0x80;
 
-/// Describes a frame, if it holds IPv4 between addresses that `host_at` knows.
-pub(super) fn parse(frame: &[u8], host_at: impl Fn(Ipv4Addr) -> Option<usize>) -> Option<Arrival> {
+/// Describes a frame, if it holds IPv4 between hosts of `plan`.
+pub(super) fn parse(frame: &[u8], plan: &AddressPlan) -> Option<Arrival> {
     let (virtio, packet) = frame.split_at_checked(VIRTIO_BYTES)?;
     let (ip, transport) = packet.split_at_checked(ipv4::header_bytes(packet)?)?;
     let gso_size = usize::from(u16::from_ne_bytes([virtio[GSO_SIZE], virtio[GSO_SIZE + 1]]));
@@ -41,10 +41,12 @@ pub(super) fn parse(frame: &[u8], host_at: impl Fn(Ipv4Addr) -> Option<usize>) -
         _ => return None,
     };
     let header_bytes = ip.len() + transport_bytes;
-    let address = |at: Range<usize>| host_at(<[u8; 4]>::try_from(&ip[at]).ok()?.into());
+    let address = |at: Range<usize>| plan.host_at((<[u8; 4]>::try_from(&ip[at]).ok()?, 0).into());
+    let (source, destination) = (address(ipv4::SOURCE)?, address(ipv4::DESTINATION)?);
+    let [source_port, destination_port] = ipv4::ports(ip, transport)
+        .map_or([0; 2], |ports| ports.map(|port| port.wrapping_sub(plan.host_port())));
     (segment_bytes > 0 && transport_bytes <= transport.len()).then_some(Arrival {
-        source: address(ipv4::SOURCE)?,
-        destination: address(ipv4::DESTINATION)?,
+        flow: Flow { source, destination, source_port, destination_port },
         dscp: ip[ipv4::TRAFFIC_CLASS] >> 2,
         ecn: Ecn::of_traffic_class(ip[ipv4::TRAFFIC_CLASS]),
         header_bytes,

@@ -1,6 +1,6 @@
 //! The medium for unmodified TCP and UDP: a TUN device for each host and lane.
 //!
-//! Between switches, a frame travels whole as one datagram of the [`Loopback`] medium.
+//! Between switches, a frame travels whole as one datagram, on the trunk: the first of its lane's [`Sockets`].
 
 mod device;
 mod frame;
@@ -14,9 +14,11 @@ use std::time::{Duration, Instant};
 
 use device::DropCounter;
 use lanebreak_udp::MAX_BATCH_BYTES;
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 
-use super::{Arrival, DropCount, Headers, Loopback, Medium, Received, Run};
+use super::readable::Readable;
+use super::sockets::Sockets;
+use super::{Arrival, DropCount, Headers, Medium, Received, Run};
+use crate::model::{Ecn, Flow};
 use crate::{AddressPlan, Config, Lane};
 
 /// Reading every device's drop count is too slow for each beat of the monitor.
@@ -27,54 +29,37 @@ pub(crate) struct Tun {
     first_host: usize,
     /// This thread's queue on the device of each host in the rack. The kernel picks one for each connection.
     queues: Vec<File>,
-    trunk: Loopback,
+    trunk: Sockets,
     /// Gives the index of a readable queue, or one past them for the trunk.
-    readable: Epoll,
+    readable: Readable,
     /// Held by one thread of the lane, since its threads share the devices.
     drop_counters: Vec<DropCounter>,
 }
 
 impl Tun {
-    /// One for each thread of `lane`.
-    pub(crate) fn open(config: &Config, lane: Lane) -> io::Result<Vec<Self>> {
-        let trunks = Loopback::open(config, lane)?;
-        let mut media =
-            trunks.into_iter().map(|trunk| Self::new(config, trunk)).collect::<io::Result<Vec<_>>>()?;
-        let (name, mut hosts) = (namespaces::device_name(lane), config.plan.fabric().hosts_in(config.rack));
-        let attach = |host| {
-            config.plan.enter(host)?;
-            media[0].drop_counters.push(DropCounter::open(name)?);
-            media.iter_mut().try_for_each(|medium| medium.add_queue(device::attach(name)?))
-        };
-        // On a thread of its own, which need not find its way back from the hosts' namespaces.
-        thread::scope(|scope| {
-            scope.spawn(|| hosts.try_for_each(attach)).join().expect("attaching does not panic")
-        })?;
-        Ok(media)
-    }
-
-    fn new(config: &Config, trunk: Loopback) -> io::Result<Self> {
-        let hosts = config.plan.fabric().hosts_in(config.rack);
-        let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        readable.add(&trunk, EpollEvent::new(EpollFlags::EPOLLIN, hosts.len() as u64))?;
+    fn new(config: &Config, trunk: Sockets) -> io::Result<Self> {
+        let (hosts, readable) = (config.plan.fabric().hosts_in(config.rack), Readable::new()?);
+        readable.add(trunk.at(trunk.lane.first_port()), hosts.len())?;
         let plan = config.plan.clone();
         Ok(Self { plan, first_host: hosts.start, queues: vec![], trunk, readable, drop_counters: vec![] })
     }
 
-    fn add_queue(&mut self, queue: File) -> io::Result<()> {
-        self.readable.add(&queue, EpollEvent::new(EpollFlags::EPOLLIN, self.queues.len() as u64))?;
+    /// Takes a queue of this lane's device in the calling thread's namespace.
+    fn attach(&mut self) -> io::Result<()> {
+        let name = namespaces::device_name(self.trunk.lane);
+        if self.trunk.thread == 0 {
+            self.drop_counters.push(DropCounter::open(name)?);
+        }
+        let queue = device::attach(name)?;
+        self.readable.add(&queue, self.queues.len())?;
         self.queues.push(queue);
         Ok(())
     }
 
-    fn parse(&self, frame: &[u8]) -> Option<Arrival> {
-        frame::parse(frame, |ip| self.plan.host_at((ip, 0).into()))
-    }
-
     fn receive_from_trunk(&mut self, frame: &mut [u8]) -> io::Result<Received> {
-        Ok(match self.trunk.receive(frame)? {
+        Ok(match self.trunk.receive(self.trunk.lane.first_port(), frame)? {
             Received::Batch(Arrival { payload, stamp, .. }) => {
-                self.parse(&frame[payload]).map(|arrival| Arrival { stamp, ..arrival }).into()
+                frame::parse(&frame[payload], &self.plan).map(|arrival| Arrival { stamp, ..arrival }).into()
             }
             other => other,
         })
@@ -90,21 +75,38 @@ impl Tun {
             let mut send = |packets| self.send_to_trunk(arrival, frame, &Run { packets, ..*run });
             return send(packets.start..middle).and_then(|()| send(middle..packets.end));
         }
-        frame::with_run(arrival, frame, run, |part| self.trunk.send_datagram(arrival, part))
+        let port = self.trunk.lane.first_port();
+        let flow = Flow { source_port: port, destination_port: port, ..arrival.flow };
+        frame::with_run(arrival, frame, run, |part| {
+            self.trunk.send(flow, part.len(), (arrival.dscp, Ecn::NotEct), part)
+        })
     }
 }
 
 impl Medium for Tun {
+    fn open(config: &Config) -> io::Result<Vec<Self>> {
+        let trunks = Sockets::open(config, Lane::ALL.len() as u16)?;
+        let mut media =
+            trunks.into_iter().map(|trunk| Self::new(config, trunk)).collect::<io::Result<Vec<_>>>()?;
+        let mut hosts = config.plan.fabric().hosts_in(config.rack);
+        let attach = |host| {
+            config.plan.enter(host)?;
+            media.iter_mut().try_for_each(Self::attach)
+        };
+        // On a thread of its own, which need not find its way back from the hosts' namespaces.
+        thread::scope(|scope| {
+            scope.spawn(|| hosts.try_for_each(attach)).join().expect("attaching does not panic")
+        })?;
+        Ok(media)
+    }
+
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
-        let mut event = [EpollEvent::empty()];
-        if self.readable.wait(&mut event, EpollTimeout::ZERO)? == 0 {
-            return Ok(Received::Nothing);
-        }
-        let Some(mut queue) = self.queues.get(event[0].data() as usize) else {
+        let Some(index) = self.readable.next()? else { return Ok(Received::Nothing) };
+        let Some(mut queue) = self.queues.get(index) else {
             return self.receive_from_trunk(frame);
         };
         match queue.read(frame) {
-            Ok(length) => Ok(self.parse(&frame[..length]).into()),
+            Ok(length) => Ok(frame::parse(&frame[..length], &self.plan).into()),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(Received::Nothing),
             Err(error) => Err(error),
         }
@@ -115,7 +117,7 @@ impl Medium for Tun {
         if run.flip.is_some() {
             return Ok(());
         }
-        match self.queues.get(arrival.destination.wrapping_sub(self.first_host)) {
+        match self.queues.get(arrival.flow.destination.wrapping_sub(self.first_host)) {
             Some(mut queue) => frame::with_run(arrival, frame, run, |part| queue.write(part)).map(drop),
             None => self.send_to_trunk(arrival, frame, run),
         }
@@ -139,6 +141,6 @@ impl Medium for Tun {
 
 impl AsFd for Tun {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.readable.0.as_fd()
+        self.readable.as_fd()
     }
 }

@@ -13,7 +13,7 @@ use std::thread;
 
 use nix::sched::{CloneFlags, setns, unshare};
 
-use crate::{AddressPlan, Lane};
+use crate::{AddressPlan, HOST_PORTS, Lane};
 
 /// The batches that a device holds until the switch reads them. What overflows is lost outside the model.
 const DEVICE_QUEUE: usize = 4096;
@@ -82,11 +82,15 @@ fn configure(plan: &AddressPlan, host: usize) -> io::Result<()> {
     run_batch("ip", &routing(plan, host))
 }
 
-/// Traffic with the bulk port at either end takes the bulk device, and all else the express one. Going by port
-/// treats TCP and UDP alike, and never splits a connection between two lanes.
+/// Traffic to a bulk port takes the bulk device, and all else the express one. But so does traffic from the first
+/// bulk port, where bulk TCP listens, so that a connection is never split between two lanes.
 fn routing(plan: &AddressPlan, host: usize) -> String {
     let (ip, mtu) = (plan.bind_address(host).ip(), plan.fabric().mtu);
-    let bulk_port = Lane::Bulk.port(plan.host_port());
+    let bulk_port = plan.host_port() + Lane::Bulk.first_port();
+    let to_bulk_ports = (0..HOST_PORTS)
+        .filter(|&port| Lane::of_port(port) == Lane::Bulk)
+        .map(|port| format!("rule add dport {} table 1", plan.host_port() + port));
+    let to_bulk_ports = Vec::from_iter(to_bulk_ports).join("\n");
     let device = |lane, table| {
         let name = device_name(lane);
         format!(
@@ -101,7 +105,7 @@ fn routing(plan: &AddressPlan, host: usize) -> String {
          {express}
          {bulk}
          rule add sport {bulk_port} table 1
-         rule add dport {bulk_port} table 1"
+         {to_bulk_ports}"
     )
 }
 

@@ -1,0 +1,43 @@
+//! Which of a thread's descriptors to read next. Each that has something gets one turn in each round.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+
+/// The most descriptors in one round. The kernel gives the others their turn in the next.
+const ROUND: usize = 16;
+
+/// A set of descriptors, each known by a number. Readable itself while any of them is.
+pub(super) struct Readable {
+    epoll: Epoll,
+    events: [EpollEvent; ROUND],
+    /// The events that have not had their turn.
+    round: Range<usize>,
+}
+
+impl Readable {
+    pub(super) fn new() -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        Ok(Self { epoll, events: [EpollEvent::empty(); ROUND], round: 0..0 })
+    }
+
+    pub(super) fn add(&self, descriptor: impl AsFd, number: usize) -> io::Result<()> {
+        Ok(self.epoll.add(descriptor, EpollEvent::new(EpollFlags::EPOLLIN, number as u64))?)
+    }
+
+    /// The number of a descriptor that has something to read. Never blocks.
+    pub(super) fn next(&mut self) -> io::Result<Option<usize>> {
+        if self.round.is_empty() {
+            self.round = 0..self.epoll.wait(&mut self.events, EpollTimeout::ZERO)?;
+        }
+        Ok(self.round.next().map(|event| self.events[event].data() as usize))
+    }
+}
+
+impl AsFd for Readable {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.0.as_fd()
+    }
+}
