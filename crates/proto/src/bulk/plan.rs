@@ -137,6 +137,10 @@ impl<K: Copy + Ord> Plan<K> {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
+    }
+
     pub fn fits(&self, rate: Rate) -> bool {
         self.left_out(rate, 1.0).next().is_none()
     }

@@ -71,7 +71,10 @@ impl Receiver {
         let share = self.demand().expected_share(shared.siblings.inbound);
         let recent = capacity.recent().or(stated).map(|rate| rate.times(share)).or(self.budget.rate());
 
-        self.admission.overload.on_plan(now, recent.is_some_and(|rate| !plan.fits(rate)), link_was_full);
+        // A plan that leaves every message out says nothing of whether they fit, so the proof stands as it is.
+        if !plan.is_empty() || self.messages.is_empty() {
+            self.admission.overload.on_plan(now, recent.is_some_and(|rate| !plan.fits(rate)), link_was_full);
+        }
         if let Some(best) = best.map(|rate| rate.times(share)) {
             self.refuse_misfits(now, &plan, best, share, shared);
         }
