@@ -10,6 +10,7 @@ from pyaegis import Aegis128L
 
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
+SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
 TERMS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
 
 
@@ -60,7 +61,7 @@ FRAMES = {
 
 def packets(key):
     """Each kind of protected packet, under `key` or under none."""
-    secret = expand(key or bytes(32), b"lanebreak session" + NONCE + INCARNATION + pack(">Q", SESSION), 32)
+    secret = expand(key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32)
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
     message = pack(">Q", 2 * SEQ + 1)
 
@@ -85,7 +86,7 @@ def packets(key):
         return seal(label + message, 2 << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + pack(">I", 5) + bytes(8)),
+        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + pack(">I", 5) + SERVER),
         "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
@@ -97,7 +98,7 @@ def packets(key):
     }
 
 
-HINTS = {"reject": b"\x03\x01" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(69)}
+HINTS = {"reject": b"\x03\x01" + NONCE, "misdirected": b"\x07\x01" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(79)}
 for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
     for name, vector in vectors.items():
         print(prefix + name, vector.hex())

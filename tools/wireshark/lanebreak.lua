@@ -25,8 +25,9 @@ field("short_bytes", 2, "uint16", "Longest message without a grant")
 field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
 field("cutoff", 2, "uint16", "Priority cutoff")
 field("waited_us", 4, "uint32", "Greeting for (us)")
-field("padding", 8, "bytes", "Padding")
-field("filler", 69, "bytes", "Padding")
+field("server_ip", 16, "ipv6", "Server's address")
+field("server_port", 2, "uint16", "Server's port")
+field("filler", 79, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 0, "uint8", "Priority", base.DEC, nil, 0x07)
 field("nudge", 0, "bool", "Nudge", 8, nil, 0x08)
@@ -45,12 +46,13 @@ local ANY = -1
 local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
 local BULK = "priority nudge knock busy tag grant chunk held_us"
 local kinds = {
-    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us padding", 0, "version key" },
+    [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port", 0, "version key" },
     [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS, 0, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },
     [0x05] = { "From caller", "session number", ANY, "session number" },
     [0x06] = { "From server", "session number", ANY, "session number" },
+    [0x07] = { "Misdirected", "version nonce", nil, "version" },
     [0x10] = { "Grant", BULK, 16, "tag grant chunk priority" },
     [0x11] = { "Done", BULK, 0, "tag" },
     [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },

@@ -18,13 +18,16 @@ pub struct ServiceArguments {
     /// Serve Prometheus metrics over HTTP, at /metrics on this address
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    /// Also answer to this address, at which callers come through a relay or a forwarded port. May be repeated
+    #[arg(long, value_name = "IP:PORT")]
+    alias: Vec<SocketAddr>,
     #[command(flatten)]
     network: NetworkArguments,
 }
 
 impl ServiceArguments {
     pub fn builder(&self) -> anyhow::Result<Builder> {
-        self.network.builder()
+        Ok(self.alias.iter().copied().fold(self.network.builder()?, Builder::alias))
     }
 
     /// Says that `endpoint` is ready, and keeps it running until SIGTERM or Ctrl-C. Returns once it has drained.

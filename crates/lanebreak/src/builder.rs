@@ -125,6 +125,15 @@ impl Builder {
         self.keys(Keys::none())
     }
 
+    /// Also answers to `address`, at which callers reach this endpoint through a relay or a forwarded port.
+    ///
+    /// A call runs only on the endpoint that it was addressed to, so never give two endpoints the same alias.
+    /// The address that is bound needs none, and on a wildcard nor do the host's own.
+    pub fn alias(mut self, address: SocketAddr) -> Self {
+        self.settings.config.aliases.push(address);
+        self
+    }
+
     /// The largest IP packet. By default the interface's, up to 1,500.
     pub fn mtu(mut self, bytes: usize) -> Self {
         self.mtu = Some(bytes);

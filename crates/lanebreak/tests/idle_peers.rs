@@ -46,7 +46,7 @@ impl Node {
         }
         while let Some(transmit) = self.0.poll_transmit(buffer) {
             let packets = buffer[..transmit.bytes].chunks(transmit.segment_bytes);
-            packets.for_each(|packet| peer.0.handle_packet(Time(0), self.1, packet));
+            packets.for_each(|packet| peer.0.handle_packet(Time(0), self.1, peer.1, packet));
         }
     }
 }

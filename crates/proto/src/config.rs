@@ -19,6 +19,8 @@ const MIN_PREFIX_BYTES: usize = 64;
 /// Facts about the host. Both lanes of an endpoint get the same.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The addresses at which callers reach this endpoint through a relay (rule S7).
+    pub aliases: Vec<SocketAddr>,
     /// The largest IP packet. A session uses the smaller of its two ends'.
     pub mtu: usize,
     /// The link's rate, if known. Senders pace to it, and receivers start from it.
@@ -34,6 +36,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            aliases: Vec::new(),
             mtu: 1_500,
             link: None,
             socket_bytes: 1 << 30,

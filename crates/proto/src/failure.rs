@@ -51,6 +51,8 @@ pub enum Refusal {
     Unreachable,
     #[error("the peer does not hold our key; give both ends the same LANEBREAK_KEY_FILE")]
     KeyMismatch,
+    #[error("the peer does not know itself by this address; call the one that it binds, or give it an alias")]
+    UnknownAddress,
     #[error("the peer speaks wire version {theirs} and we speak {}; upgrade the older end", crate::VERSION)]
     VersionMismatch { theirs: u8 },
     #[error("the request is larger than {MAX_MESSAGE_BYTES} bytes or the peer's memory; use a transfer")]

@@ -3,7 +3,7 @@
 //! The express lane decides that a long message exists and when it no longer matters. The bulk lane reports
 //! what became of it, and never decides a call's outcome.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +50,8 @@ pub(crate) struct LongMessage {
     pub id: MessageId,
     /// The other end's express address.
     pub peer: SocketAddr,
+    /// The address that its packets leave from, if this end is the server.
+    pub local: Option<IpAddr>,
     pub secret: Secret,
     pub packet_bytes: usize,
     pub length: usize,

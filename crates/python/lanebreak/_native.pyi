@@ -107,6 +107,7 @@ class Settings:
         lane_threads: int | None = None,
         memory_bytes: int | None = None,
         handler_queue: int | None = None,
+        aliases: Sequence[str] = ...,
     ) -> Self: ...
 
 @final

@@ -28,3 +28,5 @@ class Settings(TypedDict, total=False):
     """The memory for long messages that are arriving: 2 GiB by default."""
     handler_queue: int
     """How many requests may wait for a handler: 65,536 by default. More are refused."""
+    aliases: Sequence[str]
+    """Each IP:PORT at which callers reach this endpoint through a relay or a forwarded port."""

@@ -39,6 +39,10 @@ class KeyMismatch(NotExecuted):
     """The peer does not hold our key."""
 
 
+class UnknownAddress(NotExecuted):
+    """The peer does not know itself by the address that was called. Behind a relay it needs `aliases`."""
+
+
 class VersionMismatch(NotExecuted):
     """The peer speaks another wire version."""
 

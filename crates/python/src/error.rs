@@ -56,6 +56,7 @@ fn class_of(failure: &Failure) -> &'static str {
             Refusal::Unresolved(_) => "Unresolved",
             Refusal::Unreachable => "Unreachable",
             Refusal::KeyMismatch => "KeyMismatch",
+            Refusal::UnknownAddress => "UnknownAddress",
             Refusal::VersionMismatch { .. } => "VersionMismatch",
             Refusal::TooLarge => "RequestTooLarge",
             Refusal::UnknownMethod => "UnknownMethod",

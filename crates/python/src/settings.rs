@@ -1,5 +1,7 @@
 //! An endpoint's settings, from keyword arguments. `lanebreak.Settings` documents them.
 
+use std::net::SocketAddr;
+
 use lanebreak::{Builder, Key, Keys, Lane, Polling};
 use pyo3::prelude::*;
 
@@ -17,6 +19,7 @@ pub struct Settings {
     lane_threads: Option<usize>,
     memory_bytes: Option<usize>,
     handler_queue: Option<usize>,
+    aliases: Vec<SocketAddr>,
 }
 
 #[pymethods]
@@ -24,7 +27,7 @@ impl Settings {
     #[new]
     #[pyo3(signature = (
         *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
-        lane_threads=None, memory_bytes=None, handler_queue=None,
+        lane_threads=None, memory_bytes=None, handler_queue=None, aliases=Vec::new(),
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -38,6 +41,7 @@ impl Settings {
         lane_threads: Option<usize>,
         memory_bytes: Option<usize>,
         handler_queue: Option<usize>,
+        aliases: Vec<String>,
     ) -> PyResult<Self> {
         let keys = match (key, key_file, without_keys) {
             (None, None, false) => None,
@@ -52,7 +56,11 @@ impl Settings {
             "yielding" => Polling::Yielding,
             _ => return Err(error::setup("polling must be 'briefly', 'forever' or 'yielding'")),
         };
-        Ok(Self { keys, polling, mtu, link_gbps, dscp, lane_threads, memory_bytes, handler_queue })
+        let parse = |alias: &String| {
+            alias.parse().map_err(|_| error::setup(format!("the alias {alias:?} is no IP:PORT")))
+        };
+        let aliases = aliases.iter().map(parse).collect::<PyResult<_>>()?;
+        Ok(Self { keys, polling, mtu, link_gbps, dscp, lane_threads, memory_bytes, handler_queue, aliases })
     }
 }
 
@@ -68,6 +76,7 @@ impl Settings {
         builder = given(builder, self.dscp, Builder::dscp);
         builder = given(builder, self.lane_threads, Builder::lane_threads);
         builder = given(builder, self.memory_bytes, Builder::memory_bytes);
+        builder = self.aliases.iter().copied().fold(builder, Builder::alias);
         given(builder, self.handler_queue, Builder::handler_queue)
     }
 }

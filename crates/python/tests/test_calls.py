@@ -1,6 +1,8 @@
 """Calls and steps from threads, to servers of both styles, and their errors."""
 
+import contextlib
 import pickle
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -74,6 +76,31 @@ def test_each_refusal_has_its_own_exception(client, peer):
     client.close()
     with pytest.raises(errors.Closed):
         client.call(peer.address, "echo")
+
+
+def test_a_call_through_a_relay_runs_only_if_the_server_has_that_alias(client):
+    def forward(relay, server):
+        caller = None
+        with contextlib.suppress(OSError):
+            while True:
+                packet, source = relay.recvfrom(2_000)
+                caller = caller if source == server else source
+                relay.sendto(packet, caller if source == server else server)
+
+    def call_through_relay(has_alias):
+        with socket.socket(type=socket.SOCK_DGRAM) as relay:
+            relay.bind(("127.0.0.1", 0))
+            relay.settimeout(2)
+            address = f"127.0.0.1:{relay.getsockname()[1]}"
+            handlers = {"echo": lambda request: request.body}
+            with lanebreak.Endpoint("127.0.0.1:0", handlers, aliases=[address] * has_alias) as server:
+                port = int(server.address.split(":")[1])
+                threading.Thread(target=forward, args=(relay, ("127.0.0.1", port)), daemon=True).start()
+                return client.call(address, "echo", b"hello")
+
+    assert call_through_relay(has_alias=True) == b"hello"
+    with pytest.raises(errors.UnknownAddress, match="alias"):
+        call_through_relay(has_alias=False)
 
 
 def test_a_server_killed_in_mid_call_leaves_it_unknown_and_its_successor_does_not_run_it(client, either_peer):

@@ -152,6 +152,13 @@ impl Socket {
         Ok(inbox.filled)
     }
 
+    /// The address and port that a batch of this socket was sent to. A socket on a wildcard needs
+    /// [`Options::local_addresses`](crate::Options) to tell.
+    pub fn destination_of(&self, batch: &Batch<'_>) -> SocketAddr {
+        let local = self.local_addr();
+        SocketAddr::new(batch.to.unwrap_or(local.ip().to_canonical()), local.port())
+    }
+
     /// Receives one batch into memory that the caller can keep. Under 64 KiB of it may cut the batch short.
     pub fn receive_into<'a>(&self, bytes: &'a mut [u8]) -> io::Result<Option<Batch<'a>>> {
         let mut slot = Slot::new();

@@ -29,7 +29,7 @@ impl Peer {
     pub fn receive(&mut self, now: Time, buffer: &mut Buffer) -> anyhow::Result<u64> {
         if let Some(batch) = self.socket.receive_into(buffer)? {
             for packet in batch.bytes.chunks(batch.segment_bytes) {
-                self.express.handle_packet(now, batch.from, packet);
+                self.express.handle_packet(now, batch.from, self.socket.destination_of(&batch), packet);
             }
         }
         self.express.handle_timeout(now);

@@ -166,7 +166,7 @@ async def open_async_endpoint():
     return lanebreak.AsyncEndpoint(address(HOST, 17420))
 
 
-endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve})
+endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)])
 endpoint.serve_folder(os.environ["AUDIT_FOLDER"])
 loop = asyncio.new_event_loop()
 awaited = loop.run_until_complete(open_async_endpoint())

@@ -61,9 +61,12 @@ async fn trial(link: Link) -> anyhow::Result<bool> {
             Ok(response(id))
         }
     });
-    let server = Endpoint::builder().keys(key.clone()).handle_others(handler).bind("127.0.0.1:0")?;
+    let socket = &*Box::leak(Box::new(UdpSocket::bind("127.0.0.1:0")?));
+    let peer = socket.local_addr()?;
+    let server =
+        Endpoint::builder().keys(key.clone()).alias(peer).handle_others(handler).bind("127.0.0.1:0")?;
     let client = Endpoint::builder().keys(key).bind("127.0.0.1:0")?;
-    let peer = relay(client.address(), server.address(), link)?;
+    relay(socket, client.address(), server.address(), link)?;
 
     let mut calls = Vec::new();
     for id in 1..=CALLS {
@@ -119,9 +122,13 @@ fn judge(id: u64, ended: &Ended, runs: u8, link: Link) -> String {
     format!("{verdict}: cancelled {}, {result:?}, {runs} runs", ended.is_cancelled)
 }
 
-/// Carries the express lane alone, since no message is long. Returns the address to call.
-fn relay(client: SocketAddr, server: SocketAddr, link: Link) -> std::io::Result<SocketAddr> {
-    let socket = &*Box::leak(Box::new(UdpSocket::bind("127.0.0.1:0")?));
+/// Carries the express lane alone, since no message is long.
+fn relay(
+    socket: &'static UdpSocket,
+    client: SocketAddr,
+    server: SocketAddr,
+    link: Link,
+) -> std::io::Result<()> {
     rustix::net::sockopt::set_socket_recv_buffer_size(socket, 4 << 20)?;
     let delayed = &*Box::leak(Box::new(Mutex::new(BTreeMap::new())));
     thread::spawn(move || {
@@ -148,5 +155,5 @@ fn relay(client: SocketAddr, server: SocketAddr, link: Link) -> std::io::Result<
             }
         }
     });
-    socket.local_addr()
+    Ok(())
 }

@@ -14,7 +14,7 @@ use crate::plan::{Class, Plan, next_id, payload};
 use crate::record::{digest, note, now};
 use crate::tuned::{is_tuned, tune};
 use crate::watch::{Lent, watch};
-use crate::{real_address, setting, transfers};
+use crate::{real_address, relayed_address, setting, transfers};
 
 const SHORT: usize = 8192;
 
@@ -29,8 +29,10 @@ pub fn run() -> anyhow::Result<()> {
 
     let handler =
         if me % 2 == 0 { Handler::tokio(serve_on_tokio) } else { Handler::blocking(serve_blocking) };
-    let builder =
-        Endpoint::builder().handle_others(handler).serve(Folder::open(setting::<String>("FOLDER"))?);
+    let builder = Endpoint::builder()
+        .alias(relayed_address(me))
+        .handle_others(handler)
+        .serve(Folder::open(setting::<String>("FOLDER"))?);
     let endpoint = if is_tuned() { tune(builder, me) } else { builder }.bind(real_address(me))?;
     note("ready", json!({}));
 

@@ -48,6 +48,13 @@ impl Network {
         }
     }
 
+    pub(crate) fn aliases(&self, host: Host) -> Vec<SocketAddr> {
+        match self {
+            Self::Racks(plan) => plan.aliases(host.index()).collect(),
+            Self::Real(_) => Vec::new(),
+        }
+    }
+
     pub(crate) fn host_at(&self, address: SocketAddr) -> Option<Host> {
         let index = match self {
             Self::Racks(plan) => plan.host_at(address),

@@ -71,6 +71,7 @@ impl<'a> Script<'a> {
         let topology = &workload.topology;
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
         let config = Config {
+            aliases: Vec::new(),
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
             socket_bytes: topology.socket_buffer_bytes as usize,

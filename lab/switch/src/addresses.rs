@@ -105,6 +105,12 @@ impl AddressPlan {
         (nth_ip(self.first_host(), peer), port).into()
     }
 
+    /// The addresses at which others reach `host`, besides the one that it binds: on loopback, one for each rack.
+    pub fn aliases(&self, host: usize) -> impl Iterator<Item = SocketAddr> {
+        let (ip, racks) = (self.bind_address(host).ip(), if self.is_tun() { 0 } else { self.fabric.racks });
+        (0..racks).map(move |rack| (ip, self.switch_port(rack)).into())
+    }
+
     /// The host that an address of either kind names.
     pub fn host_at(&self, address: SocketAddr) -> Option<usize> {
         self.host_counting_from(self.first_host(), address.ip())

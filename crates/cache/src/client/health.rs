@@ -61,12 +61,17 @@ impl Health {
 }
 
 fn means_gone(error: &CallError) -> bool {
-    use Refusal::{Draining, KeyMismatch, Unreachable, Unresolved, VersionMismatch};
+    use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, Unresolved, VersionMismatch};
     matches!(
         error.failure,
         Failure::Unknown(Doubt::TimedOut)
             | Failure::NotExecuted(
-                Unreachable | Unresolved(_) | Draining | KeyMismatch | VersionMismatch { .. }
+                Unreachable
+                    | Unresolved(_)
+                    | Draining
+                    | KeyMismatch
+                    | UnknownAddress
+                    | VersionMismatch { .. }
             )
     )
 }

@@ -12,8 +12,9 @@ fn bind(builder: Builder) -> Endpoint {
 /// What the doctor says through a hop with these MTUs.
 fn through_relay(mtus: [usize; 2], code: i32) -> String {
     let site = Site::new();
-    let server = bind(site.builder());
-    let relay = Relay::start(server.address(), mtus);
+    let mut relay = Relay::bind();
+    let server = bind(site.builder().alias(relay.address));
+    relay.start(server.address(), mtus);
     site.run(&format!("doctor {} --gentle", relay.address), code)
 }
 
@@ -23,7 +24,8 @@ fn through_switches(priorities: bool) -> String {
         Fabric { hosts_per_rack: 1, uplink_bits_per_second: 20_000_000, priorities, ..Fabric::default() };
     let site = Site::new();
     let racks = Racks::start(&site, fabric);
-    let (plan, _server) = (&racks.plan, site.builder().bind(racks.plan.bind_address(1)).unwrap());
+    let plan = &racks.plan;
+    let _server = site.builder().alias(plan.peer_address(0, 1)).bind(plan.bind_address(1)).unwrap();
     site.run(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)), 0)
 }
 

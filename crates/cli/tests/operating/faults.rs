@@ -45,7 +45,8 @@ fn whatever_fails_a_file_is_always_one_whole_version() {
             assert!(began.elapsed() < Duration::from_secs(60), "never finished: {words}");
         }
     };
-    let serve = || site.serve(&plan.bind_address(0).to_string(), "").0;
+    let serve =
+        || site.serve(&plan.bind_address(0).to_string(), &format!("--alias {}", plan.peer_address(1, 0))).0;
     fs::copy(site.path("v0"), site.path("served/1")).unwrap();
     let mut server = serve();
 

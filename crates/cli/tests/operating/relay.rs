@@ -7,22 +7,26 @@ use std::time::Duration;
 /// It always clears DSCP.
 pub struct Relay {
     pub address: SocketAddr,
-    _running: Arc<()>,
+    sockets: Vec<UdpSocket>,
+    running: Arc<()>,
 }
 
 impl Relay {
-    /// Passes IP packets of up to these lengths, on the express port and on the bulk port.
-    pub fn start(server: SocketAddr, mtus: [usize; 2]) -> Self {
+    pub fn bind() -> Self {
         let pair = || {
             let first = UdpSocket::bind("127.0.0.1:0").ok()?;
             let second = UdpSocket::bind(("127.0.0.1", first.local_addr().ok()?.port() + 1)).ok()?;
             Some([first, second])
         };
         let sockets = std::iter::repeat_with(pair).flatten().next().unwrap();
-        let relay = Self { address: sockets[0].local_addr().unwrap(), _running: Arc::new(()) };
+        Self { address: sockets[0].local_addr().unwrap(), sockets: sockets.into(), running: Arc::new(()) }
+    }
+
+    /// Passes IP packets of up to these lengths, on the express port and on the bulk port.
+    pub fn start(&mut self, server: SocketAddr, mtus: [usize; 2]) {
         let client = Arc::new(std::sync::Mutex::new(server));
-        for ((lane, socket), mtu) in (0..).zip(sockets).zip(mtus) {
-            let (running, client, mut packet) = (Arc::downgrade(&relay._running), client.clone(), [0; 2_000]);
+        for ((lane, socket), mtu) in (0..).zip(self.sockets.drain(..)).zip(mtus) {
+            let (running, client, mut packet) = (Arc::downgrade(&self.running), client.clone(), [0; 2_000]);
             let on_lane = move |address: SocketAddr| SocketAddr::new(address.ip(), address.port() + lane);
             socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
             std::thread::spawn(move || {
@@ -38,6 +42,5 @@ impl Relay {
                 }
             });
         }
-        relay
     }
 }

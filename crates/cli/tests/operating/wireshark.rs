@@ -49,6 +49,7 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
         ("keyless.hello", "Hello version=1 key=00000000".into()),
         ("keyed.welcome", format!("Welcome {session}")),
         ("reject", "Reject version=1".into()),
+        ("misdirected", "Misdirected version=1".into()),
         ("reset", format!("Reset {session}")),
         ("keyed.from_caller", format!("From caller {session} number=3")),
         ("keyed.from_server", format!("From server {session} number=16777219")),
@@ -72,6 +73,8 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
     assert_eq!(Vec::from_iter(summaries.lines()), packets.map(|(_, summary)| summary));
     let details =
         dissect(&site.path("pcap"), &["lanebreak.short_bytes", "lanebreak.held_us", "lanebreak.body"]);
+    let servers = dissect(&site.path("pcap"), &["lanebreak.server_ip", "lanebreak.server_port"]);
+    assert_says(&servers, "::ffff:10.0.0.1\t7400\n");
     assert_says(&details, "8192\t\t\n");
     assert_says(&details, &format!("\t9\t{}\n", &hex("keyed.data")[40..48]));
 }

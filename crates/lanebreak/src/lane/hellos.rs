@@ -52,7 +52,7 @@ impl Hellos {
         for batch in self.inbox.iter_mut() {
             waited = batch.arrived.and_then(|stamp| stamp.elapsed().ok());
             for packet in batch.bytes.chunks(batch.segment_bytes) {
-                express.handle_packet(now, batch.from, packet);
+                express.handle_packet(now, batch.from, self.socket.destination_of(&batch), packet);
             }
         }
         // Calls follow each new session, so opening sessions at full speed would only turn the rush of hellos

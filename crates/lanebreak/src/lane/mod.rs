@@ -16,7 +16,7 @@ mod wakefulness;
 mod warmth;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -103,7 +103,12 @@ impl Lanes {
         call: Option<NewCall>,
         ending: Ending,
     ) -> Option<(usize, Command)> {
-        peer.set_ip(peer.ip().to_canonical());
+        // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
+        peer.set_ip(match peer.ip().to_canonical() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
+        });
         let ending = ending.addressed_to(peer);
         if !self.can_reach(peer) {
             ending.end(Err(unresolved(

@@ -31,22 +31,23 @@ pub(super) fn bind(address: SocketAddr, settings: &Settings) -> Result<Sockets, 
 }
 
 fn bind_pair(address: SocketAddr, settings: &Settings) -> Result<Sockets, BindError> {
-    let options = |send_buffer_bytes| Options {
+    let options = |send_buffer_bytes, local_addresses| Options {
         receive_buffer_bytes: BUFFER_BYTES,
         send_buffer_bytes,
+        local_addresses,
         offloads: settings.offloads,
         ..Options::default()
     };
     let at = |address| move |reason| BindError::Socket { address, reason };
-    let express =
-        Socket::bind_sorting_group(address, &options(BUFFER_BYTES), settings.express_threads, HELLO_BYTE)
-            .map_err(at(address))?;
+    let of_express = options(BUFFER_BYTES, address.ip().is_unspecified());
+    let express = Socket::bind_sorting_group(address, &of_express, settings.express_threads, HELLO_BYTE)
+        .map_err(at(address))?;
     let address = express[0].0.local_addr();
     if address.port() == u16::MAX {
         return Err(at(address)(io::ErrorKind::AddrNotAvailable.into()));
     }
     let second = bulk_address(address);
-    let bulk = Socket::bind_group(second, &options(BULK_SEND_BUFFER_BYTES), settings.bulk_threads, 1)
+    let bulk = Socket::bind_group(second, &options(BULK_SEND_BUFFER_BYTES, false), settings.bulk_threads, 1)
         .map_err(at(second))?;
     express
         .iter()

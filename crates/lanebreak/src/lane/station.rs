@@ -65,7 +65,7 @@ impl Station {
     pub fn send(&mut self, transmit: &Transmit) -> bool {
         let envelope = Envelope {
             to: transmit.to,
-            from: None,
+            from: transmit.from.filter(|_| self.socket.local_addr().ip().is_unspecified()),
             segment_bytes: transmit.segment_bytes,
             dscp: self.dscp[transmit.priority.level()],
             ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },

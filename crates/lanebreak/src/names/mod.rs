@@ -110,7 +110,9 @@ impl Name {
         let peer_is_gone = error.outcome() == Outcome::Unknown
             || matches!(
                 error.failure,
-                Failure::NotExecuted(Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch)
+                Failure::NotExecuted(
+                    Refusal::Unreachable | Refusal::Draining | Refusal::KeyMismatch | Refusal::UnknownAddress
+                )
             );
         let mut state = self.state();
         if state.address.take_if(|(address, _)| peer_is_gone && error.peer == Some(*address)).is_some() {

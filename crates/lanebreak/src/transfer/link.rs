@@ -195,7 +195,7 @@ impl<'a> Link<'a> {
                 Failure::Unknown(Doubt::TimedOut)
                 | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
             ) => Err(TransferError::Silent { peer: self.peer }),
-            Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch)) => {
+            Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress)) => {
                 Err(TransferError::Call(CallError { peer: Some(self.peer), failure }))
             }
             // The answer may have waited while this thread was at its disk. So it vouches only for the time of

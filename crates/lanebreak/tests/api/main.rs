@@ -2,6 +2,7 @@
 
 #[path = "../common/address.rs"]
 mod address;
+mod addresses;
 mod calls;
 mod handlers;
 mod lifecycle;

@@ -29,10 +29,11 @@ struct Aftermath {
 }
 
 /// Sends `packets` from many ports, one each `gap`. Every honest call made meanwhile must succeed.
-fn flood(packets: usize, gap: Duration, ammunition: Ammunition) -> Aftermath {
+fn flood(packets: usize, gap: Duration, aimed_at: fn(SocketAddr) -> Ammunition) -> Aftermath {
     let _alone = alone();
     let (server, regular, long) = (endpoint(), endpoint(), payload(200_000));
     let target = server.address();
+    let ammunition = aimed_at(target);
     assert!(step(&regular, target, &long).is_empty());
     let (heap_before, began) = (heap_bytes(), Instant::now());
     let attacker = thread::spawn(move || attack(target, packets, gap, ammunition));
@@ -87,7 +88,7 @@ fn attack(target: SocketAddr, packets: usize, gap: Duration, mut ammunition: Amm
 }
 
 /// Random bytes, mostly short, behind a first byte that is mostly a real kind of packet.
-fn junk() -> Ammunition {
+fn junk(_: SocketAddr) -> Ammunition {
     let mut dice = fastrand::Rng::with_seed(1);
     Box::new(move |_| {
         let longest = if dice.bool() { 100 } else { 1_472 };
@@ -99,29 +100,29 @@ fn junk() -> Ammunition {
 }
 
 /// A hello with a valid key and a nonce of its own.
-fn hello() -> Vec<u8> {
+fn hello(target: SocketAddr) -> Vec<u8> {
     let mut caller = Express::new(Config::default(), Key::from(KEY).into(), Key::generate().into());
-    caller.connect(Time(0), ([127, 0, 0, 1], 1).into(), ());
+    caller.connect(Time(0), target, ());
     let mut buffer = [0; MAX_BATCH_BYTES];
     let transmit = caller.poll_transmit(&mut buffer).unwrap();
     buffer[..transmit.bytes].to_vec()
 }
 
 /// A few recorded hellos, each sent from every port again and again.
-fn replayed_hellos() -> Ammunition {
-    let recorded: Vec<_> = (0..10).map(|_| hello()).collect();
+fn replayed_hellos(target: SocketAddr) -> Ammunition {
+    let recorded: Vec<_> = (0..10).map(|_| hello(target)).collect();
     Box::new(move |round| (recorded[round % recorded.len()].clone(), false))
 }
 
 /// Each takes a session, unless it has been seen so lately that its session is still there.
-fn fresh_hellos() -> Ammunition {
-    let mut hellos = (0..PACKETS).map(|_| hello()).collect::<Vec<_>>().into_iter().cycle();
+fn fresh_hellos(target: SocketAddr) -> Ammunition {
+    let mut hellos = (0..PACKETS).map(|_| hello(target)).collect::<Vec<_>>().into_iter().cycle();
     Box::new(move |_| (hellos.next().unwrap(), false))
 }
 
 #[test]
 fn junk_holds_nothing_and_gets_back_far_less_than_it_cost() {
-    let Aftermath { server, sent_bytes, answered_bytes, honest_sessions } = flood(PACKETS, GAP, junk());
+    let Aftermath { server, sent_bytes, answered_bytes, honest_sessions } = flood(PACKETS, GAP, junk);
     assert!(server.counters.dropped_malformed > 0 && server.counters.dropped_stray > 0);
     assert!(answered_bytes > 0 && answered_bytes < sent_bytes / 100);
     assert!(server.sessions <= honest_sessions);
@@ -129,19 +130,19 @@ fn junk_holds_nothing_and_gets_back_far_less_than_it_cost() {
 
 #[test]
 fn a_replayed_hello_takes_one_session_for_each_address_however_often_it_comes() {
-    let Aftermath { server, honest_sessions, .. } = flood(PACKETS, GAP, replayed_hellos());
+    let Aftermath { server, honest_sessions, .. } = flood(PACKETS, GAP, replayed_hellos);
     assert!((10 * PORTS..=10 * PORTS + honest_sessions).contains(&server.sessions), "{}", server.sessions);
 }
 
 #[test]
 fn fresh_hellos_displace_only_each_other() {
-    assert!(flood(PACKETS, GAP, fresh_hellos()).server.counters.sessions_forgotten > 0);
+    assert!(flood(PACKETS, GAP, fresh_hellos).server.counters.sessions_forgotten > 0);
 }
 
 #[test]
 #[ignore = "takes half a minute, and needs a few idle cores"]
 fn honest_calls_succeed_under_floods_as_fast_as_one_thread_can_send() {
     for ammunition in [junk, replayed_hellos, fresh_hellos] {
-        flood(2_000_000, Duration::ZERO, ammunition());
+        flood(2_000_000, Duration::ZERO, ammunition);
     }
 }

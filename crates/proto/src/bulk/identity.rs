@@ -1,6 +1,6 @@
 //! What never changes about a long message, at either end.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use crate::crypto::{Cipher, Purpose};
@@ -14,6 +14,8 @@ pub(super) struct Identity {
     pub tag: Tag,
     /// The other end's express address.
     pub peer: SocketAddr,
+    /// The address that its packets leave from, if this end is the server.
+    pub local: Option<IpAddr>,
     pub layout: Layout,
     pub deadline: Time,
     /// When the lane learned of it.
@@ -32,6 +34,7 @@ impl Identity {
             id: message.id,
             tag: message.secret.tag(message.id),
             peer: message.peer,
+            local: message.local,
             layout: Layout::of(message),
             deadline: message.deadline,
             began: now,

@@ -1,7 +1,7 @@
 //! What the receiver and the sender both use: the settings, the memory, and the queues that lead out of the lane.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use super::{Identity, Load, Memory};
 use crate::config::Config;
@@ -17,6 +17,7 @@ const MAX_CONTROL_BYTES: usize = 64;
 
 /// A sealed packet that carries no data.
 struct Control {
+    from: Option<IpAddr>,
     to: SocketAddr,
     packet: [u8; MAX_CONTROL_BYTES],
     bytes: usize,
@@ -67,7 +68,12 @@ impl Shared {
     fn send_control(&mut self, message: &Identity, write: impl FnOnce(&mut [u8]) -> usize) {
         let mut packet = [0; MAX_CONTROL_BYTES];
         let bytes = write(&mut packet);
-        self.control.push_back(Control { to: bulk_address(message.peer), packet, bytes });
+        self.control.push_back(Control {
+            from: message.local,
+            to: bulk_address(message.peer),
+            packet,
+            bytes,
+        });
     }
 
     /// Whether control packets are waiting to be written.
@@ -77,10 +83,11 @@ impl Shared {
 
     /// Writes the next control packet, and those behind it that can go in the same send.
     pub fn write_control(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let mut transmit = self.control.front().map(|first| Transmit::control(first.to, first.bytes))?;
+        let mut transmit =
+            self.control.front().map(|first| Transmit::control(first.from, first.to, first.bytes))?;
         transmit.bytes = 0;
         while let Some(next) = self.control.front()
-            && (next.to, next.bytes) == (transmit.to, transmit.segment_bytes)
+            && (next.from, next.to, next.bytes) == (transmit.from, transmit.to, transmit.segment_bytes)
             && transmit.packets() < MAX_BATCH_PACKETS
         {
             transmit.bytes += wire::put(&mut buffer[transmit.bytes..], &next.packet[..next.bytes]);

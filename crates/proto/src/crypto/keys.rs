@@ -4,9 +4,11 @@ use std::fmt::{self, Write};
 use std::str::FromStr;
 
 use aws_lc_rs::{constant_time, hmac};
+use zerocopy::IntoBytes;
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
+use crate::wire::handshake::ServerAddress;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, PartialEq, Eq)]
@@ -132,14 +134,23 @@ impl Credential {
         }
     }
 
-    pub fn verify(&self, packet: &[u8], trailer: &Trailer) -> bool {
-        constant_time::verify_slices_are_equal(&self.sign(packet), trailer).is_ok()
+    /// Whether the trailer of a handshake packet vouches for all before it, extensions included.
+    pub fn verify(&self, packet: &[u8]) -> bool {
+        packet.split_last_chunk().is_some_and(|(signed, trailer): (_, &Trailer)| {
+            constant_time::verify_slices_are_equal(&self.sign(signed), trailer).is_ok()
+        })
     }
 
-    /// The secret of the session that these three values name (rule K2).
-    pub fn secret(&self, nonce: &[u8; 16], incarnation: &[u8; 16], session: u64) -> Secret {
-        let bytes = expand(&self.key.0, &[b"lanebreak session", nonce, incarnation, &session.to_be_bytes()]);
-        Secret::new(bytes, self.signer.is_some())
+    /// The secret of the session that these four values name (rule K2).
+    pub fn secret(
+        &self,
+        server: ServerAddress,
+        nonce: &[u8; 16],
+        incarnation: &[u8; 16],
+        session: u64,
+    ) -> Secret {
+        let info = [b"lanebreak session", server.as_bytes(), nonce, incarnation, &session.to_be_bytes()];
+        Secret::new(expand(&self.key.0, &info), self.signer.is_some())
     }
 }
 

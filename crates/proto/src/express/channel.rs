@@ -1,6 +1,6 @@
 //! One end of a session as a secure path for packets: keys, packet numbers and the replay window.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use zerocopy::IntoBytes;
@@ -25,6 +25,8 @@ pub(super) struct Channel {
     pub side: Side,
     pub id: SessionId,
     pub peer: SocketAddr,
+    /// At a server, the address that the hello came to.
+    pub local: Option<IpAddr>,
     pub key: KeyId,
     /// What we allow the peer to send.
     pub ours: Terms,
@@ -44,7 +46,7 @@ impl Channel {
     pub fn new(
         side: Side,
         id: SessionId,
-        peer: SocketAddr,
+        (local, peer): (Option<IpAddr>, SocketAddr),
         (key, secret): (KeyId, Secret),
         ours: Terms,
         theirs: Terms,
@@ -53,6 +55,7 @@ impl Channel {
             side,
             id,
             peer,
+            local,
             key,
             ours,
             theirs,
@@ -125,6 +128,7 @@ impl Channel {
         Box::new(LongMessage {
             id: MessageId { session: self.id, seq, leg },
             peer: self.peer,
+            local: self.local,
             secret: self.secret.clone(),
             packet_bytes: self.packet_bytes(),
             length,

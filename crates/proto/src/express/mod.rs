@@ -95,24 +95,32 @@ impl<T> Express<T> {
         self.server.close(now, &mut self.shared);
     }
 
-    /// Takes one UDP payload that has just arrived.
-    pub fn handle_packet(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
-        self.handle_stale_packet(now, Duration::ZERO, from, packet);
+    /// Takes one UDP payload that has just arrived. `to` is the address that the socket is bound to or, on a
+    /// wildcard, the packet's destination.
+    pub fn handle_packet(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
+        self.handle_stale_packet(now, Duration::ZERO, from, to, packet);
     }
 
     /// Takes a UDP payload that has `waited` in the socket. Its requests have that much less time (rule D1).
-    pub fn handle_stale_packet(&mut self, now: Time, waited: Duration, from: SocketAddr, packet: &[u8]) {
+    pub fn handle_stale_packet(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        from: SocketAddr,
+        to: SocketAddr,
+        packet: &[u8],
+    ) {
         let shared = &mut self.shared;
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {
                 self.in_demand_until = now + IN_DEMAND_FOR;
-                self.server.handle_frames(now, (from, waited), packet, &mut self.scratch, shared)
+                self.server.handle_frames(now, (from, to, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::FROM_SERVER) => self.caller.handle_frames(now, packet, &mut self.scratch, shared),
-            Some(kind::HELLO) => self.server.handle_hello(now, from, packet, shared),
+            Some(kind::HELLO) => self.server.handle_hello(now, (from, to), packet, shared),
             Some(kind::WELCOME) => self.caller.handle_welcome(now, packet, shared),
-            Some(kind::REJECT) => self.caller.handle_reject(packet),
+            Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(packet),
             Some(kind::RESET) => self.caller.handle_reset(now, packet, shared),
             _ => Err(Dropped::Malformed),
         };

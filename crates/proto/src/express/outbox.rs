@@ -10,7 +10,7 @@
 //! is ever held back in the hope that more will come.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,7 +57,7 @@ pub(super) struct Outbox {
     /// How many of the latest sends were the server's.
     answers_in_a_row: usize,
     /// Indexed by side. A side sends one when it has no frame at the highest priority that is waiting.
-    handshakes: [VecDeque<(SocketAddr, SmallVec<[u8; 96]>)>; 2],
+    handshakes: [VecDeque<(Transmit, SmallVec<[u8; 96]>)>; 2],
 }
 
 impl Outbox {
@@ -88,14 +88,19 @@ impl Outbox {
     }
 
     /// Queues a packet that belongs to no session.
-    pub fn push_handshake(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Result<(), Dropped> {
+    pub fn push_handshake(
+        &mut self,
+        from: Option<IpAddr>,
+        to: SocketAddr,
+        parts: &[&[u8]],
+    ) -> Result<(), Dropped> {
         let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
         let side = if packet.first() == Some(&wire::kind::HELLO) { Side::Caller } else { Side::Server };
         let queue = &mut self.handshakes[side as usize];
         if queue.len() >= MAX_HANDSHAKES {
             return Err(Dropped::NoRoom);
         }
-        queue.push_back((to, packet));
+        queue.push_back((Transmit::control(from, to, packet.len()), packet));
         Ok(())
     }
 
@@ -103,9 +108,10 @@ impl Outbox {
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
         let side =
             self.sides_in_turn().into_iter().find(|&side| !self.handshakes[side as usize].is_empty())?;
-        let (to, packet) = self.handshakes[side as usize].pop_front()?;
+        let (transmit, packet) = self.handshakes[side as usize].pop_front()?;
         self.count_send(side);
-        Some(Transmit::control(to, wire::put(buffer, &packet[..])))
+        wire::put(buffer, &packet[..]);
+        Some(transmit)
     }
 
     /// The session of the next frame. `None` if there is no frame, or if a handshake packet goes first.

@@ -171,7 +171,8 @@ fn a_server_that_copies_anothers_session_name_stops_only_its_own_messages() {
         Box::new(LongMessage {
             id: id(leg),
             peer: address(host),
-            secret: Keys::none().first().secret(&[host as u8; 16], &[0; 16], 7),
+            local: None,
+            secret: Keys::none().first().secret(address(host).into(), &[host as u8; 16], &[0; 16], 7),
             packet_bytes: 1_400,
             length: 50_000,
             head_bytes: 0,

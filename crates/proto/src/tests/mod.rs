@@ -1,5 +1,6 @@
 //! Tests that join whole endpoints on a virtual clock. Each ends by checking that nothing is left.
 
+mod addresses;
 mod calls;
 pub mod hostile;
 mod long_messages;

@@ -192,7 +192,7 @@ impl Network {
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let Packet { from, to, bytes, .. } = entry.remove();
                 match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
-                    Some(host) if to.port() == 7400 => host.express.handle_packet(self.now, from, &bytes),
+                    Some(host) if to.port() == 7400 => host.express.handle_packet(self.now, from, to, &bytes),
                     Some(host) => host.bulk.handle_packet(self.now, &bytes, false),
                     None => {}
                 }

@@ -33,7 +33,7 @@ fn for_both_modes(check: fn(&str, &Keys, Secret)) {
     for (mode, keys) in
         [("keyed", Key::from(std::array::from_fn(|i| i as u8)).into()), ("keyless", Keys::none())]
     {
-        check(mode, &keys, keys.first().secret(&NONCE, &INCARNATION, SESSION));
+        check(mode, &keys, keys.first().secret(address(1).into(), &NONCE, &INCARNATION, SESSION));
     }
 }
 
@@ -71,7 +71,7 @@ fn handshakes_match_the_vectors() {
             previous: 9.into(),
             terms,
             waited_us: 5.into(),
-            padding: [0; 8],
+            server: address(1).into(),
         };
         let welcome =
             Welcome { preamble: preamble(kind::WELCOME), sent_at, session, incarnation: INCARNATION, terms };
@@ -79,6 +79,7 @@ fn handshakes_match_the_vectors() {
             assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
         }
         assert_vector("reject", Reject::as_bytes(&preamble(kind::REJECT)));
+        assert_vector("misdirected", Reject::as_bytes(&preamble(kind::MISDIRECTED)));
         assert_vector("reset", Reset::new(session).as_bytes());
     });
 }

@@ -1,8 +1,10 @@
-//! The packets that open a session, and the two hints that something is wrong with one.
+//! The packets that open a session, and the hints that something is wrong with one.
 //!
 //! No answer is longer than the packet that provokes it (rule K7).
 
-use zerocopy::network_endian::{U32, U64};
+use std::net::{IpAddr, SocketAddr};
+
+use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{Terms, kind};
@@ -22,6 +24,25 @@ pub(crate) struct Preamble {
     pub nonce: [u8; 16],
 }
 
+/// The IP address and port that a caller dialled, which is all that names a server (rule S7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct ServerAddress {
+    /// An IPv4 address is mapped.
+    ip: [u8; 16],
+    port: U16,
+}
+
+impl From<SocketAddr> for ServerAddress {
+    fn from(address: SocketAddr) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        Self { ip: ip.octets(), port: address.port().into() }
+    }
+}
+
 /// Asks for a session, or whether `previous` still is one. Signed.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
@@ -35,7 +56,7 @@ pub(crate) struct Hello {
     pub terms: Terms,
     /// How long the caller has been greeting.
     pub waited_us: U32,
-    pub padding: [u8; 8],
+    pub server: ServerAddress,
 }
 
 /// Names the session to use: the previous one if it is live, else a new one. Signed.
@@ -65,8 +86,8 @@ impl Reset {
     }
 }
 
-/// Hints that a hello had the wrong key or version. It only changes the error that a call gets at its
-/// deadline.
+/// Hints that a hello had the wrong key or version or, as `MISDIRECTED`, that it was meant for another server.
+/// It only changes the error that a call gets at its deadline.
 pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());

@@ -6,7 +6,7 @@ pub(crate) mod bulk;
 pub(crate) mod frame;
 pub(crate) mod handshake;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use zerocopy::network_endian::{U16, U32, U64};
@@ -35,6 +35,7 @@ pub(crate) mod kind {
     pub const RESET: u8 = 0x04;
     pub const FROM_CALLER: u8 = 0x05;
     pub const FROM_SERVER: u8 = 0x06;
+    pub const MISDIRECTED: u8 = 0x07;
     pub const GRANT: u8 = 0x10;
     pub const DONE: u8 = 0x11;
     pub const DATA: u8 = 0x12;
@@ -51,6 +52,9 @@ pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {
 pub struct Transmit {
     /// Where to send it, from the lane's own socket.
     pub to: SocketAddr,
+    /// The local address that the peer dialled, which a socket on a wildcard must send it from. `None` where
+    /// this end is the caller.
+    pub from: Option<IpAddr>,
     /// The switch queue that it should ride.
     pub priority: Priority,
     /// Its length in all.
@@ -63,8 +67,8 @@ pub struct Transmit {
 
 impl Transmit {
     /// A single packet that carries no message.
-    pub(crate) fn control(to: SocketAddr, bytes: usize) -> Self {
-        Self { to, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
+    pub(crate) fn control(from: Option<IpAddr>, to: SocketAddr, bytes: usize) -> Self {
+        Self { to, from, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
     }
 
     /// How many packets it holds.

@@ -32,8 +32,10 @@ fn round(service: Duration, skips_the_drain: bool) -> Result<()> {
         thread::sleep(service);
         Ok(Bytes::from_static(&ANSWER))
     });
-    let (server, caller) = (bind(echoing().handle("slow", slow))?, bind(echoing())?);
-    let (relay, was_lost) = lose_the_first_answer(caller.address(), server.address())?;
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    let relay = socket.local_addr()?;
+    let (server, caller) = (bind(echoing().alias(relay).handle("slow", slow))?, bind(echoing())?);
+    let was_lost = lose_the_first_answer(socket, caller.address(), server.address())?;
     let call = caller.call(relay, "slow", "");
     begun.recv_timeout(Duration::from_secs(2))?;
     if !skips_the_drain {
@@ -44,9 +46,13 @@ fn round(service: Duration, skips_the_drain: bool) -> Result<()> {
     Ok(())
 }
 
-fn lose_the_first_answer(caller: SocketAddr, server: SocketAddr) -> Result<(SocketAddr, Arc<AtomicBool>)> {
-    let (socket, was_lost) = (UdpSocket::bind("127.0.0.1:0")?, Arc::new(AtomicBool::new(false)));
-    let relay = (socket.local_addr()?, was_lost.clone());
+fn lose_the_first_answer(
+    socket: UdpSocket,
+    caller: SocketAddr,
+    server: SocketAddr,
+) -> Result<Arc<AtomicBool>> {
+    let was_lost = Arc::new(AtomicBool::new(false));
+    let report = was_lost.clone();
     socket.set_read_timeout(Some(Duration::from_secs(2)))?;
     thread::spawn(move || {
         let mut buffer = [0; 2048];
@@ -56,5 +62,5 @@ fn lose_the_first_answer(caller: SocketAddr, server: SocketAddr) -> Result<(Sock
             }
         }
     });
-    Ok(relay)
+    Ok(report)
 }

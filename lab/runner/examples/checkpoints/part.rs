@@ -98,6 +98,7 @@ impl Part {
                 let builder = setup.builder(|role| {
                     [Role::Express(0), Role::Bulk(0)].iter().position(|&r| r == role).map(|nth| 6 + nth)
                 });
+                let builder = setup.plan.aliases(0).fold(builder, Builder::alias);
                 let _endpoint = builder.serve(Sink(setup.objects()?)).bind(setup.plan.bind_address(0))?;
                 say(&())?;
                 phases.iter().for_each(drop);

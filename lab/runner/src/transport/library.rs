@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
-use lanebreak_workload::Outcome;
+use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
@@ -25,7 +25,8 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
     /// A host's endpoint, but for its handlers.
     pub fn builder(plan: &HostPlan, server: &'static Server) -> Builder {
         let (seats, network) = (plan.clone(), plan.network.clone());
-        let mut builder = Endpoint::builder();
+        let mut builder =
+            plan.network.aliases(Host(plan.host)).into_iter().fold(Endpoint::builder(), Builder::alias);
         if let Some(fabric) = plan.network.fabric() {
             builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
         }

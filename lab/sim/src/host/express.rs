@@ -105,7 +105,8 @@ impl Lane for ExpressLane {
     }
 
     fn handle_packet(&mut self, now: Time, packet: &Packet) {
-        self.protocol.handle_packet(now, packet.cargo.source(), packet.cargo.bytes());
+        let datagram = &packet.cargo;
+        self.protocol.handle_packet(now, datagram.source(), address_of(datagram.to), datagram.bytes());
     }
 
     fn act(&mut self, context: &mut Context) {

@@ -86,7 +86,7 @@ impl Batch {
     }
 
     pub fn packets(&self) -> impl Iterator<Item = Packet> {
-        let Transmit { to, priority, bytes, segment_bytes, ecn_capable } = self.transmit;
+        let Transmit { to, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
         let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
         (0..bytes).step_by(segment_bytes).map(move |start| {
             let end = bytes.min(start + segment_bytes);

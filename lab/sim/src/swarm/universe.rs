@@ -122,6 +122,7 @@ fn topology(chance: &mut Chance) -> Topology {
 fn config(chance: &mut Chance, topology: &Topology) -> Config {
     let usual = Config::default();
     Config {
+        aliases: Vec::new(),
         mtu: if chance.one_in(5) { 576 } else { topology.mtu as usize },
         link: (!chance.one_in(3)).then(|| Rate::from_gbps(topology.link_gbps)),
         socket_bytes: chance.spread(100_000, 8_000_000) as usize,

@@ -171,9 +171,9 @@ impl ExpressLane {
         let wait_of = self.staleness.waits(now);
         for batch in inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, &self.station.socket, &batch);
-            let waited = wait_of(batch.arrived);
+            let (waited, to) = (wait_of(batch.arrived), self.station.socket.destination_of(&batch));
             for packet in batch.bytes.chunks(batch.segment_bytes) {
-                self.express.handle_stale_packet(now, waited, batch.from, packet);
+                self.express.handle_stale_packet(now, waited, batch.from, to, packet);
             }
         }
         self.staleness.on_read(self.turn_began, inbox);

@@ -121,8 +121,8 @@ impl Outbound {
     /// Whether the chunk that `nudge` asks for can be one more packet of `batch`.
     pub fn can_join(&self, batch: &Transmit, nudge: &Grant) -> bool {
         let segment_bytes = self.identity.layout.chunk_bytes + BARE_BYTES;
-        (batch.to, batch.priority, batch.segment_bytes)
-            == (bulk_address(self.identity.peer), nudge.priority, segment_bytes)
+        (batch.from, batch.to, batch.priority, batch.segment_bytes)
+            == (self.identity.local, bulk_address(self.identity.peer), nudge.priority, segment_bytes)
             && batch.bytes.is_multiple_of(segment_bytes)
             && batch.bytes + segment_bytes <= MAX_NUDGE_BATCH_BYTES
     }
@@ -136,7 +136,7 @@ impl Outbound {
         limit_bytes: usize,
         buffer: &mut [u8],
     ) -> Transmit {
-        let Identity { tag, layout, peer, data: cipher, .. } = &self.identity;
+        let Identity { tag, layout, peer, local, data: cipher, .. } = &self.identity;
         let segment_bytes = layout.chunk_bytes + BARE_BYTES;
         // What is left goes in equal sends, rather than in full ones and a scrap.
         let most = (limit_bytes.min(MAX_BATCH_BYTES) / segment_bytes).max(1);
@@ -150,7 +150,7 @@ impl Outbound {
             bytes += header.seal(cipher, body, &mut buffer[bytes..]);
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
         }
-        let (to, priority) = (bulk_address(*peer), held.grant.priority);
-        Transmit { to, priority, bytes, segment_bytes: segment_bytes.min(bytes), ecn_capable: true }
+        let (from, to, priority) = (*local, bulk_address(*peer), held.grant.priority);
+        Transmit { to, from, priority, bytes, segment_bytes: segment_bytes.min(bytes), ecn_capable: true }
     }
 }

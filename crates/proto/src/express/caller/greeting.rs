@@ -21,8 +21,8 @@ use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 /// The wait for a welcome when the round trip is not known.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
 
-/// Any server with the cluster's key answers a copy of our hello, and names a new session. Believing that
-/// would end the old session's calls in doubt. So the real server gets this long, or the first wait if that
+/// A copy of our hello that comes from another address can reach another of the server's threads, which names
+/// a new session. Believing that would end the old session's calls in doubt. So the right thread gets this long, or the first wait if that
 /// is longer, to vouch for the old session before a welcome to a new one is believed (rule S6).
 const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
 
@@ -91,11 +91,11 @@ impl<T> Caller<T> {
             previous: greeting.previous.map_or(0, |id| id.0).into(),
             terms: shared.config.terms_for(address),
             waited_us: to_micros(now - greeting.began),
-            padding: [0; 8],
+            server: address.into(),
         };
         let trailer = shared.keys.first().sign(hello.as_bytes());
         // A full queue loses the hello as the network might.
-        let _ = shared.outbox.push_handshake(address, &[hello.as_bytes(), &trailer]);
+        let _ = shared.outbox.push_handshake(None, address, &[hello.as_bytes(), &trailer]);
         shared.counters.hellos_sent += 1;
         let wait = self.patience.back_off(greeting.first_wait, greeting.tries);
         self.timers.set(Timer::Greeting(greeting.nonce), &mut greeting.due, now + wait);
@@ -108,16 +108,13 @@ impl<T> Caller<T> {
         packet: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        let Sealed { header: welcome, body: [], trailer } = Sealed::<Welcome>::parse(packet)? else {
-            return Err(Dropped::Malformed);
-        };
+        let welcome = Sealed::<Welcome>::parse(packet)?.header;
         let nonce = Nonce(welcome.preamble.nonce);
         let address = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
         let peer = self.peers.get_mut(&address).ok_or(Dropped::Stray)?;
         let greeting = peer.greeting.as_deref_mut().ok_or(Dropped::Stray)?;
         let Greeting { key, previous, began, first_wait, .. } = *greeting;
-        let credential =
-            shared.keys.find(key).filter(|credential| credential.verify(welcome.as_bytes(), trailer));
+        let credential = shared.keys.find(key).filter(|credential| credential.verify(packet));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
         let (id, sent_at) = (SessionId(welcome.session.get()), Time(welcome.sent_at.get()).min(now));
         welcome.terms.validate()?;
@@ -140,9 +137,9 @@ impl<T> Caller<T> {
                 shared.counters.sessions_confirmed += 1;
             }
         } else {
-            let keyed = (key, credential.secret(&nonce.0, &welcome.incarnation, id.0));
+            let keyed = (key, credential.secret(address.into(), &nonce.0, &welcome.incarnation, id.0));
             let ours = shared.config.terms_for(address);
-            let channel = Channel::new(Side::Caller, id, address, keyed, ours, welcome.terms);
+            let channel = Channel::new(Side::Caller, id, (None, address), keyed, ours, welcome.terms);
             let session = Box::new(Session::new(now, channel, sent_at, shared.config.link));
             let session = self.sessions.entry(id).or_insert(session);
             session.touch(now, &mut self.timers);
@@ -173,9 +170,10 @@ impl<T> Caller<T> {
         let address = self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
         let greeting =
             self.peers.get_mut(address).and_then(|peer| peer.greeting.as_mut()).ok_or(Dropped::Stray)?;
-        greeting.trouble = match reject.version {
-            VERSION => Refusal::KeyMismatch,
-            theirs => Refusal::VersionMismatch { theirs },
+        greeting.trouble = match (reject.kind, reject.version) {
+            (kind::MISDIRECTED, _) => Refusal::UnknownAddress,
+            (_, VERSION) => Refusal::KeyMismatch,
+            (_, theirs) => Refusal::VersionMismatch { theirs },
         };
         Ok(())
     }

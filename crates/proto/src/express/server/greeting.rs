@@ -1,6 +1,7 @@
 //! How a server answers a hello: with the session that the caller has already, or with a new one (rule S4).
 //!
 //! Anyone can replay a hello. So a hello never displaces a confirmed session, and never revives an old name.
+//! Anyone on the path can redirect one. So only the server that it names welcomes it (rule S7).
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -34,11 +35,11 @@ impl Server {
     pub fn handle_hello<T>(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        (from, to): (SocketAddr, SocketAddr),
         packet: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        let hello = authentic_hello(from, packet, shared)?;
+        let hello = hello_for_us((from, to), packet, shared)?;
         let named = self.sessions.get(&SessionId(hello.previous.get()));
         if named.is_some_and(|session| session.channel.peer != from)
             && from_micros(hello.waited_us) < MOVED_AFTER
@@ -60,7 +61,7 @@ impl Server {
         }
         let id = match previous.or(opened) {
             Some(id) => id,
-            None => self.open_session(now, from, hello, shared)?,
+            None => self.open_session(now, (from, to), hello, shared)?,
         };
         self.welcome(id, hello, shared)
     }
@@ -75,14 +76,14 @@ impl Server {
             terms: channel.ours,
         };
         let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
-        shared.outbox.push_handshake(channel.peer, &[welcome.as_bytes(), &trailer])
+        shared.outbox.push_handshake(channel.local, channel.peer, &[welcome.as_bytes(), &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).
     fn open_session<T>(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        (from, to): (SocketAddr, SocketAddr),
         hello: &Hello,
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
@@ -99,8 +100,9 @@ impl Server {
         let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
         self.last_id.0 += 1;
         let id = self.last_id;
-        let keyed = (credential.id, credential.secret(&hello_id.0, &self.incarnation, id.0));
-        let channel = Channel::new(Side::Server, id, from, keyed, shared.config.terms_for(from), hello.terms);
+        let keyed = (credential.id, credential.secret(hello.server, &hello_id.0, &self.incarnation, id.0));
+        let ours = shared.config.terms_for(from);
+        let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.terms);
         let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
         self.timers.set(id, &mut session.due, now + REST_AFTER);
         self.hellos.insert(hello_id, id);
@@ -110,26 +112,30 @@ impl Server {
     }
 }
 
-/// Parses and checks a hello. One with another version or an unknown key is answered by a reject.
-fn authentic_hello<'a, T>(
-    from: SocketAddr,
+/// Parses and checks a hello. One with another version, an unknown key or another server's address is answered
+/// by a hint that says so.
+fn hello_for_us<'a, T>(
+    (from, to): (SocketAddr, SocketAddr),
     packet: &'a [u8],
     shared: &mut Shared<T>,
 ) -> Result<&'a Hello, Dropped> {
     let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
-    if preamble.version == VERSION {
-        let Sealed { header: hello, body: [], trailer } = Sealed::<Hello>::parse(packet)? else {
-            return Err(Dropped::Malformed);
-        };
-        match shared.keys.find(hello.key.into()) {
-            Some(credential) if credential.verify(hello.as_bytes(), trailer) => {
-                return hello.terms.validate().map(|()| hello);
-            }
-            Some(_) => return Err(Dropped::Unauthentic),
-            None => {}
-        }
+    let mut reject = |kind, dropped| {
+        let reject = Reject { kind, version: VERSION, nonce: preamble.nonce };
+        shared.outbox.push_handshake(Some(to.ip()), from, &[reject.as_bytes()]).and(Err(dropped))
+    };
+    if preamble.version != VERSION {
+        return reject(kind::REJECT, Dropped::Unauthentic);
     }
-    let reject = Reject { kind: kind::REJECT, version: VERSION, nonce: preamble.nonce };
-    shared.outbox.push_handshake(from, &[reject.as_bytes()])?;
-    Err(Dropped::Unauthentic)
+    let hello = Sealed::<Hello>::parse(packet)?.header;
+    let Some(credential) = shared.keys.find(hello.key.into()) else {
+        return reject(kind::REJECT, Dropped::Unauthentic);
+    };
+    if !credential.verify(packet) {
+        return Err(Dropped::Unauthentic);
+    }
+    if ![to].iter().chain(&shared.config.aliases).any(|&ours| hello.server == ours.into()) {
+        return reject(kind::MISDIRECTED, Dropped::Stray);
+    }
+    hello.terms.validate().map(|()| hello)
 }

@@ -81,7 +81,7 @@ impl Server {
     pub fn handle_frames<T>(
         &mut self,
         now: Time,
-        (from, waited): (SocketAddr, Duration),
+        (from, to, waited): (SocketAddr, SocketAddr, Duration),
         packet: &[u8],
         scratch: &mut [u8],
         shared: &mut Shared<T>,
@@ -94,7 +94,8 @@ impl Server {
             self.sessions.get_mut(&id).filter(|session| shared.keys.find(session.channel.key).is_some());
         let Some(session) = session else {
             if may_reset {
-                shared.outbox.push_handshake(from, &[Reset::new(packet.header.session).as_bytes()])?;
+                let reset = Reset::new(packet.header.session);
+                shared.outbox.push_handshake(Some(to.ip()), from, &[reset.as_bytes()])?;
             }
             return Err(Dropped::Stray);
         };
@@ -215,8 +216,9 @@ impl Server {
     pub fn close<T>(&self, now: Time, shared: &mut Shared<T>) {
         let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + REST_AFTER;
         for (id, session) in self.sessions.iter().filter(|(_, session)| is_in_use(session)) {
+            let Channel { local, peer, .. } = session.channel;
             // A full queue loses the hint as the network might.
-            let _ = shared.outbox.push_handshake(session.channel.peer, &[Reset::new(id.0.into()).as_bytes()]);
+            let _ = shared.outbox.push_handshake(local, peer, &[Reset::new(id.0.into()).as_bytes()]);
         }
     }
 

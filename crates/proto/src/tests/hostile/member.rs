@@ -42,7 +42,7 @@ impl Member {
             previous: 0.into(),
             terms,
             waited_us: 0.into(),
-            padding: [0; 8],
+            server: address(0).into(),
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);
@@ -67,7 +67,9 @@ impl Member {
 
     fn new(welcome: &Welcome, terms: Terms, is_caller: bool) -> Self {
         let id = SessionId(welcome.session.get());
-        let secret = Keys::from(key(1)).first().secret(&welcome.preamble.nonce, &welcome.incarnation, id.0);
+        let server = address(if is_caller { 0 } else { MEMBER }).into();
+        let secret =
+            Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
         Self { id, terms, next_number: 0, is_caller, secret }
     }
 

@@ -15,7 +15,8 @@ use crate::wire::kind;
 /// Hosts from this one on do not exist, so what is sent to them goes to the stranger.
 const STRANGER: usize = 2;
 
-/// The stranger runs no handler, ends no call, leaves nothing behind, and gets back no more than it sent.
+/// The stranger runs no handler, moves no call to another host, ends no call,
+/// leaves nothing behind, and gets back no more than it sent.
 pub fn attack_without_key(bytes: &[u8]) {
     let (mut network, mut honest, input) = (Network::new(2), HonestCalls::default(), &mut Input(bytes));
     let mut sent_bytes = 0;
@@ -26,10 +27,7 @@ pub fn attack_without_key(bytes: &[u8]) {
             1 => wait(&mut network, input),
             _ => {
                 let packet = forge(&network, input);
-                // Whoever outruns the first hello to a server cannot be told from a router that rewrites addresses.
-                let is_first_hello = Hello::ref_from_prefix(&packet.bytes)
-                    .is_ok_and(|(hello, _)| hello.preamble.kind == kind::HELLO && hello.previous == 0);
-                let delay = if is_first_hello { MS } else { Duration::ZERO };
+                let delay = if poses_as_a_router(&packet) { MS } else { Duration::ZERO };
                 sent_bytes += if host_at(packet.from) >= STRANGER { packet.bytes.len() } else { 0 };
                 network.inject(packet, network.now + delay);
             }
@@ -38,9 +36,19 @@ pub fn attack_without_key(bytes: &[u8]) {
     honest.assert_all_succeed(&mut network);
     network.run(100 * MS);
     assert_eq!(network.executed.len(), honest.0.len());
+    assert!(network.executed.iter().all(|(host, request)| request.peer == address(1 - host)), "misdirected");
     let answers = network.sent.iter().filter(|packet| host_at(packet.to) >= STRANGER);
     assert!(answers.map(|packet| packet.bytes.len()).sum::<usize>() <= sent_bytes, "amplified");
     network.assert_nothing_is_left();
+}
+
+/// Whether it is a first hello to the right server, from the wrong address. Whoever outruns the real hello with
+/// that cannot be told from a router that rewrites addresses, and may then drop the session's packets.
+fn poses_as_a_router(packet: &Packet) -> bool {
+    Hello::ref_from_prefix(&packet.bytes).is_ok_and(|(hello, _)| {
+        (hello.preamble.kind, hello.previous.get(), hello.server) == (kind::HELLO, 0, packet.to.into())
+            && packet.from != address(1 - host_at(packet.to))
+    })
 }
 
 /// A packet that was seen, or none, changed in up to three ways.

@@ -1,0 +1,54 @@
+//! Which addresses an endpoint answers to, and from.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use lanebreak::{Failure, Lane, Refusal};
+
+use super::*;
+
+/// Carries the express lane between one caller and `server`, until nothing has come for three seconds.
+fn forward(socket: UdpSocket, server: SocketAddr) {
+    socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    std::thread::spawn(move || {
+        let (mut packet, mut caller) = ([0; 2_000], server);
+        while let Ok((length, from)) = socket.recv_from(&mut packet) {
+            caller = if from == server { caller } else { from };
+            _ = socket.send_to(&packet[..length], if from == server { caller } else { server });
+        }
+    });
+}
+
+#[test]
+fn a_server_behind_a_relay_runs_only_the_calls_that_were_addressed_to_its_alias() {
+    for local in ["127.0.0.1:0", "0.0.0.0:0"] {
+        let relays = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [known, unknown] = relays.each_ref().map(|relay| relay.local_addr().unwrap());
+        let server = echo_builder().alias(known).bind(local).unwrap();
+        relays.into_iter().for_each(|relay| forward(relay, ([127, 0, 0, 1], server.address().port()).into()));
+        let client = bind(builder());
+        assert_eq!(client.call(known, "echo", "hello").wait().unwrap(), "hello");
+        let error = client.call(unknown, "echo", "hello").wait().unwrap_err();
+        assert_eq!(error.failure, Failure::NotExecuted(Refusal::UnknownAddress));
+        assert!(error.to_string().contains("alias"), "{error}");
+    }
+}
+
+/// A caller's kernel picks the thread by the packet's source, in each lane.
+#[test]
+fn a_server_on_a_wildcard_is_reached_at_each_of_its_addresses_by_a_caller_with_several_threads() {
+    let has_ipv6 = UdpSocket::bind("[::]:0").is_ok();
+    for wildcard in ["0.0.0.0:0"].into_iter().chain(has_ipv6.then_some("[::]:0")) {
+        let server = echo_builder().bind(wildcard).unwrap();
+        let client = bind(builder().threads(Lane::Express, 4).threads(Lane::Bulk, 4));
+        let peers = (2..10).map(|host| SocketAddr::from(([127, 0, 0, host], server.address().port())));
+        for (peer, length) in peers.flat_map(|peer| [(peer, 10), (peer, 200_000)]) {
+            assert!(client.call(peer, "echo", payload(length)).wait().unwrap() == payload(length));
+        }
+    }
+}
+
+#[test]
+fn a_call_to_the_wildcard_itself_goes_to_this_host() {
+    let server = echo_builder().bind("0.0.0.0:0").unwrap();
+    assert_eq!(bind(builder()).call(server.address(), "echo", "hello").wait().unwrap(), "hello");
+}
