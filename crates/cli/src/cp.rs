@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use lanebreak::transfer::{Progress, Source, Transfer, TransferError};
+use lanebreak_transfer::{EndpointExt, Progress, Source, Transfer, TransferError};
 
 use crate::network::{ClientArguments, resolve};
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use lanebreak::transfer::Folder;
+use lanebreak_transfer::{BuilderExt, Folder};
 
 use crate::service::ServiceArguments;
 

@@ -39,12 +39,11 @@ mod slot;
 mod spans;
 mod stats;
 mod step;
-pub mod transfer;
 mod wait;
 mod workers;
 
 #[cfg(doctest)]
-#[doc = concat!(include_str!("../../../docs/transfers.md"), include_str!("../../../docs/deploying.md"))]
+#[doc = include_str!("../../../docs/deploying.md")]
 struct Guides;
 
 pub use bytes::Bytes;

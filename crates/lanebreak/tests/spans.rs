@@ -3,13 +3,12 @@
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
-use lanebreak::transfer::Shelf;
 use lanebreak::{Endpoint, Handler, Key, Method, Request};
 use tracing::Level;
 use tracing_subscriber::fmt::format::FmtSpan;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn calls_handlers_and_transfers_have_spans() {
+async fn calls_and_handlers_have_spans() {
     let log = Arc::new(tempfile::tempfile().unwrap());
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_span_events(FmtSpan::CLOSE);
     subscriber.with_writer(log.clone()).init();
@@ -22,14 +21,12 @@ async fn calls_handlers_and_transfers_have_spans() {
         .handle(Method(1), Handler::inline(echo))
         .handle(Method(2), Handler::blocking(echo))
         .handle(Method(3), Handler::tokio(move |request| async move { echo(request) }))
-        .serve(Shelf::new(100))
         .bind("127.0.0.1:0")
         .unwrap();
     let (client, to) = (builder().bind("127.0.0.1:0").unwrap(), server.address());
     for method in 1..=4 {
         let _ = tracing::info_span!("outer").in_scope(|| client.call(to, Method(method), "abc")).await;
     }
-    client.push(to, "a", "abc").await.unwrap();
 
     let (mut log, mut text, from) = (&*log, String::new(), client.address());
     log.rewind().and_then(|()| log.read_to_string(&mut text)).unwrap();
@@ -41,5 +38,4 @@ async fn calls_handlers_and_transfers_have_spans() {
         );
     }
     assert!(text.contains("method=4 bytes=3 error=not executed: the peer has no handler"), "{text}");
-    assert!(text.contains(&format!("transfer{{peer=\"{to}\" name=\"a\"}}:call{{")), "{text}");
 }

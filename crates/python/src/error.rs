@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
-use lanebreak::transfer::TransferError;
 use lanebreak::{CallError, Doubt, Failure, Fault, Refusal};
+use lanebreak_transfer::TransferError;
 use pyo3::prelude::*;
 
 pyo3::import_exception!(lanebreak.errors, SetupError);

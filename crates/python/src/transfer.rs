@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use lanebreak::transfer::{self, Folder, Progress, Source, Transfer, TransferError};
+use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Progress, Source, Transfer, TransferError};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;

@@ -6,7 +6,6 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
-mod divided;
 mod ecn;
 mod group;
 mod link;
@@ -18,7 +17,6 @@ mod socket;
 mod sys;
 mod wait;
 
-pub use divided::{Divided, Window};
 pub use ecn::Ecn;
 pub use group::shard_of;
 pub use link::{Link, link_of, link_toward};

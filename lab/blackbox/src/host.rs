@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use lanebreak::transfer::Folder;
 use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, HandlerError, Method, Outcome, Request};
+use lanebreak_transfer::{BuilderExt, Folder};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fastrand::Rng;
-use lanebreak::transfer::{Progress, TransferError};
 use lanebreak::{Bytes, Endpoint};
+use lanebreak_transfer::{EndpointExt, Progress, TransferError};
 use serde_json::json;
 use tokio::time::sleep;
 

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
 use lanebreak::{Failure, Key, Keys, Refusal};
+use lanebreak_transfer::EndpointExt;
 use rustix::process::Signal;
 
 use crate::support::*;

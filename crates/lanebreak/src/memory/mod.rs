@@ -16,8 +16,7 @@ use bytes::{Bytes, BytesMut};
 use lanebreak_proto::{Buffer, Memory};
 
 pub(crate) use self::lent::Lent;
-use self::pages::{Block, LARGE_BYTES, new_block};
-pub(crate) use self::pages::{PAGE_BYTES, fault_in};
+use self::pages::{Block, LARGE_BYTES, fault_in, new_block};
 use self::reserve::Reserve;
 use crate::workers::Workers;
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, Outcome};
+use lanebreak_transfer::EndpointExt;
 
 use super::name_server::new_name;
 use super::{bind, echoing};

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, Endpoint, Key, Lane, Polling, Role};
 use lanebreak_switch::{self as switch, AddressPlan, Config, Threads, Waiting};
+use lanebreak_transfer::{BuilderExt, EndpointExt, Transfer};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +152,7 @@ fn run_host(setup: &Setup, host: usize, pushes: bool, phases: &mpsc::Receiver<us
     Ok(())
 }
 
-fn follow(mut push: lanebreak::transfer::Transfer<()>) -> anyhow::Result<Pushed> {
+fn follow(mut push: Transfer<()>) -> anyhow::Result<Pushed> {
     let began = Instant::now();
     let (mut progress, mut moved_at, mut longest_pause) = (push.progress(), began, Duration::ZERO);
     while push.try_result().transpose()?.is_none() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use lanebreak::Bytes;
-use lanebreak::transfer::{Draft, Source, Store};
+use lanebreak_transfer::{Draft, Source, Store};
 
 /// What each host will push, under its number.
 pub struct Sink(pub Vec<Bytes>);

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::fence::Claim;
+use crate::fence::Claim;
 
-pub(super) const METHOD: &str = "lanebreak.transfer";
+pub(crate) const METHOD: &str = "lanebreak.transfer";
 /// The most that one call moves or compares.
-pub(super) const MAX_PIECE_BYTES: u64 = 2 << 20;
-pub(super) const MAX_NAME_BYTES: usize = 4_096;
+pub(crate) const MAX_PIECE_BYTES: u64 = 2 << 20;
+pub(crate) const MAX_NAME_BYTES: usize = 4_096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verb {
+pub(crate) enum Verb {
     /// Begins a pull. The response is an [`Offer`] of the object.
     Find,
     /// The response is a piece of the object.
@@ -47,7 +47,7 @@ impl Verb {
 
 /// Names one version of an object, or one push's hold on a draft.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Ticket(pub u64);
+pub(crate) struct Ticket(pub u64);
 
 impl Ticket {
     pub fn random() -> Self {
@@ -57,7 +57,7 @@ impl Ticket {
 
 /// How every request begins.
 #[derive(Debug)]
-pub(super) struct Header<'a> {
+pub(crate) struct Header<'a> {
     pub verb: Verb,
     pub ticket: Ticket,
     pub range: Range<u64>,
@@ -95,7 +95,7 @@ impl<'a> Header<'a> {
 
 /// How many bytes the server has, and the ticket by which to ask about them.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     pub ticket: Ticket,
     pub bytes: u64,
 }
@@ -110,10 +110,10 @@ impl Offer {
     }
 }
 
-pub(super) fn hash(piece: &[u8]) -> Bytes {
+pub(crate) fn hash(piece: &[u8]) -> Bytes {
     Bytes::copy_from_slice(blake3::hash(piece).as_bytes())
 }
 
-pub(super) fn length_of(piece: &Range<u64>) -> usize {
+pub(crate) fn length_of(piece: &Range<u64>) -> usize {
     (piece.end - piece.start) as usize
 }

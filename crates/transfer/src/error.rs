@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use crate::CallError;
+use lanebreak::CallError;
 
 /// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
 /// a part.
@@ -37,7 +37,7 @@ pub enum TransferError {
 
 /// It travels as the text of a handler's error.
 #[derive(Clone, Debug, thiserror::Error)]
-pub(super) enum Objection {
+pub(crate) enum Objection {
     #[error("not found")]
     NotFound,
     /// The ticket is for a version that has been replaced, or a push that the server has forgotten.
@@ -72,7 +72,7 @@ impl From<io::Error> for Objection {
 }
 
 /// Why one attempt at a transfer ended early.
-pub(super) enum Setback {
+pub(crate) enum Setback {
     /// Another attempt, with a new ticket, may succeed.
     Stale,
     Failed(TransferError),

@@ -1,7 +1,8 @@
 use std::net::UdpSocket;
 
+use lanebreak::{Handler, Key};
+
 use super::*;
-use crate::{Handler, Key};
 
 fn endpoint(key: &Key) -> Endpoint {
     Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap()

@@ -11,10 +11,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
+use lanebreak::{Endpoint, Peer};
 
-use super::TransferError;
-use super::link::Link;
-use crate::{Endpoint, Peer, Polling, wait};
+use crate::link::Link;
+use crate::{TransferError, park};
 
 /// How far a transfer has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,7 +52,7 @@ struct Job<T> {
 
 /// What the application and the transfer's thread share while it runs.
 #[derive(Default)]
-pub(super) struct Controls {
+pub(crate) struct Controls {
     progress: Mutex<Progress>,
     pub cancelled: AtomicBool,
     /// The transfer's thread.
@@ -66,7 +66,7 @@ impl Controls {
 }
 
 impl<T: Send + 'static> Transfer<T> {
-    pub(super) fn start(
+    pub(crate) fn start(
         endpoint: &Endpoint,
         peer: Peer<'_>,
         name: &str,
@@ -103,7 +103,13 @@ impl<T> Transfer<T> {
     ///
     /// If the result has been taken already, and the transfer not [resumed](Self::resume) since.
     pub fn wait(&mut self) -> Result<T, TransferError> {
-        wait::block_on(Polling::Briefly, |context| self.poll_result(context))
+        let waker = park::waker();
+        loop {
+            match Pin::new(&mut *self).poll(&mut Context::from_waker(&waker)) {
+                Poll::Ready(result) => return result,
+                Poll::Pending => std::thread::park(),
+            }
+        }
     }
 
     /// The result, once, if the transfer has ended.
@@ -122,14 +128,6 @@ impl<T> Transfer<T> {
     pub fn cancel(&self) {
         self.job.controls.cancelled.store(true, SeqCst);
         self.job.controls.worker.wake();
-    }
-
-    fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, TransferError>> {
-        assert!(self.failed.is_none(), "a transfer gives its result only once");
-        if let Some(context) = context {
-            self.job.waiter.register(context.waker());
-        }
-        self.try_result().map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -174,7 +172,9 @@ impl<T> Future for Transfer<T> {
     type Output = Result<T, TransferError>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.get_mut().poll_result(Some(context))
+        assert!(self.failed.is_none(), "a transfer gives its result only once");
+        self.job.waiter.register(context.waker());
+        self.get_mut().try_result().map_or(Poll::Pending, Poll::Ready)
     }
 }
 

@@ -14,13 +14,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak_udp::Window;
+use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
 
-use super::TransferError;
-use super::error::{Objection, Setback};
-use super::handle::Controls;
-use super::message::{Header, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
-use crate::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
+use crate::TransferError;
+use crate::divided::Window;
+use crate::error::{Objection, Setback};
+use crate::handle::Controls;
+use crate::message::{Header, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
 
 /// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
 const PING_AFTER: Duration = Duration::from_millis(100);
@@ -30,15 +30,15 @@ const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// A peer that has just restarted may be bound a moment before it is given its store.
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// How long to wait when the peer gives no hint.
-pub(super) const PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
 const MAX_ATTEMPTS: usize = 16;
 
 /// A call under way.
-pub(super) type Pending = Pin<Box<dyn Future<Output = Result<Bytes, CallError>>>>;
+pub(crate) type Pending = Pin<Box<dyn Future<Output = Result<Bytes, CallError>>>>;
 
 /// What became of a call, if the transfer can go on.
-pub(super) enum Reply {
+pub(crate) enum Reply {
     Answer(Bytes),
     /// The peer has no room now.
     Later(Duration),
@@ -46,7 +46,7 @@ pub(super) enum Reply {
     Lost,
 }
 
-pub(super) struct Link<'a> {
+pub(crate) struct Link<'a> {
     endpoint: Endpoint,
     pub peer: SocketAddr,
     name: &'a str,
@@ -74,7 +74,7 @@ impl<'a> Link<'a> {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, reason).into());
         }
         let peer = endpoint.resolve(peer).map_err(TransferError::Call)?[0];
-        let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::wait::waker());
+        let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
             endpoint,
             peer,

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
 
-use super::Version;
-use super::message::Ticket;
+use crate::Version;
+use crate::message::Ticket;
 
 /// A push's place in the order of pushes, and what it may replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// Names the run of the server that gave it.
     epoch: u64,
     sequence: u64,
@@ -44,7 +44,7 @@ impl Claim {
 }
 
 /// Gives claims and orders them, with no clock.
-pub(super) struct Fence {
+pub(crate) struct Fence {
     epoch: u64,
     next_sequence: AtomicU64,
 }

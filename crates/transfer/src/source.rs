@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::hint::black_box;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -12,8 +11,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 
-use super::message::{Ticket, length_of};
-use crate::memory::PAGE_BYTES;
+use crate::message::{Ticket, length_of};
+use crate::pages::fault_in_to_read;
 
 /// A file's times move in ticks of up to this length, so a write may hide in the tick of the one before it.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
@@ -22,8 +21,8 @@ const CLOCK_TICK: Duration = Duration::from_millis(10);
 #[derive(Clone, Debug)]
 pub struct Source {
     contents: Contents,
-    pub(super) length: u64,
-    pub(super) version: Ticket,
+    pub(crate) length: u64,
+    pub(crate) version: Ticket,
 }
 
 #[derive(Clone, Debug)]
@@ -38,7 +37,7 @@ impl Source {
         Self::of(File::open(path)?)
     }
 
-    pub(super) fn of(file: File) -> io::Result<Self> {
+    pub(crate) fn of(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         if !metadata.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "only a regular file can be sent"));
@@ -57,12 +56,11 @@ impl Source {
     }
 
     /// The piece must lie within the length.
-    pub(super) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
         match &self.contents {
             Contents::Memory(bytes) => {
                 let bytes = bytes.slice(piece.start as usize..piece.end as usize);
-                // It may be a mapped file. This thread can wait for its pages, where the bulk lane cannot.
-                black_box(bytes.iter().step_by(PAGE_BYTES).fold(0, |all, byte| all ^ byte));
+                fault_in_to_read(&bytes);
                 Ok(bytes)
             }
             Contents::File(file) => {

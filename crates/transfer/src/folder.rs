@@ -14,8 +14,8 @@ use std::time::SystemTime;
 use bytes::Buf;
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 
-use super::store::if_found;
-use super::{Draft, Source, Store, Version};
+use crate::store::if_found;
+use crate::{Draft, Source, Store, Version};
 
 const DRAFT_PREFIX: &str = ".lanebreak-draft-";
 
@@ -82,7 +82,7 @@ fn split(path: &Path) -> io::Result<(&Path, &OsStr)> {
 }
 
 /// A draft for a path of this end's own choosing.
-pub(super) fn draft_at(path: &Path, length: u64) -> io::Result<Box<dyn Draft>> {
+pub(crate) fn draft_at(path: &Path, length: u64) -> io::Result<Box<dyn Draft>> {
     let (parent, file_name) = split(path)?;
     FileDraft::open(Folder::open(parent)?.root, Path::new("."), file_name, length)
 }

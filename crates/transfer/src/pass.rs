@@ -7,16 +7,16 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
-use super::Progress;
-use super::error::Setback;
-use super::link::{Link, Pending, Reply};
-use super::pace::Pace;
+use crate::Progress;
+use crate::error::Setback;
+use crate::link::{Link, Pending, Reply};
+use crate::pace::Pace;
 
 /// Enough for one piece to be on the link while others are at each end's disk.
 const PIECES_AT_ONCE: usize = 4;
 
 /// What differs between a push and a pull.
-pub(super) trait Direction {
+pub(crate) trait Direction {
     /// The request for the hash of the peer's copy.
     fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8>;
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback>;
@@ -51,7 +51,7 @@ struct Pass<'a, 'b, D> {
 }
 
 /// Brings a draft that holds `held` doubtful bytes into line with a source of `length`.
-pub(super) fn run(
+pub(crate) fn run(
     link: &mut Link<'_>,
     direction: impl Direction,
     length: u64,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::message::MAX_PIECE_BYTES;
+use crate::message::MAX_PIECE_BYTES;
 
 /// Still long enough to be granted, so that no number of transfers can crowd the short calls' queue.
 const MIN_PIECE_BYTES: u64 = 16 << 10;
@@ -15,7 +15,7 @@ const FIRST_PIECE_BYTES: u64 = 128 << 10;
 const QUICK: Duration = Duration::from_millis(150);
 const SLOW: Duration = Duration::from_millis(600);
 
-pub(super) struct Pace {
+pub(crate) struct Pace {
     pub piece_bytes: u64,
 }
 

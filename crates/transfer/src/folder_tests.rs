@@ -7,7 +7,7 @@ use super::*;
 
 thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) });
 
-pub(super) fn note_synced(file: &File) {
+pub(crate) fn note_synced(file: &File) {
     SYNCED_INODES.with_borrow_mut(|inodes| inodes.push(file.metadata().unwrap().ino()));
 }
 

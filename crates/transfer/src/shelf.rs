@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use memmap2::MmapMut;
 
-use super::store::allocate;
-use super::{Draft, Source, Store};
+use crate::pages::allocate;
+use crate::{Draft, Source, Store};
 
 /// Objects in memory, by name. Clones share them: serve one and keep another.
 #[derive(Clone, Debug)]

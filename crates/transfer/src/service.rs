@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanebreak::{Handler, Request};
 
-use super::error::Objection;
-use super::fence::{Claim, Fence};
-use super::message::{Header, Offer, Ticket, Verb, hash};
-use super::{Draft, Store};
-use crate::{Handler, Request};
+use crate::error::Objection;
+use crate::fence::{Claim, Fence};
+use crate::message::{Header, Offer, Ticket, Verb, hash};
+use crate::{Draft, Store};
 
 /// Further pushes wait their turn. Each draft in a folder takes two file descriptors.
 const MAX_OPEN_DRAFTS: usize = 256;
@@ -19,7 +19,7 @@ const MAX_OPEN_DRAFTS: usize = 256;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
-pub(super) fn handler(store: impl Store) -> Handler {
+pub(crate) fn handler(store: impl Store) -> Handler {
     let uploads = Uploads { by_name: HashMap::new(), swept_at: Instant::now() };
     let service = Service {
         store: Box::new(store),

@@ -5,18 +5,17 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use lanebreak_udp::{Divided, Window};
 use memmap2::MmapMut;
 
-use super::link::{Link, Pending};
-use super::message::hash;
-use super::store::allocate;
-use super::{Draft, folder};
-use crate::memory::fault_in;
+use crate::divided::{Divided, Window};
+use crate::link::{Link, Pending};
+use crate::message::hash;
+use crate::pages::{allocate, fault_in_to_write};
+use crate::{Draft, folder};
 
 const HAS_DRAFT: &str = "a destination is finished once, and has a draft until then";
 
-pub(super) trait Destination {
+pub(crate) trait Destination {
     type Output;
 
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing>;
@@ -26,7 +25,7 @@ pub(super) trait Destination {
 }
 
 /// A pull's draft.
-pub(super) trait Landing {
+pub(crate) trait Landing {
     /// As for [`Draft::held`].
     fn held(&self) -> u64;
     fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes>;
@@ -63,8 +62,7 @@ impl<B: AsMut<[u8]> + Send + 'static> Landing for InPlace<B> {
 
     fn fetch(&self, link: &Link<'_>, request: Vec<u8>, piece: &Range<u64>) -> Pending {
         let mut window = self.window(piece);
-        // Fresh pages are slow to come, and this thread can wait for them where the bulk lane cannot.
-        fault_in(window.as_mut());
+        fault_in_to_write(window.as_mut());
         link.call_into(request, window)
     }
 
@@ -75,7 +73,7 @@ impl<B: AsMut<[u8]> + Send + 'static> Landing for InPlace<B> {
 }
 
 #[derive(Default)]
-pub(super) struct NewMemory(Option<InPlace<MmapMut>>);
+pub(crate) struct NewMemory(Option<InPlace<MmapMut>>);
 
 impl Destination for NewMemory {
     type Output = Bytes;
@@ -90,7 +88,7 @@ impl Destination for NewMemory {
     }
 }
 
-pub(super) struct GivenMemory<B>(Option<InPlace<B>>);
+pub(crate) struct GivenMemory<B>(Option<InPlace<B>>);
 
 impl<B: AsMut<[u8]>> GivenMemory<B> {
     pub fn new(buffer: B) -> Self {
@@ -137,7 +135,7 @@ impl Landing for OnDisk {
     }
 }
 
-pub(super) struct File<'a> {
+pub(crate) struct File<'a> {
     path: &'a Path,
     draft: Option<OnDisk>,
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Condvar, Mutex};
 
-use lanebreak::transfer::{Draft, Source, Store, Version};
+use lanebreak_transfer::{Draft, Source, Store, Version};
 
 /// Lets a number of reads, writes and commits through, and holds the rest until it is opened.
 #[derive(Clone)]

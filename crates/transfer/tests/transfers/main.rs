@@ -1,6 +1,6 @@
 //! Transfers, between real endpoints on loopback.
 
-#[path = "../common/address.rs"]
+#[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
 mod folders;
 mod gate;
@@ -11,8 +11,8 @@ mod rivals;
 
 use std::time::{Duration, Instant};
 
-use lanebreak::transfer::{Folder, Shelf, Source, Store, TransferError};
 use lanebreak::{Builder, Bytes, Endpoint, Key};
+use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Shelf, Source, Store, TransferError};
 use tempfile::TempDir;
 
 use self::gate::Gate;

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::error::Setback;
-use super::fence::Claim;
-use super::link::{Link, Pending};
-use super::message::{Offer, Ticket, Verb, hash};
-use super::pass::{self, Direction};
-use super::{Source, TransferError};
+use crate::error::Setback;
+use crate::fence::Claim;
+use crate::link::{Link, Pending};
+use crate::message::{Offer, Ticket, Verb, hash};
+use crate::pass::{self, Direction};
+use crate::{Source, TransferError};
 
-pub(super) struct Push {
+pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
     /// Whether the peer's object may be this push's own work, done with no answer.

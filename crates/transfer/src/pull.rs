@@ -6,14 +6,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::TransferError;
-use super::destination::{Destination, Landing};
-use super::error::Setback;
-use super::link::{Link, PAUSE, Pending};
-use super::message::{Ticket, Verb, length_of};
-use super::pass::{self, Direction};
+use crate::TransferError;
+use crate::destination::{Destination, Landing};
+use crate::error::Setback;
+use crate::link::{Link, PAUSE, Pending};
+use crate::message::{Ticket, Verb, length_of};
+use crate::pass::{self, Direction};
 
-pub(super) fn run<D: Destination>(
+pub(crate) fn run<D: Destination>(
     link: &mut Link<'_>,
     destination: &mut D,
 ) -> Result<D::Output, TransferError> {

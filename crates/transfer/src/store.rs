@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::Source;
-use super::message::{hash, length_of};
+use crate::Source;
+use crate::message::{hash, length_of};
 
-/// Objects by name. [`Folder`](super::Folder) and [`Shelf`](super::Shelf) are the usual ones.
+/// Objects by name. [`Folder`](crate::Folder) and [`Shelf`](crate::Shelf) are the usual ones.
 ///
 /// Names come from peers. The methods run on worker threads and may block. An error of the kind `WouldBlock`
 /// makes the transfer wait and ask again; any other ends it.
@@ -49,24 +49,16 @@ pub trait Draft: Send {
 }
 
 impl dyn Draft + '_ {
-    pub(super) fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
         let mut bytes = vec![0; length_of(piece)];
         self.read_at(piece.start, &mut bytes)?;
         Ok(hash(&bytes))
     }
 }
 
-pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// Memory that costs nothing until it is written, and whose lack is an error.
-pub(super) fn allocate(length: u64) -> io::Result<memmap2::MmapMut> {
-    let map = memmap2::MmapMut::map_anon(length.try_into().map_err(|_| io::ErrorKind::OutOfMemory)?)?;
-    // Without huge pages it is only slower.
-    let _ = map.advise(memmap2::Advice::HugePage);
-    Ok(map)
 }

@@ -1,18 +1,16 @@
 //! One buffer that several messages are received into at once, each through a window of its own.
 //!
 //! No two windows overlap, and nothing else touches the buffer while there is one.
-
-#[cfg(test)]
-mod tests;
+#![allow(unsafe_code)]
 
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 /// A buffer whose parts can be lent to other threads. It lives until the last of them is back.
-pub struct Divided<B>(Arc<Shared<B>>);
+pub(crate) struct Divided<B>(Arc<Shared<B>>);
 
 /// Sole access to a part of a [`Divided`] buffer.
-pub struct Window<B> {
+pub(crate) struct Window<B> {
     shared: Arc<Shared<B>>,
     range: Range<usize>,
 }
@@ -122,3 +120,7 @@ impl<B> Drop for Window<B> {
         self.shared.returned.notify_all();
     }
 }
+
+#[cfg(test)]
+#[path = "divided_tests.rs"]
+mod tests;

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanebreak::transfer::{Draft, Transfer};
+use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
 use crate::*;

@@ -1,0 +1,122 @@
+//! Objects of any size, moved as a sequence of calls.
+//!
+//! One end [serves](BuilderExt::serve) a [`Store`]; the other [pushes](EndpointExt::push) and
+//! [pulls](EndpointExt::pull). Pieces collect in a [`Draft`] that nobody else can see until it is whole. A draft
+//! that is left over is never trusted: each piece of it is compared with the source by its hash, so resuming
+//! needs no journal and cannot mix two versions.
+//!
+//! ```
+//! use lanebreak::{Endpoint, Key};
+//! use lanebreak_transfer::{BuilderExt, EndpointExt, Shelf};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let key = Key::generate();
+//! let server = Endpoint::builder().keys(key.clone()).serve(Shelf::new(1 << 30)).bind("127.0.0.1:0")?;
+//!
+//! let client = Endpoint::builder().keys(key).bind("127.0.0.1:0")?;
+//! client.push(server.address(), "weights", vec![7; 30_000_000]).wait()?; // or `.await?`
+//! assert_eq!(client.pull(server.address(), "weights").wait()?.len(), 30_000_000);
+//! # Ok(()) }
+//! ```
+//!
+//! `docs/transfers.md` is the guide.
+
+mod destination;
+mod divided;
+mod error;
+mod fence;
+mod folder;
+mod handle;
+mod link;
+mod message;
+mod pace;
+mod pages;
+mod park;
+mod pass;
+mod pull;
+mod push;
+mod service;
+mod shelf;
+mod source;
+mod store;
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use lanebreak::{Builder, Endpoint, ToPeer};
+
+pub use self::error::TransferError;
+pub use self::folder::Folder;
+pub use self::handle::{Progress, Transfer};
+pub use self::shelf::Shelf;
+pub use self::source::Source;
+pub use self::store::{Draft, Store, Version};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/transfers.md")]
+struct Guide;
+
+/// Adds the serving of a store to a [`Builder`].
+pub trait BuilderExt {
+    /// Lets peers push objects into `store` and pull them from it.
+    #[must_use]
+    fn serve(self, store: impl Store) -> Self;
+}
+
+/// Adds transfers to an [`Endpoint`].
+pub trait EndpointExt {
+    /// Like [`BuilderExt::serve`], from now on.
+    fn serve(&self, store: impl Store);
+
+    /// Puts `source` into the store of `peer` as `name`, in place of the object that has that name now.
+    /// It fails as [`Superseded`](TransferError::Superseded) rather than replace a newer one.
+    fn push(&self, peer: impl ToPeer, name: &str, source: impl Into<Source>) -> Transfer<()>;
+
+    /// Fetches the object `name` from `peer`, into memory.
+    fn pull(&self, peer: impl ToPeer, name: &str) -> Transfer<Bytes>;
+
+    /// Fetches an object into the start of `buffer`, which comes back with the object's length.
+    fn pull_into<B>(&self, peer: impl ToPeer, name: &str, buffer: B) -> Transfer<(B, usize)>
+    where
+        B: AsMut<[u8]> + Send + 'static;
+
+    /// Fetches an object into a file, which appears, or is replaced, only once it is whole and on disk.
+    fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()>;
+}
+
+impl BuilderExt for Builder {
+    fn serve(self, store: impl Store) -> Self {
+        self.handle(message::METHOD, service::handler(store))
+    }
+}
+
+impl EndpointExt for Endpoint {
+    fn serve(&self, store: impl Store) {
+        self.handle(message::METHOD, service::handler(store));
+    }
+
+    fn push(&self, peer: impl ToPeer, name: &str, source: impl Into<Source>) -> Transfer<()> {
+        let mut push = push::Push::new(source.into());
+        Transfer::start(self, peer.to_peer(), name, move |link| push.run(link))
+    }
+
+    fn pull(&self, peer: impl ToPeer, name: &str) -> Transfer<Bytes> {
+        let mut memory = destination::NewMemory::default();
+        Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut memory))
+    }
+
+    fn pull_into<B>(&self, peer: impl ToPeer, name: &str, buffer: B) -> Transfer<(B, usize)>
+    where
+        B: AsMut<[u8]> + Send + 'static,
+    {
+        let mut buffer = destination::GivenMemory::new(buffer);
+        Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut buffer))
+    }
+
+    fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()> {
+        let path = path.into();
+        Transfer::start(self, peer.to_peer(), name, move |link| {
+            pull::run(link, &mut destination::File::new(&path))
+        })
+    }
+}
