@@ -22,6 +22,7 @@
 #![forbid(unsafe_code)]
 
 mod builder;
+mod bulk;
 mod call;
 mod clock;
 pub mod diagnosis;

@@ -30,14 +30,12 @@ struct Crew {
     threads: AtomicUsize,
     idle: AtomicUsize,
     on_start: Hook<Role>,
-    on_idle: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Workers {
-    /// `on_idle` runs now and then while there are no jobs.
-    pub fn start(on_start: Hook<Role>, on_idle: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+    pub fn start(on_start: Hook<Role>) -> io::Result<Self> {
         let (sender, jobs) = crossbeam_channel::unbounded();
-        let crew = Crew { jobs, threads: 0.into(), idle: 0.into(), on_start, on_idle: Box::new(on_idle) };
+        let crew = Crew { jobs, threads: 0.into(), idle: 0.into(), on_start };
         Arc::new(crew).hire()?;
         Ok(Self(sender))
     }
@@ -74,7 +72,6 @@ impl Crew {
                         self.threads.fetch_sub(1, SeqCst);
                         return;
                     }
-                    (self.on_idle)();
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
             }

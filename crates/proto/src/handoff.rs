@@ -17,6 +17,17 @@ use crate::units::{Seq, SessionId, Time};
 #[derive(Debug)]
 pub struct ToBulk(pub(crate) Order);
 
+impl ToBulk {
+    /// The other end of the message that it is about, if it is about one.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        match &self.0 {
+            Order::Send(message, _) | Order::Receive { message, .. } => Some(message.peer),
+            Order::StopSending((peer, _)) | Order::StopReceiving((peer, _)) => Some(*peer),
+            Order::Discard(_) => None,
+        }
+    }
+}
+
 /// From the bulk lane to the express lane. Whoever carries it sees only whom it concerns.
 #[derive(Debug)]
 pub struct ToExpress {

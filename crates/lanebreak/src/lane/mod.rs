@@ -3,7 +3,6 @@
 //! A thread owns its sockets and its state machine outright. All that others can reach of it is in its shard:
 //! a mailbox and a few published numbers. No lane ever waits for a lock that the other holds.
 
-mod bulk;
 mod express;
 mod hellos;
 mod mailbox;
@@ -17,12 +16,9 @@ mod warmth;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Load, NewCall, ToBulk};
+use lanebreak_proto::NewCall;
 
 pub(crate) use self::express::Command;
 pub(crate) use self::mailbox::Mailbox;
@@ -30,6 +26,7 @@ pub(crate) use self::step_mail::StepMail;
 pub(crate) use self::threads::{Threads, start};
 use crate::Stats;
 use crate::builder::Settings;
+use crate::bulk::BulkLane;
 use crate::clock::Clock;
 use crate::metrics::Latencies;
 use crate::names::unresolved;
@@ -47,9 +44,7 @@ pub(crate) struct Lanes {
     pub settings: Settings,
     pub clock: Clock,
     pub express: Vec<ExpressShard>,
-    /// Their number divides that of the express threads, so all the peers of one express thread have the same
-    /// bulk thread.
-    bulk: Vec<BulkShard>,
+    bulk: BulkLane,
     pub workers: Workers,
     pub queue: Arc<Queue>,
 }
@@ -57,32 +52,15 @@ pub(crate) struct Lanes {
 /// The way to one express thread.
 pub(crate) struct ExpressShard {
     mailbox: Arc<Mailbox<Command>>,
-    /// All that the thread has put on the link, for bulk to yield to.
-    wire_bytes: CachePadded<AtomicU64>,
     /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
     pub latencies: Arc<Latencies>,
 }
 
-/// The way to one bulk thread.
-struct BulkShard {
-    mailbox: Mailbox<ToBulk>,
-    /// The thread's load, for its siblings.
-    load: CachePadded<[AtomicU64; Load::WORDS]>,
-    /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
-    stats: Mutex<Stats>,
-}
-
 impl ExpressShard {
     fn new() -> io::Result<Self> {
-        let (wire_bytes, stats, latencies) = Default::default();
-        Ok(Self { mailbox: Arc::new(Mailbox::new()?), wire_bytes, stats, latencies })
-    }
-}
-
-impl BulkShard {
-    fn new() -> io::Result<Self> {
-        Ok(Self { mailbox: Mailbox::new()?, load: CachePadded::default(), stats: Mutex::default() })
+        let (stats, latencies) = Default::default();
+        Ok(Self { mailbox: Arc::new(Mailbox::new()?), stats, latencies })
     }
 }
 
@@ -151,16 +129,11 @@ impl Lanes {
     }
 
     pub fn stats(&self) -> Stats {
-        let mut sum = Stats::default();
-        let of_bulk = self.bulk.iter().map(|shard| &shard.stats);
-        for stats in self.express.iter().map(|shard| &shard.stats).chain(of_bulk) {
+        let mut sum = self.bulk.stats();
+        for stats in self.express.iter().map(|shard| &shard.stats) {
             sum += &stats.lock().unwrap_or_else(PoisonError::into_inner);
         }
         sum
-    }
-
-    fn express_wire_bytes(&self) -> u64 {
-        self.express.iter().map(|shard| shard.wire_bytes.load(Relaxed)).sum()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -169,6 +142,5 @@ impl Lanes {
 
     fn close(&self) {
         self.express.iter().for_each(|shard| shard.mailbox.close());
-        self.bulk.iter().for_each(|shard| shard.mailbox.close());
     }
 }

@@ -5,14 +5,13 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
-use lanebreak_proto::Keys;
+use lanebreak_proto::{Keys, ToExpress};
 
-use super::bulk::BulkLane;
 use super::express::ExpressLane;
-use super::{BulkShard, ExpressShard, Lanes, sockets};
+use super::{Command, ExpressShard, Lanes, Mailbox, sockets};
 use crate::builder::Settings;
+use crate::bulk::BulkLane;
 use crate::clock::Clock;
-use crate::memory::{Pool, Shelves};
 use crate::serve::Routes;
 use crate::workers::Workers;
 use crate::{BindError, Role};
@@ -33,6 +32,7 @@ impl Threads {
             // A lane that panicked has said so already.
             let _ = handle.join();
         }
+        self.lanes.bulk.close();
     }
 
     fn spawn(
@@ -77,16 +77,18 @@ pub(crate) fn start(
     routes: &Routes,
 ) -> Result<(Arc<Lanes>, Threads), BindError> {
     let sockets = sockets::bind(address, &settings)?;
-    let shelves = Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes));
-    let to_trim = shelves.clone();
-    let workers = Workers::start(settings.on_thread_start.clone(), move || to_trim.trim())
-        .map_err(BindError::Threads)?;
+    let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
+    let (clock, express) = (Clock::start(), shards(settings.express_threads, ExpressShard::new)?);
+    let mailboxes = Mailboxes(express.iter().map(|shard| shard.mailbox.clone()).collect());
+    let bulk = BulkLane::start(sockets.bulk, &settings, clock, workers.clone(), move |report| {
+        mailboxes.post(report)
+    })?;
     let lanes = Arc::new(Lanes {
         address: sockets.express[0].0.local_addr(),
-        express: shards(settings.express_threads, ExpressShard::new)?,
-        bulk: shards(settings.bulk_threads, BulkShard::new)?,
+        express,
+        bulk,
         settings,
-        clock: Clock::start(),
+        clock,
         workers,
         queue: Arc::default(),
     });
@@ -95,12 +97,22 @@ pub(crate) fn start(
         let express = ExpressLane::new(lanes.clone(), index, sockets, keys.clone(), routes.clone());
         threads.spawn("lb-express", Role::Express(index), move || express.run())?;
     }
-    for (index, socket) in sockets.bulk.into_iter().enumerate() {
-        let pool = Pool::new(shelves.clone(), lanes.workers.clone());
-        let bulk = BulkLane::new(lanes.clone(), index, socket, pool);
-        threads.spawn("lb-bulk", Role::Bulk(index), move || bulk.run())?;
-    }
     Ok((lanes, threads))
+}
+
+/// The bulk lane's way to the express threads. If that lane fails it drops this, and the endpoint closes.
+struct Mailboxes(Vec<Arc<Mailbox<Command>>>);
+
+impl Mailboxes {
+    fn post(&self, report: ToExpress) {
+        self.0[lanebreak_udp::shard_of(report.peer, self.0.len())].post(Command::FromBulk(report));
+    }
+}
+
+impl Drop for Mailboxes {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|mailbox| mailbox.close());
+    }
 }
 
 fn shards<T>(count: usize, new: fn() -> io::Result<T>) -> Result<Vec<T>, BindError> {

@@ -70,7 +70,7 @@ impl Lookups {
     fn started<'a>(&self, workers: &'a mut Option<Workers>) -> io::Result<&'a Workers> {
         Ok(match workers {
             Some(workers) => workers,
-            None => workers.insert(Workers::start(self.lanes.settings.on_thread_start.clone(), || ())?),
+            None => workers.insert(Workers::start(self.lanes.settings.on_thread_start.clone())?),
         })
     }
 

@@ -9,7 +9,6 @@ mod drain;
 mod events;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lanebreak_proto::{CallHandle, Express, Key, Keys, Time};
@@ -41,8 +40,6 @@ pub(super) struct ExpressLane {
     dispatcher: Dispatcher,
     meter: Meter,
     station: Station,
-    /// All that this thread has put on the link. Its shard has a copy for the bulk lane to read.
-    wire_bytes: u64,
     has_more_to_send: bool,
     staleness: Staleness,
     turn_began: Time,
@@ -69,7 +66,6 @@ impl ExpressLane {
             lanes,
             index,
             handles: FxHashMap::default(),
-            wire_bytes: 0,
             has_more_to_send: false,
             turn_began: Time(0),
             busy: Duration::ZERO,
@@ -184,21 +180,20 @@ impl ExpressLane {
     fn flush(&mut self, shard: &ExpressShard) {
         self.take_events(shard);
         while let Some(handoff) = self.express.poll_handoff() {
-            self.lanes.bulk[self.index % self.lanes.bulk.len()].mailbox.post(handoff);
+            self.lanes.bulk.post(handoff);
         }
-        self.has_more_to_send = self.send(shard);
+        self.has_more_to_send = self.send();
     }
 
     /// Returns `true` if it stopped early, so that the socket is read again and others' calls do not wait for
     /// the whole of a wide step of ours.
-    fn send(&mut self, shard: &ExpressShard) -> bool {
+    fn send(&mut self) -> bool {
         for _ in 0..BATCHES_PER_TURN {
             let Some(transmit) = self.express.poll_transmit(&mut self.station.buffer) else { return false };
             // If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next
             // hop would drop them too.
             self.station.send(&transmit);
-            self.wire_bytes += transmit.wire_bytes() as u64;
-            shard.wire_bytes.store(self.wire_bytes, Relaxed);
+            self.lanes.bulk.count_express_sent(transmit.wire_bytes());
             if self.express.should_read(self.turn_began) {
                 break;
             }
