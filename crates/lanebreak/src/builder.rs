@@ -1,11 +1,10 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
 use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning};
-use lanebreak_udp::Link;
 
 use crate::diagnosis::Watch;
 use crate::serve::Routes;
@@ -15,8 +14,6 @@ use crate::{BindError, Endpoint, Handler};
 pub const KEY_FILE_VARIABLE: &str = "LANEBREAK_KEY_FILE";
 
 const MAX_LANE_THREADS: usize = 64;
-/// Jumbo frames have to be asked for: one hop that lacks them would swallow every full packet.
-const DEFAULT_MTU: usize = 1_500;
 
 /// One of an endpoint's two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,13 +131,14 @@ impl Builder {
         self
     }
 
-    /// The largest IP packet. By default the interface's, up to 1,500.
+    /// The largest IP packet. By default the interface's, up to 1,500, and on a wildcard the smallest of any.
     pub fn mtu(mut self, bytes: usize) -> Self {
         self.mtu = Some(bytes);
         self
     }
 
-    /// The link's rate. By default what the interface reports, if anything.
+    /// The link's rate. By default what the interface reports, if anything. On a wildcard that is only if the
+    /// host has one interface.
     ///
     /// With it, bulk is paced so that this host's own short calls find its link free. It is also a limit.
     pub fn link_gbps(mut self, gbps: f64) -> Self {
@@ -244,11 +242,11 @@ impl Builder {
         let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
         let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;
         self.check()?;
-        let link = local_link(address);
-        let reported_gbps = link.as_ref().and_then(|link| link.bits_per_second).map(|bits| bits as f64 / 1e9);
+        let link = crate::link::assumed_at(address.ip());
+        let reported_gbps = link.bits_per_second.map(|bits| bits as f64 / 1e9);
         let config = &mut self.settings.config;
         config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
-        config.mtu = self.mtu.unwrap_or_else(|| link.map_or(DEFAULT_MTU, |link| link.mtu.min(DEFAULT_MTU)));
+        config.mtu = self.mtu.unwrap_or(link.mtu);
         config.validate()?;
         let keys = match self.keys {
             Some(keys) => keys,
@@ -281,17 +279,6 @@ impl Builder {
             return Ok(());
         };
         Err(BindError::Setting(complaint))
-    }
-}
-
-/// The interface of `address`, or for a wildcard that of the default route.
-fn local_link(address: SocketAddr) -> Option<Link> {
-    /// Reserved for documentation, so no route is more specific. Nothing is sent to it.
-    const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
-    if address.ip().is_unspecified() {
-        lanebreak_udp::link_toward(ELSEWHERE)
-    } else {
-        lanebreak_udp::link_of(address.ip())
     }
 }
 

@@ -29,6 +29,7 @@ pub mod diagnosis;
 mod endpoint;
 mod error;
 mod lane;
+mod link;
 mod loans;
 mod memory;
 mod metrics;

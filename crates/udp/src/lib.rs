@@ -19,7 +19,7 @@ mod wait;
 
 pub use ecn::Ecn;
 pub use group::shard_of;
-pub use link::{Link, link_of, link_toward};
+pub use link::{Link, link_of, link_toward, links_of_wildcard};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use receive::{Batch, Inbox};
 pub use scheduling::{shorten_time_slice, tighten_timers};

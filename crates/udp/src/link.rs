@@ -2,6 +2,7 @@
 //!
 //! Asked through a socket and not `/sys`, which may show another network namespace.
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -31,17 +32,38 @@ pub fn link_toward(peer: IpAddr) -> Option<Link> {
 /// The interface that has the address `local`.
 pub fn link_of(local: IpAddr) -> Option<Link> {
     let local = local.to_canonical();
-    let name = if local.is_loopback() { b"lo".to_vec() } else { interface_with(local)? };
+    if local.is_loopback() {
+        return link_named(b"lo");
+    }
+    link_named(&assigned_addresses().into_iter().find(|assigned| assigned.ip == local)?.interface)
+}
+
+/// The interfaces by which a socket on `wildcard` can reach other hosts: those that are up, and have an address that
+/// it can use. An IPv6 link-local one does not count, since every interface has one.
+pub fn links_of_wildcard(wildcard: IpAddr) -> Vec<Link> {
+    let is_usable = |&Assigned { ip, flags, .. }: &Assigned| {
+        flags & (libc::IFF_UP | libc::IFF_LOOPBACK) == libc::IFF_UP
+            && match ip {
+                IpAddr::V4(_) => true,
+                IpAddr::V6(ip) => wildcard.is_ipv6() && !ip.is_unicast_link_local(),
+            }
+    };
+    let usable = assigned_addresses().into_iter().filter(is_usable);
+    let names = BTreeSet::from_iter(usable.map(|assigned| assigned.interface));
+    names.iter().filter_map(|name| link_named(name)).collect()
+}
+
+fn link_named(name: &[u8]) -> Option<Link> {
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok()?;
     // SAFETY: a request holds only integers and raw pointers, for which all zeros is a valid value.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-    request.ifr_name.iter_mut().zip(&name).for_each(|(to, from)| *to = *from as _);
+    request.ifr_name.iter_mut().zip(name).for_each(|(to, from)| *to = *from as _);
     // SAFETY: the call fills in `request`, after which `ifru_mtu` is its meaningful variant.
     let mtu = unsafe {
         check(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request)).ok()?;
         request.ifr_ifru.ifru_mtu
     };
-    let bits_per_second = speed(&socket, request).filter(|_| is_hardware(&name));
+    let bits_per_second = speed(&socket, request).filter(|_| is_hardware(name));
     Some(Link { mtu: mtu as usize, bits_per_second })
 }
 
@@ -71,16 +93,29 @@ fn speed(socket: &socket2::Socket, mut request: libc::ifreq) -> Option<u64> {
     (mbps != 0 && mbps != u32::MAX).then(|| u64::from(mbps) * 1_000_000)
 }
 
-fn interface_with(local: IpAddr) -> Option<Vec<u8>> {
+/// One address of an interface.
+struct Assigned {
+    ip: IpAddr,
+    interface: Vec<u8>,
+    flags: libc::c_int,
+}
+
+fn assigned_addresses() -> Vec<Assigned> {
     let mut list = std::ptr::null_mut();
     // SAFETY: the list, with the names and addresses that it points at, is valid until it is freed here.
     unsafe {
-        check(libc::getifaddrs(&mut list)).ok()?;
-        let name = std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref())
-            .find(|entry| ip_at(entry.ifa_addr) == Some(local))
-            .map(|entry| CStr::from_ptr(entry.ifa_name).to_bytes().to_vec());
+        if check(libc::getifaddrs(&mut list)).is_err() {
+            return Vec::new();
+        }
+        let entries = std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref());
+        let assigned = Vec::from_iter(entries.filter_map(|entry| {
+            // An address may carry a label, as in `eth0:1`.
+            let interface =
+                CStr::from_ptr(entry.ifa_name).to_bytes().split(|&byte| byte == b':').next()?.to_vec();
+            Some(Assigned { ip: ip_at(entry.ifa_addr)?, interface, flags: entry.ifa_flags as _ })
+        }));
         libc::freeifaddrs(list);
-        name
+        assigned
     }
 }
 
