@@ -2,7 +2,8 @@
 
 use std::process::ExitCode;
 
-use lanebreak_runner::{Machine, Options};
+use anyhow::ensure;
+use lanebreak_runner::{Machine, Options, RackKind};
 
 use crate::interrupt;
 use crate::scenario::{ScenarioArguments, conclude};
@@ -15,7 +16,10 @@ pub struct Arguments {
     /// What carries the calls
     #[arg(long, value_name = "T", value_enum, default_value_t)]
     transport: TransportName,
-    /// Put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Ur`
+    /// What joins the hosts
+    #[arg(long, value_enum, default_value_t)]
+    rack: RackName,
+    /// On the process rack, put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Ur`
     #[arg(long)]
     tun: bool,
     /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more
@@ -30,13 +34,27 @@ pub struct Arguments {
     pcap: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+enum RackName {
+    /// The lab's own switch, a process for each rack
+    #[default]
+    Process,
+    /// Network namespaces, veth and HTB. Needs iproute2, and root or `unshare -Ur`
+    Kernel,
+}
+
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        ensure!(!self.pcap || self.rack == RackName::Process, "--pcap needs --rack process");
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
         let usual = self.scenario.lab_options(self.transport);
         let options = Options {
+            rack: match self.rack {
+                RackName::Process => RackKind::Process,
+                RackName::Kernel => RackKind::Kernel,
+            },
             tun: usual.tun || self.tun,
             lane_threads: self
                 .lane_threads
@@ -66,6 +84,7 @@ impl ScenarioArguments {
             seed: self.seed,
             warm: self.warm,
             no_priorities: self.no_priorities,
+            rack: RackKind::Process,
             tun: transport.needs_tun(),
             small_batches: transport == TransportName::Quic,
             separate_calls: matches!(

@@ -10,7 +10,7 @@ use lanebreak_switch::{Config, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::process::{Process, abort_on_panic, die_with_parent};
-use crate::{HostPlan, Seat};
+use crate::{HostPlan, Seat, socket_limit};
 
 /// A host's plan has the run's secret. Any user can read a process's arguments, but only its own its environment.
 const PLAN_VARIABLE: &str = "LANEBREAK_LAB_PLAN";
@@ -20,6 +20,15 @@ const PLAN_VARIABLE: &str = "LANEBREAK_LAB_PLAN";
 pub struct Child {
     lab_pid: u32,
     part: Part,
+    socket_buffer_bytes: Option<u64>,
+}
+
+/// What a process is started in, and its program has no say in.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Surroundings {
+    pub environment: &'static [(&'static str, &'static str)],
+    /// The most that a socket may have, if less than the machine allows.
+    pub socket_buffer_bytes: Option<u64>,
 }
 
 /// The part that a process plays.
@@ -35,8 +44,9 @@ impl Child {
     /// Given this subcommand, the program must call [`Child::enter`], and play the part.
     pub const SUBCOMMAND: &str = "lab-child";
 
-    pub(crate) fn spawn(part: Part, shared: &File, environment: &[(&str, &str)]) -> io::Result<Process> {
-        let plan = serde_json::to_string(&Self { lab_pid: process::id(), part })?;
+    pub(crate) fn spawn(part: Part, shared: &File, surroundings: Surroundings) -> io::Result<Process> {
+        let Surroundings { environment, socket_buffer_bytes } = surroundings;
+        let plan = serde_json::to_string(&Self { lab_pid: process::id(), part, socket_buffer_bytes })?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(Self::SUBCOMMAND).env(PLAN_VARIABLE, plan).envs(environment.iter().copied());
         Process::spawn(command.stdin(shared.try_clone()?))
@@ -45,9 +55,10 @@ impl Child {
     /// Ties this process's life to the lab's, and returns its part.
     pub fn enter() -> io::Result<Part> {
         let plan = std::env::var(PLAN_VARIABLE).map_err(|_| io::Error::other("only the lab starts this"))?;
-        let Self { lab_pid, part } = serde_json::from_str(&plan)?;
+        let Self { lab_pid, part, socket_buffer_bytes } = serde_json::from_str(&plan)?;
         die_with_parent(lab_pid)?;
         abort_on_panic();
+        socket_buffer_bytes.map(socket_limit::impose).transpose()?;
         Ok(part)
     }
 }

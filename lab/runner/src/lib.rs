@@ -3,6 +3,7 @@
 //! - [`run`] is the lab's own process. It seats every thread (`placement`), starts the others and inflicts the
 //!   faults (`conductor`), and reads the history out of the memory that it shares with them (`ledger`).
 //! - [`Child`] is any of the others. A host drives a [`Transport`] through its public API alone (`host`).
+//! - The switches are `lanebreak_switch`'s, or else the kernel is the rack (`kernel`).
 //! - [`Solo`] is the same host on a machine of its own, and [`merge`] joins what such hosts recorded (`apart`).
 
 mod apart;
@@ -11,16 +12,18 @@ mod clock;
 mod conductor;
 mod echo;
 mod host;
+mod kernel;
 mod ledger;
 mod machine;
 mod network;
 mod placement;
 mod process;
+mod socket_limit;
 mod transport;
 
 pub use apart::{Solo, merge, read_addresses};
 pub use child::{Child, Part};
-pub use conductor::{Interrupted, Options, run};
+pub use conductor::{Interrupted, Options, RackKind, run};
 pub use host::{HostPlan, Server};
 pub use machine::Machine;
 pub use network::Network;

@@ -8,11 +8,15 @@ use lanebreak_switch::model::Fabric;
 use lanebreak_workload::Host;
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::KernelPlan;
+
 /// What lies between the hosts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Network {
     /// The lab's switches.
     Racks(AddressPlan),
+    /// The kernel's own links and queues.
+    Kernel(KernelPlan),
     /// A network of which nothing is known but each host's address.
     Real(Vec<SocketAddr>),
 }
@@ -22,6 +26,7 @@ impl Network {
     pub fn fabric(&self) -> Option<&Fabric> {
         match self {
             Self::Racks(plan) => Some(plan.fabric()),
+            Self::Kernel(plan) => Some(plan.fabric()),
             Self::Real(_) => None,
         }
     }
@@ -30,6 +35,7 @@ impl Network {
     pub(crate) fn enter(&self, host: Host) -> io::Result<()> {
         match self {
             Self::Racks(plan) => plan.enter(host.index()),
+            Self::Kernel(plan) => plan.enter(host.index()),
             Self::Real(_) => Ok(()),
         }
     }
@@ -37,6 +43,7 @@ impl Network {
     pub(crate) fn bind_address(&self, host: Host) -> SocketAddr {
         match self {
             Self::Racks(plan) => plan.bind_address(host.index()),
+            Self::Kernel(plan) => plan.address(host.index()),
             Self::Real(addresses) => addresses[host.index()],
         }
     }
@@ -44,6 +51,7 @@ impl Network {
     pub(crate) fn peer_address(&self, host: Host, peer: Host) -> SocketAddr {
         match self {
             Self::Racks(plan) => plan.peer_address(host.index(), peer.index()),
+            Self::Kernel(plan) => plan.address(peer.index()),
             Self::Real(addresses) => addresses[peer.index()],
         }
     }
@@ -51,13 +59,14 @@ impl Network {
     pub(crate) fn aliases(&self, host: Host) -> Vec<SocketAddr> {
         match self {
             Self::Racks(plan) => plan.aliases(host.index()).collect(),
-            Self::Real(_) => Vec::new(),
+            Self::Kernel(_) | Self::Real(_) => Vec::new(),
         }
     }
 
     pub(crate) fn host_at(&self, address: SocketAddr) -> Option<Host> {
         let index = match self {
             Self::Racks(plan) => plan.host_at(address),
+            Self::Kernel(plan) => plan.host_at(address),
             Self::Real(addresses) => addresses.iter().position(|&known| known == address),
         };
         index.map(|index| Host(index as u32))

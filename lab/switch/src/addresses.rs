@@ -8,13 +8,13 @@
 //! *On TUN ports*, every host has a network namespace and an address in 10/8, and reaches a peer at the address
 //! that the peer binds.
 
-use std::fs::File;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Namespace;
 use crate::medium::namespaces;
 use crate::model::Fabric;
 
@@ -44,7 +44,14 @@ pub struct AddressPlan {
 #[derive(Debug)]
 pub struct Reservation {
     _guards: Vec<UdpSocket>,
-    _namespaces: Vec<File>,
+    namespaces: Vec<Namespace>,
+}
+
+impl Reservation {
+    /// Each host's network namespace, on TUN ports. None on loopback.
+    pub fn namespaces(&self) -> &[Namespace] {
+        &self.namespaces
+    }
 }
 
 impl AddressPlan {
@@ -67,7 +74,7 @@ impl AddressPlan {
         }
         Ok((
             Self { fabric, first_ports, namespaces: None },
-            Reservation { _guards: guards, _namespaces: vec![] },
+            Reservation { _guards: guards, namespaces: vec![] },
         ))
     }
 
@@ -78,15 +85,15 @@ impl AddressPlan {
     pub fn reserve_tun(fabric: Fabric) -> io::Result<(Self, Reservation)> {
         let (plan, reservation) = Self::reserve(fabric)?;
         let mut plan = Self { namespaces: Some(vec![]), ..plan };
-        let files = namespaces::create(&plan)?;
-        plan.namespaces = Some(files.iter().map(namespaces::path_of).collect());
-        Ok((plan, Reservation { _namespaces: files, ..reservation }))
+        let namespaces = namespaces::create(&plan)?;
+        plan.namespaces = Some(namespaces.iter().map(Namespace::path).collect());
+        Ok((plan, Reservation { namespaces, ..reservation }))
     }
 
     /// Puts the calling thread, and any that it starts later, on the port of `host`. A host does this before
     /// it opens a socket. On loopback there is nothing to do.
     pub fn enter(&self, host: usize) -> io::Result<()> {
-        self.namespaces.as_ref().map_or(Ok(()), |paths| namespaces::enter(&paths[host]))
+        self.namespaces.as_ref().map_or(Ok(()), |paths| Namespace::enter(&paths[host]))
     }
 
     /// The network.

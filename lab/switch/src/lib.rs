@@ -13,11 +13,13 @@ mod clock;
 mod config;
 mod medium;
 pub mod model;
+mod namespace;
 mod panel;
 mod relay;
 mod switch;
 
 pub use addresses::{AddressPlan, HOST_PORTS, Reservation};
 pub use config::{Config, Lane, Role, Threads, Waiting};
+pub use namespace::Namespace;
 pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};
 pub use switch::{run, run_until};

@@ -7,6 +7,7 @@ mod commands;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;
+mod kernel;
 mod processes;
 mod support;
 mod transports;

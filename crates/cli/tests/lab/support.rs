@@ -74,6 +74,12 @@ pub fn run(workload: &Workload, flags: &[&str]) -> History {
     History { counters, ..History::read(&folders.out(), workload).unwrap() }
 }
 
+/// Whether this user may make network namespaces. If not, the test that asks is to be skipped.
+pub fn has_namespaces() -> bool {
+    let namespace = lanebreak_switch::Namespace::new();
+    namespace.inspect_err(|error| eprintln!("not tested: {error}")).is_ok()
+}
+
 pub fn outcomes(history: &History) -> Vec<Outcome> {
     history.calls.iter().map(|call| call.outcome).collect()
 }

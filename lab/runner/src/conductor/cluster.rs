@@ -1,32 +1,35 @@
-//! All the processes of a run. Dropping this kills them and waits for them.
+//! All the processes of a run, and the threads that hinder them. Dropping this kills the processes and waits for them.
 
 use std::fs::File;
 use std::io::{self, Read};
 
-use lanebreak_switch::model::Fabric;
-use lanebreak_switch::{AddressPlan, Reservation};
-use lanebreak_workload::{Topology, Workload};
+use lanebreak_workload::{Action, Workload};
 use rustix::process::Signal;
 
 use super::Options;
+use super::busy::BusyCores;
 use super::hosts::HostProcess;
+use super::neighbours::Neighbours;
+use super::rack::Rack;
 use super::switches::Switch;
-use crate::Network;
+use crate::child::Surroundings;
 use crate::host::HostPlan;
 use crate::ledger::{Ledger, Stage};
 use crate::placement::{Load, Placement, Thread};
+use crate::socket_limit;
 
 pub struct Cluster {
     pub ledger: &'static Ledger,
     pub hosts: Vec<HostProcess>,
-    pub switches: Vec<Switch>,
+    pub rack: Rack,
+    pub busy: BusyCores,
+    pub neighbours: Neighbours,
     ledger_file: File,
-    host_environment: &'static [(&'static str, &'static str)],
-    _ports: Reservation,
+    surroundings: Surroundings,
 }
 
 impl Cluster {
-    /// Starts the switches. The hosts follow one by one, in [`Self::spawn_one_host`].
+    /// Starts the rack. The hosts follow one by one, in [`Self::spawn_one_host`].
     pub fn new(
         workload: &Workload,
         options: &Options,
@@ -35,11 +38,11 @@ impl Cluster {
     ) -> io::Result<Self> {
         let ledger_file = Ledger::create(workload, options.seed)?;
         let ledger = Ledger::open(&ledger_file)?;
-        let reserve = if options.tun { AddressPlan::reserve_tun } else { AddressPlan::reserve };
-        let (addresses, ports) = reserve(fabric(&workload.topology, !options.no_priorities))?;
-        let racks = 0..addresses.fabric().racks;
-        let switches = racks.map(|rack| Switch::start(&addresses, rack, options, load, placement));
-        let switches = switches.collect::<io::Result<_>>()?;
+        let rack = Rack::start(workload, options, load, placement)?;
+        let (network, socket_buffer_bytes) = (rack.network(), workload.topology.socket_buffer_bytes);
+        for namespace in rack.namespaces() {
+            namespace.within(|| socket_limit::impose_on_tcp(socket_buffer_bytes))?;
+        }
 
         let mut secret = [0; 32];
         File::open("/dev/urandom")?.read_exact(&mut secret)?;
@@ -50,7 +53,7 @@ impl Cluster {
                 incarnation: 0,
                 transport: options.transport.clone(),
                 warm: options.warm,
-                network: Network::Racks(addresses.clone()),
+                network: network.clone(),
                 secret,
                 busy_caller: load.is_busy_caller(host),
                 reserve_bytes: if placement.has_pollers() { load.reserve_bytes(host) } else { 0 },
@@ -62,20 +65,33 @@ impl Cluster {
             };
             HostProcess::new(plan, page)
         });
+        let hosts = Vec::from_iter(hosts);
+        let busy_faults = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
+        let busy_hosts = busy_faults.flat_map(|fault| fault.target.hosts(fault.action, &workload.topology));
         Ok(Self {
             ledger,
-            hosts: hosts.collect(),
-            switches,
+            busy: BusyCores::start(busy_hosts.map(|host| (host.index(), hosts[host.index()].cores())))?,
+            hosts,
+            rack,
+            neighbours: Neighbours::default(),
             ledger_file,
-            host_environment: options.host_environment,
-            _ports: ports,
+            surroundings: Surroundings {
+                environment: options.host_environment,
+                socket_buffer_bytes: Some(socket_buffer_bytes),
+            },
         })
+    }
+
+    /// Opens the streams that `neighbour` faults will use, once the rack is ready and before any host starts.
+    pub fn connect_neighbours(&mut self, workload: &Workload) -> io::Result<()> {
+        self.neighbours = Neighbours::connect(workload, &self.rack.network(), self.rack.namespaces())?;
+        Ok(())
     }
 
     /// Starts the process of one host that lacks it, and says whether there was one.
     pub fn spawn_one_host(&mut self) -> io::Result<bool> {
         let host = self.hosts.iter_mut().find(|host| host.needs_process());
-        host.map(|host| host.spawn(&self.ledger_file, self.host_environment))
+        host.map(|host| host.spawn(&self.ledger_file, self.surroundings))
             .transpose()
             .map(|spawned| spawned.is_some())
     }
@@ -98,35 +114,22 @@ impl Cluster {
         })
     }
 
+    /// Kills all before any is waited for, so that they die side by side.
+    pub fn kill(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.signal(Signal::KILL));
+        self.rack.switches().iter_mut().for_each(Switch::kill);
+        self.hosts.clear();
+    }
+
     /// Fails if any process has ended without being killed.
     pub fn check(&mut self) -> anyhow::Result<()> {
-        self.switches.iter_mut().try_for_each(Switch::check)?;
+        self.rack.switches().iter_mut().try_for_each(Switch::check)?;
         self.hosts.iter_mut().try_for_each(HostProcess::check)
     }
 }
 
 impl Drop for Cluster {
-    /// Kills all before any is waited for, so that they die side by side.
     fn drop(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.signal(Signal::KILL));
-        self.switches.iter_mut().for_each(Switch::kill);
-    }
-}
-
-fn fabric(topology: &Topology, priorities: bool) -> Fabric {
-    Fabric {
-        racks: topology.racks as usize,
-        hosts_per_rack: topology.hosts_per_rack as usize,
-        link_bits_per_second: (topology.link_gbps * 1e9).round() as u64,
-        uplink_bits_per_second: (topology.uplink_gbps * 1e9).round() as u64,
-        paths: 1,
-        switch_packets_per_second: topology.switch_packets_per_s.map(|rate| rate.round() as u64),
-        port_buffer_bytes: topology.port_buffer_bytes,
-        uplink_buffer_bytes: topology.uplink_buffer_bytes,
-        host_queue_bytes: topology.host_queue_bytes,
-        ecn_threshold_bytes: topology.ecn_threshold_bytes,
-        mtu: topology.mtu as u32,
-        delay_ns: topology.delay_ns.unwrap_or(0),
-        priorities,
+        self.kill();
     }
 }

@@ -7,8 +7,7 @@
 use std::io;
 use std::ops::Range;
 
-use lanebreak_switch::model::Fault as PortFault;
-use lanebreak_workload::{Action, Event, Fault, Topology, US, Workload};
+use lanebreak_workload::{Action, Event, Fault, Topology, Workload};
 
 use super::cluster::Cluster;
 use crate::clock::TraceClock;
@@ -49,7 +48,7 @@ impl<'a> Faults<'a> {
             }
         }
         while let Some(fault) = self.planned.get(self.events.len()).filter(|fault| fault.at_ns <= now_ns) {
-            self.begin(fault, cluster);
+            self.begin(fault, cluster)?;
         }
         Ok(())
     }
@@ -60,18 +59,18 @@ impl<'a> Faults<'a> {
         self.events
     }
 
-    fn begin(&mut self, fault: &Fault, cluster: &mut Cluster) {
+    fn begin(&mut self, fault: &Fault, cluster: &mut Cluster) -> io::Result<()> {
         let began_ns = self.clock.now_ns();
         self.active.push(self.events.len());
         self.events.push(Event { action: fault.action, target: fault.target, began_ns, ended_ns: began_ns });
-        for target in self.targets(fault) {
-            match fault.action {
-                Action::Kill => cluster.hosts[target].kill(),
-                Action::KillSwitch => cluster.switches[target].kill(),
-                Action::Pause => cluster.hosts[target].set_paused(true),
-                action => self.set_port(action, target, cluster),
-            }
+        let targets = self.targets(fault);
+        match fault.action {
+            Action::Kill => targets.for_each(|host| cluster.hosts[host].kill()),
+            Action::KillSwitch => targets.for_each(|rack| cluster.rack.switches()[rack].kill()),
+            Action::Pause => targets.for_each(|host| cluster.hosts[host].set_paused(true)),
+            _ => self.hinder(fault, cluster)?,
         }
+        Ok(())
     }
 
     /// A kill cannot end before the new process is ready. Until then the fault stays active.
@@ -86,15 +85,15 @@ impl<'a> Faults<'a> {
             Action::Kill => self.admit(&released, cluster),
             Action::KillSwitch => {
                 let revive =
-                    |all: bool, &rack: &usize| cluster.switches[rack].revive().map(|back| all && back);
+                    |all: bool, &rack: &usize| cluster.rack.switches()[rack].revive().map(|back| all && back);
                 released.iter().try_fold(true, revive)?.then(|| self.clock.now_ns())
             }
             Action::Pause => {
                 released.iter().for_each(|&host| cluster.hosts[host].set_paused(false));
                 Some(self.clock.now_ns())
             }
-            action => {
-                self.targets(fault).for_each(|host| self.set_port(action, host, cluster));
+            _ => {
+                self.hinder(fault, cluster)?;
                 Some(self.clock.now_ns())
             }
         };
@@ -113,23 +112,18 @@ impl<'a> Faults<'a> {
         Some(now_ns)
     }
 
-    fn set_port(&self, action: Action, host: usize, cluster: &Cluster) {
+    /// Has each of `fault`'s targets suffer its action by the largest value that is now in force, if any.
+    fn hinder(&self, fault: &Fault, cluster: &mut Cluster) -> io::Result<()> {
+        let action = fault.action;
         let value = |fault: &Fault| if action == Action::Isolate { 100.0 } else { fault.value };
-        let value = self.in_force(action, host).map(value).fold(0.0, f64::max);
-        let panel = &cluster.switches[host / self.topology.hosts_per_rack as usize].panel;
-        let port_fault = match action {
-            Action::Isolate => PortFault::Isolate,
-            Action::Loss => PortFault::Loss,
-            Action::Duplicate => PortFault::Duplicate,
-            Action::Reorder => PortFault::Reorder,
-            Action::Corrupt => PortFault::Corrupt,
-            Action::Jitter => return panel.set_jitter(host, (value * US as f64) as u64),
-            Action::Kill | Action::KillSwitch | Action::Pause => {
-                unreachable!("{action:?} is done to a process")
-            }
-            Action::Busy | Action::Neighbour => unreachable!("{action:?} was refused"),
-        };
-        panel.set_fault(host, port_fault, value);
+        let largest = |target| (target, self.in_force(action, target).map(value).fold(0.0, f64::max));
+        let values = Vec::from_iter(self.targets(fault).map(largest));
+        match action {
+            Action::Busy => cluster.busy.set(&values),
+            Action::Neighbour => cluster.neighbours.set(&values),
+            _ => cluster.rack.set_ports(action, &values)?,
+        }
+        Ok(())
     }
 
     fn in_force(&self, action: Action, target: usize) -> impl Iterator<Item = &Fault> {

@@ -1,12 +1,14 @@
-//! Reads a finished run out of the ledger and the switches' panels, and says if the machine fell behind.
+//! Reads a finished run out of the ledger and the rack, and says if the machine fell behind.
 
 use std::collections::BTreeMap;
+use std::{io, mem};
 
 use lanebreak_switch::{Counter, LaneLag, Statistics};
 use lanebreak_workload::{Counters, Event, History, PortSamples, QueueSample, Workload};
 
 use super::cluster::Cluster;
 use super::hosts::HostProcess;
+use super::rack::Rack;
 use crate::ledger::note_lag;
 
 const DETAILS: [(&str, Counter); 9] = [
@@ -22,16 +24,26 @@ const DETAILS: [(&str, Counter); 9] = [
 ];
 
 /// Ends the cluster's processes, and returns all that they recorded.
-pub fn gather(workload: &Workload, cluster: Cluster, events: Vec<Event>) -> History {
-    let ledger = cluster.ledger;
+pub fn gather(workload: &Workload, mut cluster: Cluster, events: Vec<Event>) -> io::Result<History> {
+    let (ledger, zero_ns) = (cluster.ledger, cluster.ledger.clock().zero_ns);
     let peak_host_rss_bytes = cluster.hosts.iter().map(HostProcess::peak_rss_bytes).max().unwrap_or(0);
-    let switches: Vec<Statistics> = cluster.switches.iter().map(|switch| switch.panel.statistics()).collect();
-    drop(cluster);
+    let switches = Vec::from_iter(cluster.rack.switches().iter().map(|switch| switch.panel.statistics()));
+    let neighbours = mem::take(&mut cluster.neighbours).finish();
+    cluster.kill();
 
     let mut history = ledger.history(workload, events);
-    history.ports = ports(&switches, ledger.clock().zero_ns);
     history.counters.peak_host_rss_bytes = peak_host_rss_bytes;
-    add_counters(&mut history.counters, &switches);
+    history.counters.neighbour_gbps = neighbours.gbps(workload, &history, zero_ns);
+    match &mut cluster.rack {
+        Rack::Process { .. } => add_switches(&mut history, workload, &switches, zero_ns),
+        Rack::Kernel(rack) => rack.finish(&mut history, zero_ns)?,
+    }
+    Ok(history)
+}
+
+fn add_switches(history: &mut History, workload: &Workload, switches: &[Statistics], zero_ns: u64) {
+    history.ports = ports(switches, zero_ns);
+    add_counters(&mut history.counters, switches);
     let lag = |lane: fn(&Statistics) -> LaneLag| {
         switches.iter().map(lane).map(|lag| lag.reading.p99_ns.max(lag.sending.p99_ns)).max().unwrap_or(0)
     };
@@ -39,9 +51,8 @@ pub fn gather(workload: &Workload, cluster: Cluster, events: Vec<Event>) -> Hist
         ("switch_express", "a switch's express batches were relayed", lag(|switch| switch.express_lag)),
         ("switch_bulk", "a switch's bulk batches were relayed", lag(|switch| switch.bulk_lag)),
     ] {
-        note_lag(&mut history, workload, name, what, p99_ns);
+        note_lag(history, workload, name, what, p99_ns);
     }
-    history
 }
 
 fn add_counters(counters: &mut Counters, switches: &[Statistics]) {

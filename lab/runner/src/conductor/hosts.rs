@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::bail;
 use rustix::process::Signal;
 
-use crate::child::{Child, Part};
+use crate::child::{Child, Part, Surroundings};
 use crate::host::HostPlan;
 use crate::ledger::{Page, Stage};
 use crate::process::Process;
@@ -31,12 +31,17 @@ impl HostProcess {
         Self { page, plan, process: None, killed: None, paused: false, peak_rss_bytes: 0 }
     }
 
+    /// The cores on which the host's work is done.
+    pub fn cores(&self) -> Vec<usize> {
+        self.plan.express.iter().chain(&self.plan.bulk).flat_map(|seat| seat.cores.clone()).collect()
+    }
+
     pub fn needs_process(&self) -> bool {
         self.process.is_none()
     }
 
-    pub fn spawn(&mut self, ledger: &File, environment: &[(&str, &str)]) -> io::Result<()> {
-        self.process = Some(Child::spawn(Part::Host(self.plan.clone()), ledger, environment)?);
+    pub fn spawn(&mut self, ledger: &File, surroundings: Surroundings) -> io::Result<()> {
+        self.process = Some(Child::spawn(Part::Host(self.plan.clone()), ledger, surroundings)?);
         Ok(())
     }
 

@@ -1,10 +1,13 @@
 //! The lab's own process, from an empty machine to a history. It sleeps in the pool throughout, so that it
 //! disturbs nothing that is being timed.
 
+mod busy;
 mod cluster;
 mod faults;
 mod history;
 mod hosts;
+mod neighbours;
+mod rack;
 mod session;
 mod switches;
 
@@ -19,6 +22,7 @@ use crate::placement::{Load, Placement, Seat, Thread, Waiting, nearest_first};
 use crate::process::lay_out_children_alike;
 use crate::{Machine, echo};
 use cluster::Cluster;
+pub use rack::RackKind;
 
 /// How to run a workload.
 #[derive(Clone, Debug)]
@@ -33,7 +37,9 @@ pub struct Options {
     pub warm: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
-    /// Give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.
+    /// What joins the hosts.
+    pub rack: RackKind,
+    /// On the process rack, give the hosts TUN ports, which carry TCP as well as UDP, rather than addresses on loopback.
     pub tun: bool,
     /// Whether the transport sends bulk in small batches, so that the switches need more threads to keep up.
     pub small_batches: bool,
@@ -45,6 +51,14 @@ pub struct Options {
     pub sleeping_hosts: bool,
     /// Where each switch writes a capture of the packets that it delivers.
     pub pcap_folder: Option<PathBuf>,
+}
+
+impl Options {
+    /// Whether the lab's own switches carry TCP, be it only a neighbour's.
+    fn needs_tun(&self, workload: &Workload) -> bool {
+        let has_neighbours = workload.faults.iter().any(|fault| fault.action == Action::Neighbour);
+        self.rack == RackKind::Process && (self.tun || has_neighbours)
+    }
 }
 
 /// The error of a run that was asked to stop. All its processes have ended.
@@ -68,9 +82,7 @@ pub fn run(
     options: &Options,
     interrupt: &AtomicBool,
 ) -> anyhow::Result<History> {
-    for action in [Action::Busy, Action::Neighbour] {
-        workload.refuse(action, "no runner yet")?;
-    }
+    options.rack.check(workload)?;
     // On a thread of its own, so that the caller keeps its affinity.
     thread::scope(|scope| scope.spawn(|| conduct(workload, machine, options, interrupt)).join())
         .unwrap_or_else(|panic| panic::resume_unwind(panic))
@@ -86,11 +98,14 @@ fn conduct(
     let cores = machine.cores();
     let mut load = Load::of(workload, cores.len());
     load.widen_busy_hosts(options.lane_threads);
-    if options.tun || options.small_batches {
+    if options.needs_tun(workload) || options.small_batches {
         load.widen_switches();
     }
     if options.separate_calls {
         load.count_each_call_as_a_visit();
+    }
+    if options.rack == RackKind::Kernel {
+        load.leave_out_switches();
     }
     if options.sleeping_hosts {
         load.leave_out_hosts();
@@ -109,7 +124,7 @@ fn conduct(
 
     let mut cluster = Cluster::new(workload, options, &load, &placement)?;
     let events = session::run(workload, &mut cluster, vigil, interrupt)?;
-    let mut history = history::gather(workload, cluster, events);
+    let mut history = history::gather(workload, cluster, events)?;
 
     history.counters.bare_echo_us = bare_echo.map(|echo| echo.as_secs_f64() * 1e6);
     warnings.append(&mut history.setup.warnings);

@@ -46,7 +46,7 @@ pub fn run(
         ProgressBar::new(workload.span_ns().max(1)).with_style(style).with_finish(ProgressFinish::AndClear);
     let ledger = cluster.ledger;
     let mut session = Session { cluster, interrupt, bar };
-    session.start()?;
+    session.start(workload)?;
     drop(vigil);
     thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
@@ -62,11 +62,14 @@ pub fn run(
 }
 
 impl Session<'_> {
-    fn start(&mut self) -> anyhow::Result<()> {
+    fn start(&mut self, workload: &Workload) -> anyhow::Result<()> {
         self.bar.set_message("starting");
+        self.wait_until("the switches to start", |cluster| {
+            cluster.rack.switches().iter().all(Switch::is_ready)
+        })?;
+        self.cluster.connect_neighbours(workload).context("cannot open a neighbour's stream")?;
         while !self.interrupt.load(Relaxed) && self.cluster.spawn_one_host().context("cannot start a host")? {
         }
-        self.wait_until("the switches to start", |cluster| cluster.switches.iter().all(Switch::is_ready))?;
         self.wait_until("the hosts to start", |cluster| cluster.has_finished(Stage::Start))?;
         self.cluster.ledger.notices.stage.raise(Stage::Warm);
         self.wait_until("the hosts to open sessions", |cluster| cluster.has_finished(Stage::Warm))
@@ -84,7 +87,7 @@ impl Session<'_> {
         let mut faults = Faults::new(workload, clock);
         let (mut next_look, mut calls_over_ns) = (Instant::now(), None);
         loop {
-            faults.advance(self.cluster).context("cannot start a switch again")?;
+            faults.advance(self.cluster).context("cannot begin or end a fault")?;
             if Instant::now() >= next_look {
                 self.look()?;
                 let now_ns = clock.now_ns();
@@ -122,7 +125,7 @@ impl Session<'_> {
         self.wait_until("the hosts to stop", |cluster| cluster.has_finished(Stage::Stop))
     }
 
-    fn wait_until(&mut self, what: &str, done: impl Fn(&Cluster) -> bool) -> anyhow::Result<()> {
+    fn wait_until(&mut self, what: &str, done: impl Fn(&mut Cluster) -> bool) -> anyhow::Result<()> {
         let began = Instant::now();
         while !done(self.cluster) {
             self.look()?;

@@ -10,7 +10,7 @@ use lanebreak_switch::{self as switch, AddressPlan, Config, Panel, Threads};
 use rustix::process::Signal;
 
 use super::Options;
-use crate::child::{Child, Part, SwitchPlan};
+use crate::child::{Child, Part, Surroundings, SwitchPlan};
 use crate::ledger::anonymous_file;
 use crate::placement::{Load, Placement, Seat, Thread, Waiting, waiting_of};
 use crate::process::Process;
@@ -46,7 +46,7 @@ impl Switch {
 
         let panel_file = anonymous_file()?;
         let panel = Panel::create(&path_of(&panel_file), addresses.fabric(), rack)?;
-        let process = Child::spawn(Part::Switch(plan.clone()), &panel_file, &[])?;
+        let process = Child::spawn(Part::Switch(plan.clone()), &panel_file, Surroundings::default())?;
         Ok(Self { panel, panel_file, plan, process, killed: false, earlier_starts: 0 })
     }
 
@@ -63,7 +63,8 @@ impl Switch {
     pub fn revive(&mut self) -> io::Result<bool> {
         if self.killed && self.process.exit_status().is_some() {
             self.earlier_starts = self.panel.starts();
-            self.process = Child::spawn(Part::Switch(self.plan.clone()), &self.panel_file, &[])?;
+            self.process =
+                Child::spawn(Part::Switch(self.plan.clone()), &self.panel_file, Surroundings::default())?;
             self.killed = false;
         }
         Ok(self.is_ready())

@@ -70,6 +70,11 @@ impl Load {
         self.tally.issued.clear();
     }
 
+    /// For a rack whose switches have no threads.
+    pub fn leave_out_switches(&mut self) {
+        self.tally.racks.clear();
+    }
+
     /// A count over the whole trace, as a rate.
     pub(super) fn per_second(&self, count: u64) -> f64 {
         count as f64 / self.seconds

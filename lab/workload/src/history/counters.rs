@@ -41,6 +41,9 @@ pub struct Counters {
     /// The median round trip of a bare polling UDP echo on the same machine.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bare_echo_us: Option<f64>,
+    /// What the streams of `neighbour` faults got together, while long calls were under way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub neighbour_gbps: Option<f64>,
     /// Any further counts, by name: the transport's own, summed over the hosts, and the switches'.
     pub details: BTreeMap<String, u64>,
 }

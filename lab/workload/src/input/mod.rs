@@ -115,6 +115,12 @@ impl Workload {
         }
     }
 
+    /// The error of a runner that cannot provide the value that this key of the topology has.
+    pub fn refuse_key(&self, key: &str, works_in: &str) -> FileError {
+        let error = self.unsupported(topology::FILE, key, works_in);
+        FileError { problem: format!("this value of {}", error.problem), ..error }
+    }
+
     /// Points at the first line of `file` that has `word`.
     fn unsupported(&self, file: &str, word: &str, works_in: &str) -> FileError {
         let path = self.folder.as_deref().unwrap_or(Path::new(self.built_in.unwrap_or_default())).join(file);
