@@ -1,6 +1,9 @@
 //! A port's queues and its faults, as commands for `tc`.
 //!
-//! A port is one HTB class with the link's rate, from which a queue for each priority borrows, the highest first.
+//! A port is a chain of HTB classes, each with the link's rate. The first is charged for all packets, the second for
+//! those of priority 1 and above, and so on, and each priority's queue may send when its own class has tokens. So a
+//! priority gets exactly what the higher ones leave, and never waits for a lower one. Under one parent, a short packet
+//! would wait out each 64 KB batch that had just left, where a real port makes it wait for one packet.
 
 use lanebreak_switch::model::PortConfig;
 
@@ -54,10 +57,14 @@ pub fn port(device: &str, config: PortConfig, mtu: u32) -> String {
 
     let top = if config.priorities { PRIORITIES - 1 } else { 0 };
     let mut commands = vec![format!("qdisc add dev {device} root handle 1: htb default {FIRST_QUEUE:x}")];
-    commands.push(class(0, 1, &full_rate));
+    commands.extend((0..top).map(|parent| class(parent, parent + 1, &full_rate)));
     for priority in (0..=top).rev() {
         let queue = FIRST_QUEUE + priority;
-        commands.push(format!("{} prio {}", class(1, queue, NO_RATE), top - priority));
+        // The top queue is the chain's last link.
+        commands.push(match priority == top {
+            true => class(top, queue, &full_rate),
+            false => class(priority + 1, queue, NO_RATE),
+        });
         commands
             .push(format!("qdisc add dev {device} parent 1:{queue:x} bfifo limit {}", config.buffer_bytes));
         if priority > 0 {
