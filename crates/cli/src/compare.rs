@@ -25,7 +25,7 @@ pub struct Arguments {
         long,
         value_name = "T,..",
         value_delimiter = ',',
-        default_value = "lanebreak,tcp,tcp-dscp,grpc,quic"
+        default_value = "lanebreak,tcp,tcp-dscp,tcp-careful,grpc,quic"
     )]
     transports: Vec<TransportName>,
     /// How many times to run each. The chart shows the median run, and the worst
@@ -79,7 +79,8 @@ impl Arguments {
 fn finished_run(dir: &Path, workload: &Workload, options: &Options) -> Option<Report> {
     let (report, earlier) = (check(dir).ok()?, Workload::read(dir).ok()?);
     let setup = &report.facts.setup;
-    let same_flags =
-        (setup.seed, setup.warm, setup.no_priorities) == (options.seed, options.warm, options.no_priorities);
+    let same_flags = (setup.seed, setup.warm, setup.no_priorities)
+        == (options.seed, options.warm, options.no_priorities)
+        && setup.hosts == options.hosts.name();
     (same_flags && earlier.topology == workload.topology && earlier.trace == workload.trace).then_some(report)
 }

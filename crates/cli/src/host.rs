@@ -11,7 +11,7 @@ use lanebreak::{KEY_FILE_VARIABLE, Key};
 use lanebreak_runner::{Solo, Transport, read_addresses};
 use lanebreak_workload::Workload;
 
-use crate::scenario::ScaledScenario;
+use crate::scenario::{HostsName, ScaledScenario};
 use crate::transport::{TransportName, WithTransport};
 
 #[derive(clap::Args)]
@@ -33,6 +33,9 @@ pub struct Arguments {
     /// What carries the calls
     #[arg(long, value_name = "T", value_enum, default_value_t)]
     transport: TransportName,
+    /// How the host is set up. A tuned one has an issuing thread and inline handlers in place of Tokio
+    #[arg(long, value_name = "KIND", value_enum, default_value_t)]
+    hosts: HostsName,
     /// Open the sessions before time zero
     #[arg(long)]
     warm: bool,
@@ -56,6 +59,7 @@ impl Arguments {
             start_at: self.start_at,
             out: self.out,
             transport: self.transport.to_string(),
+            hosts: self.hosts.into(),
             seed: self.scenario.seed,
             warm: self.warm,
             secret: first_key()?.into(),

@@ -22,13 +22,10 @@ pub struct Arguments {
     /// On the process rack, put the hosts on TUN ports, as the transports over TCP always are. Needs root, or `unshare -Ur`
     #[arg(long)]
     tun: bool,
-    /// Give Lanebreak this many threads in each lane, on hosts with 20,000 calls a second or more
+    /// Give Lanebreak this many threads in each lane, on tuned hosts with 20,000 calls a second or more
     /// [default: one for each 12.5 Gbit/s of the link, up to 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
     lane_threads: Option<u8>,
-    /// Let the hosts' threads sleep, as a service's do by default, rather than poll
-    #[arg(long)]
-    sleeping_hosts: bool,
     /// Write the start of every delivered packet to DIR/rack-R-start-N.pcap. It slows the switches
     #[arg(long)]
     pcap: bool,
@@ -59,7 +56,6 @@ impl Arguments {
             lane_threads: self
                 .lane_threads
                 .map_or_else(|| lane_threads_for(workload.topology.link_gbps), usize::from),
-            sleeping_hosts: self.sleeping_hosts,
             pcap_folder: self.pcap.then(|| dir.clone()),
             ..usual
         };
@@ -92,7 +88,7 @@ impl ScenarioArguments {
                 TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
             ),
             lane_threads: 1,
-            sleeping_hosts: false,
+            hosts: self.hosts.into(),
             pcap_folder: None,
         }
     }

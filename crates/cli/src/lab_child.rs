@@ -27,6 +27,6 @@ impl WithTransport for HostPlan {
     type Output = anyhow::Result<Infallible>;
 
     fn run<T: Transport>(self) -> Self::Output {
-        Self::run::<T>(&self)
+        Self::run::<T>(self)
     }
 }

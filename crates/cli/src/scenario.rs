@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::{fs, io};
 
 use anyhow::Context;
+use lanebreak_runner::Hosts;
 use lanebreak_workload::{FileError, History, Workload};
 
 #[derive(clap::Args)]
@@ -23,6 +24,27 @@ pub struct ScenarioArguments {
     /// Make every port one FIFO
     #[arg(long)]
     pub no_priorities: bool,
+    /// How the hosts are set up
+    #[arg(long, value_name = "KIND", value_enum, default_value_t)]
+    pub hosts: HostsName,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum HostsName {
+    /// The README's program: the defaults, called and served from Tokio
+    #[default]
+    Plain,
+    /// What an operator with spare cores would set
+    Tuned,
+}
+
+impl From<HostsName> for Hosts {
+    fn from(name: HostsName) -> Self {
+        match name {
+            HostsName::Plain => Self::Plain,
+            HostsName::Tuned => Self::Tuned,
+        }
+    }
 }
 
 impl ScenarioArguments {

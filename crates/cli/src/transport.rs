@@ -3,7 +3,7 @@
 use std::fmt;
 
 use clap::ValueEnum;
-use lanebreak_peers::{Grpc, GrpcOverLanebreak, Quic, Tcp, TcpDscp};
+use lanebreak_peers::{Grpc, GrpcOverLanebreak, Quic, Tcp, TcpCareful, TcpDscp};
 use lanebreak_runner::{Classic, Lanebreak, Transport};
 
 /// Work that can be done over any transport.
@@ -24,6 +24,8 @@ pub enum TransportName {
     Tcp,
     /// The same, with short calls in the top priority
     TcpDscp,
+    /// The same, with reused buffers, small receive buffers and at most two long calls open at a caller
+    TcpCareful,
     /// gRPC by tonic
     Grpc,
     /// The same tonic service over Lanebreak
@@ -39,6 +41,7 @@ impl TransportName {
             Self::Classic => work.run::<Classic>(),
             Self::Tcp => work.run::<Tcp>(),
             Self::TcpDscp => work.run::<TcpDscp>(),
+            Self::TcpCareful => work.run::<TcpCareful>(),
             Self::Grpc => work.run::<Grpc>(),
             Self::GrpcLanebreak => work.run::<GrpcOverLanebreak>(),
             Self::Quic => work.run::<Quic>(),
@@ -47,7 +50,7 @@ impl TransportName {
 
     /// Whether it is something other than UDP, which is all that a switch relays on loopback.
     pub fn needs_tun(self) -> bool {
-        matches!(self, Self::Tcp | Self::TcpDscp | Self::Grpc)
+        matches!(self, Self::Tcp | Self::TcpDscp | Self::TcpCareful | Self::Grpc)
     }
 
     pub fn environment(self) -> &'static [(&'static str, &'static str)] {

@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_millis(1950);
 pub struct Call {
     response: oneshot::Receiver<Bytes>,
     deadline: Instant,
-    /// Set only once the call has grown old and is awaited, so that a quick one costs no timer.
+    /// Set only once the call has to be waited for, so that most calls of a step cost no timer.
     timer: Option<Pin<Box<Sleep>>>,
     timer_runtime: Handle,
 }
@@ -30,7 +30,7 @@ impl Call {
     /// A call, and the way to end it. Dropping that fails the call.
     pub fn new(lanes: &Lanes) -> (oneshot::Sender<Bytes>, Self) {
         let (respond, response) = oneshot::channel();
-        let timer_runtime = lanes[Lane::Bulk].clone();
+        let timer_runtime = lanes.timers.clone();
         (respond, Self { response, deadline: Instant::now() + TIMEOUT, timer: None, timer_runtime })
     }
 

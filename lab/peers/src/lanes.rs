@@ -1,17 +1,22 @@
 //! The threads that a peer runs on: Tokio runtimes for short calls, and one for bulk.
+//!
+//! On a plain host, short calls use the application's own runtime, and bulk gets another on the same cores. On a tuned
+//! one, short calls have a runtime that polls on each seat of the express lane.
 
 use std::hint::black_box;
 use std::net::SocketAddr;
 use std::ops::Index;
-use std::{future, io, thread};
+use std::time::Duration;
+use std::{env, future, io, thread};
 
-use bytes::Bytes;
-use lanebreak_runner::{HostPlan, Request, Seat, Server, Waiting};
+use anyhow::bail;
+use lanebreak_runner::{HostPlan, Request, Scheduling, Seat, Tuned, Waiting};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
 
 /// A busy host may spread a lane over this many threads.
 const BUSY_THREADS: usize = 4;
+/// Names the [`Scheduling`] of a peer's bulk threads, for trying another than the usual.
+const SCHEDULING_VARIABLE: &str = "LANEBREAK_PEER_BULK_SCHEDULING";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
@@ -30,42 +35,63 @@ impl Lane {
     pub fn at(self, address: SocketAddr) -> SocketAddr {
         SocketAddr::new(address.ip(), address.port() + self as u16)
     }
+
+    /// Short calls go in the top priority, and bulk in the lowest.
+    pub fn dscp(self) -> u8 {
+        if self == Self::Express { 7 << 3 } else { 0 }
+    }
+}
+
+/// What a transport asks of its threads.
+#[derive(Clone, Copy, Debug)]
+pub struct Needs {
+    /// Whether its calls cost so much that polling cannot help a busy caller, which then gets an ordinary runtime.
+    pub costly_calls: bool,
+    pub most_bulk_threads: usize,
+    pub bulk_scheduling: Scheduling,
+}
+
+impl Needs {
+    pub const USUAL: Self =
+        Self { costly_calls: false, most_bulk_threads: BUSY_THREADS, bulk_scheduling: Scheduling::Normal };
+    pub const GRPC: Self = Self { costly_calls: true, ..Self::USUAL };
 }
 
 /// The runtimes of each lane. They run until the process ends.
 #[derive(Clone)]
-pub struct Lanes([Vec<Handle>; 2]);
+pub struct Lanes {
+    runtimes: [Vec<Handle>; 2],
+    /// For the calls' timeouts.
+    pub timers: Handle,
+}
 
 impl Lanes {
-    /// With as many threads for short calls as Lanebreak has.
-    pub fn start(plan: &HostPlan, server: &Server) -> io::Result<Self> {
-        let express = plan
-            .express
-            .iter()
-            .map(|seat| single_runtime(seat.clone(), server))
-            .collect::<io::Result<_>>()?;
-        Ok(Self([express, vec![bulk_runtime(plan)?]]))
-    }
-
-    /// For a transport whose calls cost so much that polling cannot help a busy caller. Such a host
-    /// gets an ordinary Tokio runtime.
-    pub fn start_wide(plan: &HostPlan, server: &Server) -> io::Result<Self> {
-        if !plan.busy_caller {
-            return Self::start(plan, server);
+    pub fn start(plan: &HostPlan, needs: Needs) -> anyhow::Result<Self> {
+        let scheduling = chosen_scheduling()?.unwrap_or(needs.bulk_scheduling);
+        let (express, bulk, timers);
+        if let Some(tuned) = &plan.tuned {
+            let threads = if tuned.bulk[0] == plan.pool { 1 } else { needs.most_bulk_threads };
+            bulk = wide_runtime(with_pool(&tuned.bulk, plan), threads, scheduling)?;
+            (express, timers) = (tuned_runtimes(plan, tuned, needs)?, bulk.clone());
+        } else {
+            let threads = plan.pool.cores.len().min(needs.most_bulk_threads);
+            bulk = wide_runtime(plan.pool.clone(), threads, scheduling)?;
+            (express, timers) = (vec![Handle::current()], Handle::current());
         }
-        Ok(Self([vec![wide_runtime(&plan.express, &plan.pool, BUSY_THREADS)?], vec![bulk_runtime(plan)?]]))
+        timers.spawn(keep_an_earlier_timer());
+        Ok(Self { runtimes: [express, vec![bulk]], timers })
     }
 
     /// Every runtime, with its lane.
     pub fn all(&self) -> impl Iterator<Item = (Lane, &Handle)> {
         Lane::ALL
             .into_iter()
-            .flat_map(|lane| self.0[lane as usize].iter().map(move |runtime| (lane, runtime)))
+            .flat_map(|lane| self.runtimes[lane as usize].iter().map(move |runtime| (lane, runtime)))
     }
 
     /// The runtime for the traffic with `peer` in this lane.
     pub fn toward(&self, peer: SocketAddr, lane: Lane) -> &Handle {
-        let runtimes = &self.0[lane as usize];
+        let runtimes = &self.runtimes[lane as usize];
         &runtimes[lanebreak_udp::shard_of(peer, runtimes.len())]
     }
 }
@@ -75,12 +101,38 @@ impl Index<Lane> for Lanes {
     type Output = Handle;
 
     fn index(&self, lane: Lane) -> &Handle {
-        &self.0[lane as usize][0]
+        &self.runtimes[lane as usize][0]
     }
 }
 
-fn single_runtime(seat: Seat, server: &Server) -> io::Result<Handle> {
-    let run_due = (seat.waiting != Waiting::Sleeps).then(|| server.take_over_timer()).flatten();
+fn chosen_scheduling() -> anyhow::Result<Option<Scheduling>> {
+    Ok(Some(match env::var(SCHEDULING_VARIABLE).as_deref() {
+        Err(_) => return Ok(None),
+        Ok("normal") => Scheduling::Normal,
+        Ok("slice") => Scheduling::LongSlice,
+        Ok("batch") => Scheduling::Batch,
+        Ok("idle") => Scheduling::Idle,
+        Ok(other) => bail!("{SCHEDULING_VARIABLE} is `{other}`, but must be normal, slice, batch or idle"),
+    }))
+}
+
+/// Tokio wakes a worker whenever a new timer is the earliest. While this runs, no call's timeout is.
+async fn keep_an_earlier_timer() {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// With as many threads as Lanebreak's express lane has.
+fn tuned_runtimes(plan: &HostPlan, tuned: &Tuned, needs: Needs) -> io::Result<Vec<Handle>> {
+    if needs.costly_calls && tuned.busy_caller {
+        let threads = tuned.express.len().max(BUSY_THREADS);
+        return Ok(vec![wide_runtime(with_pool(&tuned.express, plan), threads, Scheduling::Normal)?]);
+    }
+    tuned.express.iter().cloned().map(single_runtime).collect()
+}
+
+fn single_runtime(seat: Seat) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name("express".into()).spawn(move || {
@@ -88,7 +140,7 @@ fn single_runtime(seat: Seat, server: &Server) -> io::Result<Handle> {
         if seat.waiting != Waiting::Sleeps {
             warm_heap();
         }
-        runtime.block_on(idle(seat.waiting, run_due));
+        runtime.block_on(idle(seat.waiting));
     })?;
     Ok(handle)
 }
@@ -99,9 +151,8 @@ fn warm_heap() {
 }
 
 /// Never ends. A task that is always ready makes its runtime poll the sockets, rather than sleep on them.
-async fn idle(waiting: Waiting, run_due: Option<impl Fn()>) {
+async fn idle(waiting: Waiting) {
     loop {
-        run_due.iter().for_each(|run_due| run_due());
         match waiting {
             Waiting::Polls => {}
             Waiting::Yields => thread::yield_now(),
@@ -111,27 +162,16 @@ async fn idle(waiting: Waiting, run_due: Option<impl Fn()>) {
     }
 }
 
-fn bulk_runtime(plan: &HostPlan) -> io::Result<Handle> {
-    wide_runtime(&plan.bulk, &plan.pool, if plan.bulk[0] == plan.pool { 1 } else { BUSY_THREADS })
+/// A lane's own cores and the pool's, which is more than Lanebreak may use.
+fn with_pool(own: &[Seat], plan: &HostPlan) -> Seat {
+    Seat::sleeping(&Vec::from_iter(own.iter().chain([&plan.pool]).flat_map(|seat| seat.cores.clone())))
 }
 
-/// Its threads may use the pool as well as the lane's own cores, which is more than Lanebreak may.
-fn wide_runtime(own: &[Seat], pool: &Seat, threads: usize) -> io::Result<Handle> {
-    let seat = Seat {
-        cores: own.iter().chain([pool]).flat_map(|seat| seat.cores.clone()).collect(),
-        waiting: Waiting::Sleeps,
-    };
+fn wide_runtime(seat: Seat, threads: usize, scheduling: Scheduling) -> io::Result<Handle> {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).on_thread_start(move || seat.take());
+    builder.worker_threads(threads).thread_name("peer").on_thread_start(move || {
+        seat.take();
+        scheduling.adopt();
+    });
     Ok(Box::leak(Box::new(builder.enable_all().build()?)).handle().clone())
-}
-
-/// The host's handler, as a future. Tokio's own timers are too coarse for service times.
-pub async fn answer(server: &Server, row: usize, request: Bytes) -> Bytes {
-    if server.answers_at_once() {
-        return server.answer(row, request);
-    }
-    let (respond, response) = oneshot::channel();
-    server.answer_in_time(row, request, |response| _ = respond.send(response));
-    response.await.expect("every request is answered")
 }

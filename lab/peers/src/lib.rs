@@ -1,7 +1,8 @@
 //! The transports that Lanebreak is measured against, each set up as its advocate would.
 //!
 //! All of them get what Lanebreak gets from a host: short calls and bulk are kept apart, on two ports, two
-//! connections and two sets of threads; the short calls' thread polls on the same seat; and a call ends within
+//! connections and two sets of threads; they run on the same cores, from Tokio on a plain host and polling on a
+//! tuned one; and a call ends within
 //! two seconds. Only QUIC pays for encryption, as Lanebreak does. `docs/peers.md` lists every setting.
 
 mod call;
@@ -14,7 +15,7 @@ mod tcp;
 
 pub use grpc::{Grpc, GrpcOverLanebreak};
 pub use quic::Quic;
-pub use tcp::{Tcp, TcpDscp};
+pub use tcp::{Tcp, TcpCareful, TcpDscp};
 
 /// For the environment of a peer's process. By default the allocator maps each long message afresh and unmaps it
 /// after use, and the page faults then cost more than the transport. Lanebreak pools its buffers; this has glibc

@@ -18,7 +18,7 @@ use socket2::SockRef;
 
 use crate::call::Call;
 use crate::header::Header;
-use crate::lanes::{Lane, Lanes, answer};
+use crate::lanes::{Lane, Lanes, Needs};
 
 const SERVER_NAME: &str = "lab";
 /// What PKCS #8 puts before the 32 bytes of an Ed25519 key (RFC 8410).
@@ -67,7 +67,7 @@ impl Transport for Quic {
     type Call = Call;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        let lanes = Lanes::start(plan, server)?;
+        let lanes = Lanes::start(plan, Needs::USUAL)?;
         let endpoints = Lane::ALL.into_iter().map(|lane| {
             let _in_runtime = lanes[lane].enter();
             let endpoint = bind(plan, lane)?;
@@ -140,7 +140,7 @@ async fn serve(endpoint: Endpoint, lanes: Lanes, lane: Lane, server: &'static Se
             while let Ok((sending, receiving)) = connection.accept_bi().await {
                 tokio::spawn(async move {
                     let (row, request) = receive(receiving).await?;
-                    send(sending, row, answer(server, row, request).await).await
+                    send(sending, row, server.answer_in_task(row, request).await).await
                 });
             }
         });

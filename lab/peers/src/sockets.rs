@@ -1,4 +1,4 @@
-//! The TCP sockets of `tcp`, `tcp-dscp` and `grpc`.
+//! The TCP sockets of the peers over TCP.
 
 use std::net::{IpAddr, SocketAddr};
 use std::{fs, io};
@@ -8,11 +8,15 @@ use lanebreak_runner::HostPlan;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::lanes::Lane;
+
 /// Room for every other host to connect at once.
 const BACKLOG: u32 = 4096;
 
-/// What a data centre changes: heed ECN marks, and resend after milliseconds rather than a fifth of a second.
-const KERNEL_SETTINGS: [(&str, &str); 2] = [("tcp_ecn", "1"), ("tcp_rto_min_us", "1000")];
+/// What a data centre changes: heed ECN marks, resend after milliseconds rather than a fifth of a second, and never
+/// hold a write back for the next.
+const KERNEL_SETTINGS: [(&str, &str); 3] =
+    [("tcp_ecn", "1"), ("tcp_rto_min_us", "1000"), ("tcp_autocorking", "0")];
 
 /// Tunes TCP in this host's own network namespace. A setting that the kernel is too old to have is left out.
 pub fn tune_kernel(plan: &HostPlan) -> anyhow::Result<()> {
@@ -33,11 +37,21 @@ pub struct TcpSettings {
     pub dscp: u8,
     /// Congestion controls, best first. The first that the kernel grants is used, or else its default.
     pub congestion_controls: &'static [&'static str],
+    /// `None` lets the kernel size it.
+    pub receive_buffer_bytes: Option<usize>,
 }
 
 impl TcpSettings {
     /// No priority, and Linux's usual congestion control.
-    pub const PLAIN: Self = Self { dscp: 0, congestion_controls: &["cubic"] };
+    pub const PLAIN: Self = Self { dscp: 0, congestion_controls: &["cubic"], receive_buffer_bytes: None };
+
+    /// Short calls in the top priority, and bulk under DCTCP where the kernel has it.
+    pub fn prioritised(_plan: &HostPlan, lane: Lane) -> Self {
+        match lane {
+            Lane::Express => Self { dscp: lane.dscp(), ..Self::PLAIN },
+            Lane::Bulk => Self { congestion_controls: &["dctcp", "cubic"], ..Self::PLAIN },
+        }
+    }
 
     /// Must be called within a runtime. Listeners on one address divide its connections.
     pub fn listen(self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -59,6 +73,7 @@ impl TcpSettings {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
         options.set_tos_v4(u32::from(self.dscp) << 2)?;
+        self.receive_buffer_bytes.iter().try_for_each(|&bytes| options.set_recv_buffer_size(bytes))?;
         let _ =
             self.congestion_controls.iter().find(|name| options.set_tcp_congestion(name.as_bytes()).is_ok());
         Ok(socket)

@@ -6,7 +6,16 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// Nanoseconds on the machine's monotonic clock.
 pub fn monotonic_ns() -> u64 {
-    let time = clock_gettime(ClockId::Monotonic);
+    read_ns(ClockId::Monotonic)
+}
+
+/// The processor time that all of this process's threads have used.
+pub fn processor_ns() -> u64 {
+    read_ns(ClockId::ProcessCPUTime)
+}
+
+fn read_ns(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 

@@ -23,9 +23,9 @@ mod transport;
 
 pub use apart::{Solo, merge, read_addresses};
 pub use child::{Child, Part};
-pub use conductor::{Interrupted, Options, RackKind, run};
-pub use host::{HostPlan, Server};
+pub use conductor::{Hosts, Interrupted, Options, RackKind, run};
+pub use host::{HostPlan, Server, Timing, Tuned};
 pub use machine::Machine;
 pub use network::Network;
-pub use placement::{Seat, Waiting};
+pub use placement::{Scheduling, Seat, Waiting};
 pub use transport::{Call, Classic, Lanebreak, Library, Reply, Request, Transport};

@@ -117,7 +117,16 @@ impl<'a> Script<'a> {
         ];
         let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.into()).collect();
         let transport = if classic { "classic" } else { "lanebreak" }.into();
-        Setup { runner: "sim".into(), transport, seed, warm, no_priorities, warnings: Vec::new(), notes }
+        Setup {
+            runner: "sim".into(),
+            hosts: "tuned".into(),
+            transport,
+            seed,
+            warm,
+            no_priorities,
+            warnings: Vec::new(),
+            notes,
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use super::{Handler, call};
 use crate::call::Call;
-use crate::lanes::{Lane, Lanes};
+use crate::lanes::{Lane, Lanes, Needs};
 use crate::sockets::{TcpSettings, tune_kernel};
 
 /// HTTP/2's defaults suit the web. These never hold back a rack's link.
@@ -26,6 +26,7 @@ const FRAME_BYTES: u32 = 1 << 20;
 pub struct Grpc {
     lanes: Lanes,
     own: SocketAddr,
+    settings: [TcpSettings; 2],
     channels: Mutex<FxHashMap<SocketAddr, Channel>>,
 }
 
@@ -38,8 +39,8 @@ impl Grpc {
             .max_frame_size(FRAME_BYTES)
     }
 
-    fn connector(&self, address: SocketAddr) -> Connector {
-        Connector { from: self.own, to: address }
+    fn connector(&self, address: SocketAddr, lane: Lane) -> Connector {
+        Connector { from: self.own, to: address, settings: self.settings[lane as usize] }
     }
 
     fn channels(&self) -> std::sync::MutexGuard<'_, FxHashMap<SocketAddr, Channel>> {
@@ -52,23 +53,24 @@ impl Transport for Grpc {
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
-        let lanes = Lanes::start_wide(plan, server)?;
+        let lanes = Lanes::start(plan, Needs::GRPC)?;
+        let settings = Lane::ALL.map(|lane| TcpSettings::prioritised(plan, lane));
         for (lane, runtime) in lanes.all() {
             let _in_runtime = runtime.enter();
-            let incoming = TcpIncoming::from(TcpSettings::PLAIN.listen(lane.at(plan.address()))?);
+            let incoming = TcpIncoming::from(settings[lane as usize].listen(lane.at(plan.address()))?);
             let builder = tonic::transport::Server::builder()
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
                 .max_frame_size(FRAME_BYTES);
             tokio::spawn(builder.serve_with_incoming(Handler(server), incoming));
         }
-        Ok(Self { lanes, own: plan.address(), channels: Mutex::default() })
+        Ok(Self { lanes, own: plan.address(), settings, channels: Mutex::default() })
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
         for (peer, lane) in peers.iter().flat_map(|&peer| Lane::ALL.map(|lane| (peer, lane))) {
             let address = lane.at(peer);
-            let (endpoint, connector) = (self.endpoint(address), self.connector(address));
+            let (endpoint, connector) = (self.endpoint(address), self.connector(address, lane));
             let channel = self.lanes.toward(peer, lane).block_on(endpoint.connect_with_connector(connector));
             self.channels().insert(address, channel.with_context(|| format!("cannot connect to {address}"))?);
         }
@@ -80,17 +82,18 @@ impl Transport for Grpc {
         let address = lane.at(request.address);
         let open = || {
             let _in_runtime = self.lanes.toward(request.address, lane).enter();
-            self.endpoint(address).connect_with_connector_lazy(self.connector(address))
+            self.endpoint(address).connect_with_connector_lazy(self.connector(address, lane))
         };
         let channel = self.channels().entry(address).or_insert_with(open).clone();
         Call::spawn(&self.lanes, (request.address, lane), call(channel, request))
     }
 }
 
-/// Opens a channel's connections, with the same socket settings as `tcp`.
+/// Opens a channel's connections, with the same socket settings as `tcp-dscp`.
 struct Connector {
     from: SocketAddr,
     to: SocketAddr,
+    settings: TcpSettings,
 }
 
 impl Service<http::Uri> for Connector {
@@ -103,7 +106,7 @@ impl Service<http::Uri> for Connector {
     }
 
     fn call(&mut self, _: http::Uri) -> Self::Future {
-        let connecting = TcpSettings::PLAIN.connect(self.from.ip(), self.to);
+        let connecting = self.settings.connect(self.from.ip(), self.to);
         Box::pin(async { connecting.await.map(Self::Response::new) })
     }
 }

@@ -17,7 +17,6 @@ use tonic::{Response, Status, body::Body};
 
 pub use self::http2::Grpc;
 pub use self::over_lanebreak::GrpcOverLanebreak;
-use crate::lanes::answer;
 
 const METHOD: &str = "/lab.Host/Call";
 const ROW_HEADER: &str = "row";
@@ -62,7 +61,7 @@ impl UnaryService<Bytes> for Handler {
         Box::pin(async move {
             let row = request.metadata().get(ROW_HEADER).and_then(|row| row.to_str().ok()?.parse().ok());
             let row = row.ok_or_else(|| Status::invalid_argument("no row"))?;
-            Ok(Response::new(answer(server, row, request.into_inner()).await))
+            Ok(Response::new(server.answer_in_task(row, request.into_inner()).await))
         })
     }
 }

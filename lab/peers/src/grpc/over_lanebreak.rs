@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 
 use lanebreak::{Endpoint, Method};
 use lanebreak_grpc::Channel;
-use lanebreak_runner::{HostPlan, Lanebreak, Request, Server, Transport, Waiting};
+use lanebreak_runner::{HostPlan, Lanebreak, Request, Server, Transport, Tuned, Waiting};
 
 use super::{Handler, call};
 use crate::call::Call;
-use crate::lanes::{Lane, Lanes};
+use crate::lanes::{Lane, Lanes, Needs};
 
 /// gRPC over Lanebreak, with keys on.
 pub struct GrpcOverLanebreak {
@@ -21,12 +21,13 @@ fn method(lane: Lane) -> Method {
     Method(lane as u64)
 }
 
-/// The short calls' runtime gets a seat of the express lane's. If the lane cannot spare one, they take turns.
+/// On a tuned host, the short calls' runtime gets a seat of the express lane's. If the lane cannot spare one, they take turns.
 fn divide_express_seats(plan: &HostPlan) -> (HostPlan, HostPlan) {
-    let with = |express| HostPlan { express, ..plan.clone() };
-    let mut seats = plan.express.clone();
-    if seats.len() > plan.bulk.len() {
-        let spared = seats.split_off(seats.len() - plan.bulk.len());
+    let Some(tuned) = &plan.tuned else { return (plan.clone(), plan.clone()) };
+    let with = |express| HostPlan { tuned: Some(Tuned { express, ..tuned.clone() }), ..plan.clone() };
+    let mut seats = tuned.express.clone();
+    if seats.len() > tuned.bulk.len() {
+        let spared = seats.split_off(seats.len() - tuned.bulk.len());
         return (with(spared), with(seats));
     }
     seats.iter_mut().for_each(|seat| seat.waiting = seat.waiting.max(Waiting::Yields));
@@ -41,7 +42,7 @@ impl Transport for GrpcOverLanebreak {
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         let (for_tonic, for_lanebreak) = divide_express_seats(plan);
         let (lanes, mut builder) =
-            (Lanes::start_wide(&for_tonic, server)?, Lanebreak::builder(&for_lanebreak, server));
+            (Lanes::start(&for_tonic, Needs::GRPC)?, Lanebreak::builder(&for_lanebreak, server));
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
             builder = builder.handle(method(lane), lanebreak_grpc::Server::new(Handler(server)).handler());

@@ -4,17 +4,22 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 
+use super::buffers::Buffers;
 use crate::header::Header;
 
-const READ_BYTES: usize = 16 << 10;
-/// A frame up to this long is written by whoever sends it, with no hand-over to another thread.
-const DIRECT_BYTES: usize = 16 << 10;
+/// A row, and its request or response.
+pub type Frame = (usize, Bytes);
+
+/// Enough for all of a step's short calls to one peer. A longer body is read straight into a buffer of its own.
+const READ_BYTES: usize = 32 << 10;
+/// Up to this much is written by whoever sends it, with no hand-over to another thread.
+const DIRECT_BYTES: usize = 64 << 10;
 const PIECES_A_WRITE: usize = 64;
 
 /// The sending side of a connection, which any thread may use, even before it is connected.
@@ -66,39 +71,20 @@ impl Outbox {
         }
     }
 
-    /// Carries frames both ways until the connection ends. Each that arrives goes to `deliver`, and whatever
-    /// that pushes is flushed when no whole frame is left.
-    pub async fn carry(&self, stream: TcpStream, deliver: impl FnMut(usize, Bytes)) -> io::Result<()> {
+    /// Carries frames both ways until the connection ends. Those that arrive together go to `deliver` together, and
+    /// it must take them all. Long ones are read into `buffers`, if there are any.
+    pub async fn carry(
+        &self,
+        stream: TcpStream,
+        buffers: Option<&'static Buffers>,
+        deliver: impl FnMut(&mut Vec<Frame>),
+    ) -> io::Result<()> {
         let (reader, writer) = stream.into_split();
         let writer = self.writer.get_or_init(|| writer);
         tokio::select! {
-            ended = self.read_frames(reader, deliver) => ended,
+            biased;
             ended = self.write_handed_over(writer) => ended,
-        }
-    }
-
-    async fn read_frames(
-        &self,
-        mut reader: OwnedReadHalf,
-        mut deliver: impl FnMut(usize, Bytes),
-    ) -> io::Result<()> {
-        let mut buffer = BytesMut::new();
-        loop {
-            let mut wanted = Header::BYTES;
-            while let Some(header) = buffer.first_chunk().map(Header::decode) {
-                wanted = Header::BYTES + header.body_bytes;
-                if buffer.len() < wanted {
-                    break;
-                }
-                deliver(header.row, buffer.split_to(wanted).freeze().slice(Header::BYTES..));
-                wanted = Header::BYTES;
-            }
-            self.flush();
-            // A long body is read straight into the place where it will stay.
-            buffer.reserve(if wanted > READ_BYTES { wanted - buffer.len() } else { READ_BYTES });
-            if reader.read_buf(&mut buffer).await? == 0 {
-                return Ok(());
-            }
+            ended = read_frames(reader, buffers, deliver) => ended,
         }
     }
 
@@ -136,6 +122,44 @@ impl Unsent {
             self.pieces.pop_front();
         }
     }
+}
+
+async fn read_frames(
+    mut reader: OwnedReadHalf,
+    buffers: Option<&'static Buffers>,
+    mut deliver: impl FnMut(&mut Vec<Frame>),
+) -> io::Result<()> {
+    let (mut unread, mut frames) = (BytesMut::new(), Vec::new());
+    loop {
+        let header = unread.first_chunk().map(Header::decode);
+        match header {
+            Some(Header { row, body_bytes }) if unread.len() >= Header::BYTES + body_bytes => {
+                unread.advance(Header::BYTES);
+                frames.push((row, unread.split_to(body_bytes).freeze()));
+            }
+            _ if !frames.is_empty() => deliver(&mut frames),
+            Some(Header { row, body_bytes }) if body_bytes > READ_BYTES => {
+                let mut body =
+                    buffers.map_or_else(|| Vec::with_capacity(body_bytes), |it| it.take(body_bytes));
+                body.extend_from_slice(&unread.split()[Header::BYTES..]);
+                while let missing @ 1.. = body_bytes - body.len() {
+                    read_some(&mut reader, &mut (&mut body).limit(missing)).await?;
+                }
+                frames
+                    .push((row, if let Some(buffers) = buffers { buffers.lend(body) } else { body.into() }));
+            }
+            _ => {
+                // Waiting first lets the last frames be dropped, so that their memory is used again.
+                reader.readable().await?;
+                unread.reserve(READ_BYTES);
+                read_some(&mut reader, &mut unread).await?;
+            }
+        }
+    }
+}
+
+async fn read_some(reader: &mut OwnedReadHalf, buffer: &mut impl BufMut) -> io::Result<()> {
+    if reader.read_buf(buffer).await? == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }
 
 /// Returns how many bytes the socket took, which may be none.

@@ -1,64 +1,84 @@
-//! Framed calls over kernel TCP, with one connection for short calls and one for bulk to each peer.
+//! Framed calls over kernel TCP, pipelined on one connection for short calls and one for bulk to each peer.
 //!
-//! The issuer writes a short request to the socket itself, and the server's polling thread reads it, runs the
-//! handler and writes the response. The calls of a step that go to one peer share a write.
+//! Whoever makes a short call writes it to the socket, and the calls of a step that go to one peer share a write.
 
+mod buffers;
 mod frames;
+mod serve;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use bytes::Bytes;
-use lanebreak_runner::{HostPlan, Request, Server, Transport};
+use lanebreak_runner::{HostPlan, Request, Scheduling, Server, Transport};
 use rustc_hash::FxHashMap;
-use tokio::net::TcpListener;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::call::Call;
-use crate::lanes::{Lane, Lanes};
+use crate::lanes::{Lane, Lanes, Needs};
 use crate::sockets::{TcpSettings, tune_kernel};
-use frames::Outbox;
+use buffers::Buffers;
+use frames::{Frame, Outbox};
+use serve::{Handlers, serve};
 
 /// Kernel TCP as most services run it: in one priority.
-pub type Tcp = FramedTcp<false>;
+pub type Tcp = FramedTcp<false, false>;
 /// Kernel TCP as an expert would try it first: short calls in the top priority.
-pub type TcpDscp = FramedTcp<true>;
+pub type TcpDscp = FramedTcp<true, false>;
+/// The same, for an application that knows which of its calls are long, and rations them.
+pub type TcpCareful = FramedTcp<true, true>;
 
-const TOP_PRIORITY_DSCP: u8 = 7 << 3;
+/// A careful caller has at most so many long calls open, each with so much that it may have on its way.
+const CAREFUL_LONG_CALLS: usize = 2;
+const CAREFUL_RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+const CAREFUL_NEEDS: Needs =
+    Needs { most_bulk_threads: 1, bulk_scheduling: Scheduling::LongSlice, ..Needs::USUAL };
+
+type Waiting = FxHashMap<usize, oneshot::Sender<Bytes>>;
 
 /// A connection that this host opened, and the calls that wait on it.
 struct Connection {
     outbox: Outbox,
     /// By row. `None` once the connection has ended.
-    waiting: Mutex<Option<FxHashMap<usize, oneshot::Sender<Bytes>>>>,
+    waiting: Mutex<Option<Waiting>>,
 }
 
 impl Connection {
-    fn with_waiting<T>(
-        &self,
-        change: impl FnOnce(&mut FxHashMap<usize, oneshot::Sender<Bytes>>) -> T,
-    ) -> Option<T> {
+    fn with_waiting<T>(&self, change: impl FnOnce(&mut Waiting) -> T) -> Option<T> {
         self.waiting.lock().expect("a panic ends the process").as_mut().map(change)
+    }
+
+    fn queue(&self, request: Request, respond: oneshot::Sender<Bytes>) {
+        self.with_waiting(|waiting| waiting.insert(request.row, respond));
+        self.outbox.push(request.row, request.body);
+    }
+
+    fn end_calls(&self, responses: &mut Vec<Frame>) {
+        for (row, response) in responses.drain(..) {
+            self.with_waiting(|waiting| waiting.remove(&row)).flatten().map(|call| call.send(response));
+        }
     }
 }
 
-/// See [`Tcp`] and [`TcpDscp`].
-pub struct FramedTcp<const PRIORITIES: bool> {
+/// See [`Tcp`], [`TcpDscp`] and [`TcpCareful`].
+pub struct FramedTcp<const PRIORITIES: bool, const CAREFUL: bool> {
     lanes: Lanes,
-    /// For short calls. They then write a step between them, sooner than its issuer could.
-    has_several_threads: bool,
+    /// Whether several threads poll for short calls. They then write a step between them, sooner than its issuer could.
+    has_several_pollers: bool,
     own_ip: IpAddr,
+    settings: [TcpSettings; 2],
     connections: Mutex<FxHashMap<SocketAddr, Arc<Connection>>>,
+    buffers: Option<&'static Buffers>,
+    long_calls: Option<&'static Semaphore>,
 }
 
-impl<const PRIORITIES: bool> FramedTcp<PRIORITIES> {
-    fn settings(lane: Lane) -> TcpSettings {
-        match lane {
-            _ if !PRIORITIES => TcpSettings::PLAIN,
-            Lane::Express => TcpSettings { dscp: TOP_PRIORITY_DSCP, ..TcpSettings::PLAIN },
-            Lane::Bulk => TcpSettings { dscp: 0, congestion_controls: &["dctcp", "cubic"] },
-        }
+impl<const PRIORITIES: bool, const CAREFUL: bool> FramedTcp<PRIORITIES, CAREFUL> {
+    fn settings(plan: &HostPlan, lane: Lane) -> TcpSettings {
+        let mut settings = if PRIORITIES { TcpSettings::prioritised(plan, lane) } else { TcpSettings::PLAIN };
+        settings.receive_buffer_bytes =
+            (CAREFUL && lane == Lane::Bulk).then_some(CAREFUL_RECEIVE_BUFFER_BYTES);
+        settings
     }
 
     /// The connection to this lane of this host. `connected` is told when a new one is up.
@@ -68,25 +88,20 @@ impl<const PRIORITIES: bool> FramedTcp<PRIORITIES> {
         lane: Lane,
         connected: Option<oneshot::Sender<()>>,
     ) -> Arc<Connection> {
-        let (own_ip, address) = (self.own_ip, lane.at(host));
+        let address = lane.at(host);
         let mut connections = self.connections.lock().expect("a panic ends the process");
         if let Some(open) = connections.get(&address).filter(|known| known.with_waiting(|_| ()).is_some()) {
             return Arc::clone(open);
         }
         let connection =
-            Arc::new(Connection { outbox: Outbox::default(), waiting: Some(FxHashMap::default()).into() });
+            Arc::new(Connection { outbox: Outbox::default(), waiting: Some(Waiting::default()).into() });
         connections.insert(address, Arc::clone(&connection));
-        let shared = Arc::clone(&connection);
+        let (shared, buffers) = (Arc::clone(&connection), self.buffers);
+        let connecting = self.settings[lane as usize].connect(self.own_ip, address);
         self.lanes.toward(host, lane).spawn(async move {
-            if let Ok(stream) = Self::settings(lane).connect(own_ip, address).await {
+            if let Ok(stream) = connecting.await {
                 connected.map(|connected| connected.send(()));
-                let deliver = |row, response| {
-                    shared
-                        .with_waiting(|waiting| waiting.remove(&row))
-                        .flatten()
-                        .map(|call| call.send(response));
-                };
-                let _ = shared.outbox.carry(stream, deliver).await;
+                let _ = shared.outbox.carry(stream, buffers, |responses| shared.end_calls(responses)).await;
             }
             // This fails every call that was waiting.
             shared.waiting.lock().expect("a panic ends the process").take();
@@ -94,27 +109,49 @@ impl<const PRIORITIES: bool> FramedTcp<PRIORITIES> {
         connection
     }
 
+    /// Starts a call, which leaves when its connection is next flushed, or when its turn comes.
     fn queue(&self, request: Request) -> (Arc<Connection>, Call) {
-        let connection = self.connection(request.address, Lane::of(&request), None);
-        let (respond, call) = Call::new(&self.lanes);
-        connection.with_waiting(|waiting| waiting.insert(request.row, respond));
-        connection.outbox.push(request.row, request.body);
-        (connection, call)
+        let (peer, lane) = (request.address, Lane::of(&request));
+        let connection = self.connection(peer, lane, None);
+        let Some(long_calls) = self.long_calls.filter(|_| lane == Lane::Bulk) else {
+            let (respond, call) = Call::new(&self.lanes);
+            connection.queue(request, respond);
+            return (connection, call);
+        };
+        let shared = Arc::clone(&connection);
+        let in_turn = async move {
+            let (_turn, (respond, response)) = (long_calls.acquire().await?, oneshot::channel());
+            shared.queue(request, respond);
+            shared.outbox.flush();
+            response.await.map_err(|_| anyhow!("the connection ended"))
+        };
+        (connection, Call::spawn(&self.lanes, (peer, lane), in_turn))
     }
 }
 
-impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
+impl<const PRIORITIES: bool, const CAREFUL: bool> Transport for FramedTcp<PRIORITIES, CAREFUL> {
     type Call = Call;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         tune_kernel(plan)?;
-        let lanes = Lanes::start(plan, server)?;
+        let lanes = Lanes::start(plan, if CAREFUL { CAREFUL_NEEDS } else { Needs::USUAL })?;
+        let settings = Lane::ALL.map(|lane| Self::settings(plan, lane));
+        let buffers = CAREFUL.then(|| &*Box::leak(Box::default()));
+        let handlers = if plan.tuned.is_some() { Handlers::Inline } else { Handlers::InTasks };
         for (lane, runtime) in lanes.all() {
             let _in_runtime = runtime.enter();
-            tokio::spawn(serve(Self::settings(lane).listen(lane.at(plan.address()))?, server));
+            let listener = settings[lane as usize].listen(lane.at(plan.address()))?;
+            tokio::spawn(serve(listener, server, handlers, buffers));
         }
-        let has_several_threads = plan.express.len() > 1;
-        Ok(Self { lanes, has_several_threads, own_ip: plan.address().ip(), connections: Mutex::default() })
+        Ok(Self {
+            lanes,
+            has_several_pollers: plan.tuned.as_ref().is_some_and(|tuned| tuned.express.len() > 1),
+            own_ip: plan.address().ip(),
+            settings,
+            connections: Mutex::default(),
+            buffers,
+            long_calls: CAREFUL.then(|| &*Box::leak(Box::new(Semaphore::new(CAREFUL_LONG_CALLS)))),
+        })
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
@@ -135,28 +172,8 @@ impl<const PRIORITIES: bool> Transport for FramedTcp<PRIORITIES> {
     fn step(&self, requests: Vec<Request>) -> Vec<Call> {
         let (connections, calls): (Vec<_>, _) =
             requests.into_iter().map(|request| self.queue(request)).unzip();
-        let send = if self.has_several_threads { Outbox::hand_over } else { Outbox::flush };
+        let send = if self.has_several_pollers { Outbox::hand_over } else { Outbox::flush };
         connections.iter().for_each(|connection| send(&connection.outbox));
         calls
-    }
-}
-
-async fn serve(listener: TcpListener, server: &'static Server) {
-    loop {
-        let (stream, _) = listener.accept().await.expect("a host can accept connections");
-        tokio::spawn(async move {
-            let outbox = Arc::new(Outbox::default());
-            let deliver = |row, request| {
-                if server.answers_at_once() {
-                    return outbox.push(row, server.answer(row, request));
-                }
-                let outbox = Arc::clone(&outbox);
-                server.answer_in_time(row, request, move |response| {
-                    outbox.push(row, response);
-                    outbox.flush();
-                });
-            };
-            outbox.carry(stream, deliver).await
-        });
     }
 }

@@ -43,6 +43,7 @@ pub fn merge(workload: &Workload, seed: u64, folders: &[PathBuf], cuts: &[Event]
     history.setup = Setup {
         runner: "separate machines".into(),
         transport: run.transport,
+        hosts: run.hosts,
         seed,
         warm: run.warm,
         no_priorities: false,

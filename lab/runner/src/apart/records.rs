@@ -26,6 +26,7 @@ pub struct Run {
     /// Of the trace and the payloads.
     pub fingerprint: u64,
     pub transport: String,
+    pub hosts: String,
     pub warm: bool,
     /// The trace's zero, since the Unix epoch.
     pub start_at_ns: u64,

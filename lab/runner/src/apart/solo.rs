@@ -14,7 +14,7 @@ use super::records::{Cover, Label, Records, Run};
 use crate::clock::{TraceClock, monotonic_ns};
 use crate::ledger::{HUNG_AFTER_NS, Ledger, Page, Stage};
 use crate::process::{abort_on_panic, peak_rss_bytes};
-use crate::{HostPlan, Network, Seat, Transport, Waiting};
+use crate::{HostPlan, Hosts, Network, Seat, Timing, Transport, Tuned, Waiting};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Sessions are opened this long before zero. Every host should be up by then.
@@ -33,6 +33,8 @@ pub struct Solo {
     pub out: PathBuf,
     /// The transport's name, for the report.
     pub transport: String,
+    /// How the host is set up.
+    pub hosts: Hosts,
     /// Decides the payloads.
     pub seed: u64,
     /// Open the sessions before time zero.
@@ -49,13 +51,14 @@ impl Solo {
         ensure!(self.addresses.len() >= hosts as usize, "the scenario needs {hosts} addresses");
         abort_on_panic();
         let (ledger, cover) = self.open_ledger(&workload)?;
-        let span_ns = workload.span_ns();
+        let (span_ns, timing) = (workload.span_ns(), Timing::of(&workload));
         drop(workload);
         let clock = TraceClock { zero_ns: cover.zero_ns(self.zero_by_wall_clock_ns())? };
         ledger.notices.zero_ns.store(clock.zero_ns, Relaxed);
         ensure!(clock.now_ns() <= span_ns, "the trace is over: give a later start");
 
-        let (plan, page) = (self.plan(cover.logbook.starts(), clock)?, &ledger.pages[self.host as usize]);
+        let (plan, page) =
+            (self.plan(cover.logbook.starts(), clock, timing)?, &ledger.pages[self.host as usize]);
         page.status.finished.reset();
         page.status.admitted.raise(plan.incarnation);
         let host = thread::Builder::new().name("host".into()).spawn(move || plan.play::<T>(ledger))?;
@@ -74,6 +77,7 @@ impl Solo {
         let run = Run {
             fingerprint: ledger.fingerprint(),
             transport: self.transport.clone(),
+            hosts: self.hosts.name().into(),
             warm: self.warm,
             start_at_ns: self.start_at.duration_since(SystemTime::UNIX_EPOCH)?.as_nanos() as u64,
         };
@@ -90,23 +94,27 @@ impl Solo {
         }
     }
 
-    /// Every thread sleeps when it has no work, wherever the kernel puts it, as a service's do.
-    fn plan(&self, incarnation: u32, clock: TraceClock) -> anyhow::Result<HostPlan> {
+    /// Every thread sleeps when it has no work, wherever the kernel puts it, as a service's do. A tuned host
+    /// differs only in doing without Tokio.
+    fn plan(&self, incarnation: u32, clock: TraceClock, timing: Timing) -> anyhow::Result<HostPlan> {
         let allowed = rustix::thread::sched_getaffinity(None)?;
         let cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let seat = Seat { cores, waiting: Waiting::Sleeps };
         Ok(HostPlan {
-            busy_caller: false,
             host: self.host,
             incarnation,
             transport: self.transport.clone(),
             warm: self.warm && clock.now_ns() == 0,
             network: Network::Real(self.addresses.clone()),
             secret: self.secret,
-            reserve_bytes: 0,
-            express: vec![seat.clone()],
-            bulk: vec![seat.clone()],
-            issuer: seat.clone(),
+            tuned: (self.hosts == Hosts::Tuned).then(|| Tuned {
+                busy_caller: false,
+                reserve_bytes: 0,
+                express: vec![seat.clone()],
+                bulk: vec![seat.clone()],
+                issuer: seat.clone(),
+            }),
+            timing,
             checker: seat.clone(),
             pool: seat,
         })

@@ -13,9 +13,9 @@ use super::neighbours::Neighbours;
 use super::rack::Rack;
 use super::switches::Switch;
 use crate::child::Surroundings;
-use crate::host::HostPlan;
+use crate::host::{HostPlan, Timing};
 use crate::ledger::{Ledger, Stage};
-use crate::placement::{Load, Placement, Thread};
+use crate::placement::{Load, Placement};
 use crate::socket_limit;
 
 pub struct Cluster {
@@ -46,6 +46,7 @@ impl Cluster {
 
         let mut secret = [0; 32];
         File::open("/dev/urandom")?.read_exact(&mut secret)?;
+        let timing = Timing::of(workload);
         let hosts = ledger.pages.iter().map(|page| {
             let host = page.host.index();
             let plan = HostPlan {
@@ -55,13 +56,10 @@ impl Cluster {
                 warm: options.warm,
                 network: network.clone(),
                 secret,
-                busy_caller: load.is_busy_caller(host),
-                reserve_bytes: if placement.has_pollers() { load.reserve_bytes(host) } else { 0 },
-                express: placement.lane_seats(Thread::Express, host, load.host_express_threads(host)),
-                bulk: placement.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
-                issuer: placement.seat(Thread::Issuer(host)).clone(),
+                pool: placement.host_pool(host).clone(),
                 checker: placement.checkers().clone(),
-                pool: placement.pool().clone(),
+                tuned: placement.tuned(host, load),
+                timing: timing.clone(),
             };
             HostProcess::new(plan, page)
         });

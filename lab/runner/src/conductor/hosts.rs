@@ -33,7 +33,7 @@ impl HostProcess {
 
     /// The cores on which the host's work is done.
     pub fn cores(&self) -> Vec<usize> {
-        self.plan.express.iter().chain(&self.plan.bulk).flat_map(|seat| seat.cores.clone()).collect()
+        self.plan.cores()
     }
 
     pub fn needs_process(&self) -> bool {

@@ -45,10 +45,10 @@ pub struct Options {
     pub small_batches: bool,
     /// Whether the transport gains nothing from a step's calls to one host being made together.
     pub separate_calls: bool,
-    /// How many threads each lane of a busy host has.
+    /// How many threads each lane of a busy tuned host has.
     pub lane_threads: usize,
-    /// Let the hosts' threads sleep, as a service's do by default, rather than poll.
-    pub sleeping_hosts: bool,
+    /// How the hosts are set up.
+    pub hosts: Hosts,
     /// Where each switch writes a capture of the packets that it delivers.
     pub pcap_folder: Option<PathBuf>,
 }
@@ -58,6 +58,25 @@ impl Options {
     fn needs_tun(&self, workload: &Workload) -> bool {
         let has_neighbours = workload.faults.iter().any(|fault| fault.action == Action::Neighbour);
         self.rack == RackKind::Process && (self.tun || has_neighbours)
+    }
+}
+
+/// How hosts are set up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hosts {
+    /// As the README's program is: with the defaults, calling and serving from Tokio.
+    Plain,
+    /// As an operator with spare cores would.
+    Tuned,
+}
+
+impl Hosts {
+    /// As on the command line.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Plain => "plain",
+            Self::Tuned => "tuned",
+        }
     }
 }
 
@@ -107,14 +126,15 @@ fn conduct(
     if options.rack == RackKind::Kernel {
         load.leave_out_switches();
     }
-    if options.sleeping_hosts {
-        load.leave_out_hosts();
-    }
-    let (placement, vigil) = if machine.can_poll() {
-        let (cores, vigil) = nearest_first(cores);
-        (Placement::new(&cores, machine.occupied_cores(), &load), Some(vigil))
-    } else {
-        (Placement::all_sleeping(cores), None)
+    let (placement, vigil) = match options.hosts {
+        Hosts::Plain => {
+            (Placement::plain(cores, machine.occupied_cores(), &mut load, machine.can_poll()), None)
+        }
+        Hosts::Tuned if machine.can_poll() => {
+            let (cores, vigil) = nearest_first(cores);
+            (Placement::new(&cores, machine.occupied_cores(), &load), Some(vigil))
+        }
+        Hosts::Tuned => (Placement::all_sleeping(cores), None),
     };
     let mut warnings = machine_warnings(workload, machine, placement.crowded_threads(&load));
     let bare_echo = if machine.can_poll() { bare_echo(workload, cores, &placement)? } else { None };
@@ -130,7 +150,9 @@ fn conduct(
     warnings.append(&mut history.setup.warnings);
     let Options { transport, seed, warm, no_priorities, .. } = options.clone();
     let notes = [history.setup.notes, placement.describe()].concat();
-    history.setup = Setup { runner: "lab".into(), transport, seed, warm, no_priorities, warnings, notes };
+    let hosts = options.hosts.name().into();
+    history.setup =
+        Setup { runner: "lab".into(), hosts, transport, seed, warm, no_priorities, warnings, notes };
     Ok(history)
 }
 

@@ -1,5 +1,5 @@
 //! The thread that compares a host's long messages with what they should be, and then frees them. Either takes
-//! milliseconds, which neither a lane nor the issuer can spare.
+//! milliseconds, which no thread on the path of a short call can spare. The checker gives way to any such thread.
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -10,8 +10,8 @@ use bytes::Bytes;
 use crossbeam_queue::SegQueue;
 use lanebreak_workload::Outcome;
 
-use crate::Seat;
 use crate::ledger::{CallSlot, ExecutionSlot, Integrity, Ledger};
+use crate::{Scheduling, Seat};
 
 /// Waking the checker costs its waker a system call. After work it naps unwakeably, so that this is rare.
 const NAP: Duration = Duration::from_millis(1);
@@ -34,6 +34,7 @@ impl Checker {
         let queue = Arc::clone(&jobs);
         let thread = thread::Builder::new().name("checker".into()).spawn(move || {
             seat.take();
+            Scheduling::LongSlice.adopt();
             loop {
                 while let Some(job) = queue.pop() {
                     work(ledger, job);

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_workload::Host;
+use tokio::sync::oneshot;
 
 use super::checker::Checker;
 use super::timer::Timer;
-use crate::Seat;
 use crate::ledger::{Integrity, Ledger, Page, RequestCopy};
 
 /// The application at one host, as its transport sees it.
@@ -27,23 +27,14 @@ impl Server {
         page: &'static Page,
         incarnation: u32,
         checker: Checker,
-        timer_seat: &Seat,
     ) -> io::Result<&'static Self> {
-        let timer = (page.share.served_slowly > 0).then(|| Timer::start(timer_seat.clone())).transpose()?;
+        let timer = (page.share.served_slowly > 0).then(Timer::start).transpose()?;
         Ok(Box::leak(Box::new(Self { ledger, page, incarnation, checker, timer })))
     }
 
     /// Whether no request to this host has a service time, so that [`Self::answer`] will do for all.
     pub fn answers_at_once(&self) -> bool {
         self.timer.is_none()
-    }
-
-    /// For a transport with a thread that never sleeps. It must call what this gives between polls, which spares the
-    /// responses that have a service time a hand-over between threads.
-    pub fn take_over_timer(&self) -> Option<impl Fn() + Send + Sync + use<>> {
-        let timer = self.timer?;
-        timer.take_over();
-        Some(|| timer.run_due())
     }
 
     /// Runs the handler for `row`, leaving out its service time, and returns the response.
@@ -59,6 +50,16 @@ impl Server {
             (Some(timer), service_ns @ 1..) => timer.after(service_ns, move || respond(response)),
             _ => respond(response),
         }
+    }
+
+    /// [`Self::answer_in_time`], for a task.
+    pub async fn answer_in_task(&self, row: usize, request: Bytes) -> Bytes {
+        if self.answers_at_once() {
+            return self.answer(row, request);
+        }
+        let (respond, response) = oneshot::channel();
+        self.answer_in_time(row, request, |response| _ = respond.send(response));
+        response.await.expect("every request is answered")
     }
 
     /// Notes that a message to or from `peer` has just moved again, after waiting for `length`.

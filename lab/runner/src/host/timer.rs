@@ -1,28 +1,19 @@
 //! Service times. Responses that are not yet due are held here, so that handlers overlap and use no core meanwhile.
-//!
-//! A transport that polls looks here between polls. For one that sleeps, a thread of the timer's own does.
+//! The timer is a thread of its own, since Tokio's is a millisecond coarse.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Mutex, MutexGuard, OnceLock};
-use std::thread::{self, Thread};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
+use std::{io, thread};
 
-use crate::Seat;
 use crate::clock::monotonic_ns;
 
 type Task = Box<dyn FnOnce() + Send>;
 
-const NEVER: u64 = u64::MAX;
-
+#[derive(Default)]
 pub struct Timer {
     waiting: Mutex<Waiting>,
-    /// When the first task is due. Changed only under the lock.
-    next_ns: AtomicU64,
-    is_polled: AtomicBool,
-    thread: OnceLock<Thread>,
+    has_new_first: Condvar,
 }
 
 #[derive(Default)]
@@ -33,25 +24,16 @@ struct Waiting {
 }
 
 impl Timer {
-    pub fn start(seat: Seat) -> io::Result<&'static Self> {
-        let (waiting, is_polled, thread) = Default::default();
-        let timer: &Self = Box::leak(Box::new(Self { waiting, next_ns: NEVER.into(), is_polled, thread }));
-        let handle = thread::Builder::new().name("service-timer".into()).spawn(move || {
-            seat.take();
+    pub fn start() -> io::Result<&'static Self> {
+        let timer: &Self = Box::leak(Box::default());
+        thread::Builder::new().name("service-timer".into()).spawn(|| {
+            lanebreak_udp::tighten_timers();
+            lanebreak_udp::shorten_time_slice();
             loop {
-                timer.run_due();
-                thread::park_timeout(Duration::from_nanos(
-                    timer.next_ns.load(SeqCst).saturating_sub(monotonic_ns()),
-                ));
+                timer.wait_for_task()();
             }
         })?;
-        timer.thread.get_or_init(|| handle.thread().clone());
         Ok(timer)
-    }
-
-    /// Leaves the thread asleep from now on. The caller must keep calling [`Self::run_due`].
-    pub fn take_over(&self) {
-        self.is_polled.store(true, SeqCst);
     }
 
     /// Runs `task` no sooner than `delay_ns` from now.
@@ -60,25 +42,24 @@ impl Timer {
         waiting.arrivals += 1;
         let key = (due_ns, waiting.arrivals);
         waiting.tasks.insert(key, Box::new(task));
-        let is_first = due_ns < self.next_ns.fetch_min(due_ns, SeqCst);
+        let is_first = waiting.tasks.keys().next() == Some(&key);
         drop(waiting);
-        if is_first && !self.is_polled.load(SeqCst) {
-            self.thread.wait().unpark();
+        if is_first {
+            self.has_new_first.notify_one();
         }
     }
 
-    pub fn run_due(&self) {
-        while let Some(task) = self.take_due() {
-            task();
+    fn wait_for_task(&self) -> Task {
+        let mut waiting = self.waiting();
+        loop {
+            let now_ns = monotonic_ns();
+            let due_ns = match waiting.tasks.first_entry() {
+                Some(first) if first.key().0 <= now_ns => return first.remove(),
+                first => first.map_or(u64::MAX, |first| first.key().0),
+            };
+            let woken = self.has_new_first.wait_timeout(waiting, Duration::from_nanos(due_ns - now_ns));
+            waiting = woken.expect("a panic ends the process").0;
         }
-    }
-
-    fn take_due(&self) -> Option<Task> {
-        let is_due = |at_ns| at_ns != NEVER && at_ns <= monotonic_ns();
-        let mut waiting = is_due(self.next_ns.load(SeqCst)).then(|| self.waiting())?;
-        let task = waiting.tasks.first_entry().filter(|first| is_due(first.key().0))?.remove();
-        self.next_ns.store(waiting.tasks.first_key_value().map_or(NEVER, |(&(due_ns, _), _)| due_ns), SeqCst);
-        Some(task)
     }
 
     fn waiting(&self) -> MutexGuard<'_, Waiting> {

@@ -118,7 +118,15 @@ fn counters(workload: &Workload, ledger: &Ledger, events: &[Event]) -> Counters 
     ]);
     pages().flat_map(Page::counts).for_each(|(name, count)| *details.entry(name).or_default() += count);
     let longest_stall_ms = reports_stalls.then_some(logged_ms.max(unlogged_ms));
-    Counters { kernel_drops, longest_stall_ms, details, ..Counters::default() }
+    let seconds = |field: fn(&Page) -> u64| Some(pages().map(field).sum::<u64>() as f64 / SECOND as f64);
+    Counters {
+        kernel_drops,
+        longest_stall_ms,
+        host_cpu_s: seconds(|page| page.status.cpu_ns.load(Relaxed)),
+        quiet_host_cpu_s: seconds(|page| page.status.quiet_cpu_ns.load(Relaxed)),
+        details,
+        ..Counters::default()
+    }
 }
 
 fn uncompared_messages(page: &Page) -> u64 {

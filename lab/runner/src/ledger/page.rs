@@ -28,6 +28,10 @@ pub struct Status {
     pub finished: Level,
     /// Packets that overflowed the sockets of all incarnations.
     pub kernel_drops: AtomicU64,
+    /// The processor time of all incarnations, from the trace's zero on.
+    pub cpu_ns: AtomicU64,
+    /// The part of that in quiet phases.
+    pub quiet_cpu_ns: AtomicU64,
     /// The last incarnation's other counts, as JSON, once it has stopped.
     counts: Parcel<1024>,
     /// Not 0 if the transport tells of stalls at all.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use lanebreak_workload::Workload;
 
+use super::plain::Demand;
 use super::traffic::{Tally, Traffic};
 use super::{BUSY_CALLS, Thread};
 
@@ -37,6 +38,8 @@ pub struct Load {
     cores: usize,
     gbps_a_switch_thread: f64,
     busy_lane_threads: usize,
+    /// The most threads that the switches together may have in their express lanes, and in their bulk lanes.
+    switch_limits: [usize; 2],
 }
 
 impl Load {
@@ -44,7 +47,14 @@ impl Load {
     pub fn of(workload: &Workload, cores: usize) -> Self {
         let tally = Tally::of(workload);
         let seconds = tally.seconds(workload);
-        Self { tally, seconds, cores, gbps_a_switch_thread: GBPS_A_SWITCH_THREAD, busy_lane_threads: 1 }
+        Self {
+            tally,
+            seconds,
+            cores,
+            gbps_a_switch_thread: GBPS_A_SWITCH_THREAD,
+            busy_lane_threads: 1,
+            switch_limits: [usize::MAX; 2],
+        }
     }
 
     /// Allows for bulk that is costly to relay: on TUN ports, where a switch's thread also runs the receiving
@@ -64,10 +74,21 @@ impl Load {
         self.busy_lane_threads = lane_threads;
     }
 
-    /// Has the hosts' threads ask for no seat, so that they sleep in the pool.
-    pub fn leave_out_hosts(&mut self) {
-        self.tally.hosts.clear();
-        self.tally.issued.clear();
+    /// Keeps the switches to so many express threads, and so many bulk threads, though each has one of either.
+    pub(super) fn limit_switches(&mut self, express: usize, bulk: usize) {
+        self.switch_limits = [express, bulk];
+    }
+
+    /// What each host does.
+    pub(super) fn demands(&self) -> Vec<Demand> {
+        /// A call costs a host about as much as this many bytes of bulk.
+        const BYTES_A_CALL: u64 = 20_000;
+        let total = &self.tally.total;
+        let demand = |host: &Traffic| Demand {
+            work: host.calls * BYTES_A_CALL + host.bulk_bytes,
+            is_hub: 2 * host.calls > total.calls || 2 * host.bulk_bytes > total.bulk_bytes,
+        };
+        self.tally.hosts.iter().map(demand).collect()
     }
 
     /// For a rack whose switches have no threads.
@@ -138,22 +159,24 @@ impl Load {
     /// How many express threads this rack's switch should have.
     pub fn switch_express_threads(&self, rack: usize) -> usize {
         let wanted = self.per_second(self.tally.racks[rack].calls) / CALLS_A_SWITCH_THREAD;
-        self.switch_threads(rack, wanted, |traffic| traffic.calls)
+        self.switch_threads(rack, wanted, self.switch_limits[0], |traffic| traffic.calls)
     }
 
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
         let wanted = self.gbps(&self.tally.racks[rack]) / self.gbps_a_switch_thread;
         // Waves make the peak far higher than the mean, so the second thread comes early.
-        self.switch_threads(rack, wanted.max(wanted.round().min(1.0)), |traffic| traffic.bulk_bytes)
+        self.switch_threads(rack, wanted.max(wanted.round().min(1.0)), self.switch_limits[1], |traffic| {
+            traffic.bulk_bytes
+        })
     }
 
     /// One thread and `wanted` more, if the machine has room. In each lane the switches together may have a quarter
     /// of the cores. They share those in proportion to their `work`, but none gets more than half.
-    fn switch_threads(&self, rack: usize, wanted: f64, work: fn(&Traffic) -> u64) -> usize {
+    fn switch_threads(&self, rack: usize, wanted: f64, limit: usize, work: fn(&Traffic) -> u64) -> usize {
         let share = work(&self.tally.racks[rack]) as f64
             / self.tally.racks.iter().map(work).sum::<u64>().max(1) as f64;
-        let allowed = (share.min(0.5) * (self.cores / 4) as f64).round() as usize;
+        let allowed = (share.min(0.5) * (self.cores / 4) as f64).min(share * limit as f64).round() as usize;
         (1 + wanted as usize).min(allowed).clamp(1, lanebreak_switch::Threads::MAX)
     }
 

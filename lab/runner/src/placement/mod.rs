@@ -9,6 +9,7 @@
 
 mod load;
 mod nearness;
+mod plain;
 mod seat;
 mod sharing;
 #[cfg(test)]
@@ -19,8 +20,14 @@ use std::collections::BTreeMap;
 
 pub use load::Load;
 pub use nearness::{Vigil, nearest_first};
-pub use seat::{Seat, Waiting, waiting_of};
+pub use seat::{Scheduling, Seat, Waiting, waiting_of};
 
+use crate::Tuned;
+
+/// Beside plain hosts, so many cores are kept for the lab's own threads and the checkers: if the hosts can do without
+/// them, or must share anyway and have the second number.
+const LAB_CORES: usize = 2;
+const CORES_TO_SPARE_SOME: usize = 16;
 /// With more yielding threads than this on a core, each waits too long for its turn. Sleeping is quicker on average
 /// from about a third of this number, but its tail is milliseconds.
 const THREADS_A_CORE: usize = 32;
@@ -67,22 +74,27 @@ pub struct Placement {
     checkers: Seat,
     /// The part for the hosts' bulk threads that have no core of their own.
     pooled_bulk: Seat,
+    /// The cores of each host, if the hosts are plain.
+    sets: Vec<Seat>,
 }
 
 impl Placement {
     /// Every thread sleeps, wherever the kernel puts it.
     pub fn all_sleeping(cores: &[usize]) -> Self {
-        let pool = Seat { cores: cores.to_vec(), waiting: Waiting::Sleeps };
-        Self { seats: BTreeMap::new(), checkers: pool.clone(), pooled_bulk: pool.clone(), pool }
+        let pool = Seat::sleeping(cores);
+        Self {
+            seats: BTreeMap::new(),
+            checkers: pool.clone(),
+            pooled_bulk: pool.clone(),
+            pool,
+            sets: Vec::new(),
+        }
     }
 
     /// Seats the threads of a run with this load. The busiest get the first of `cores`, but threads that poll keep
     /// off the `occupied` ones if they can.
     pub fn new(cores: &[usize], occupied: &[usize], load: &Load) -> Self {
-        let mut placement = Self::all_sleeping(cores);
-        // Seats are taken from the pool's end, so the first of `cores` go there, and the occupied ones to the front.
-        placement.pool.cores.reverse();
-        placement.pool.cores.sort_by_key(|core| !occupied.contains(core));
+        let mut placement = Self::unseated(cores, occupied);
         placement.seat_bulk_threads(load, cores.len() / 3);
 
         let left = placement.pool.cores.len();
@@ -93,6 +105,54 @@ impl Placement {
         placement.pool.cores.sort_unstable();
         placement.divide_pool(load);
         placement
+    }
+
+    /// Confines each host to a set of cores. If `switches_poll`, they get cores first, and `load` is told how many.
+    /// The lab's own threads and the checkers get what the hosts leave, or else run wherever a core is idle.
+    pub fn plain(cores: &[usize], occupied: &[usize], load: &mut Load, switches_poll: bool) -> Self {
+        let (mut placement, demands) = (Self::unseated(cores, occupied), load.demands());
+        let wanted = plain::cores_wanted(&demands);
+        let spare = cores.len().saturating_sub(wanted);
+        if switches_poll {
+            placement
+                .seat_switches(load, if spare >= 2 { spare.min(cores.len() / 3) } else { cores.len() / 3 });
+        }
+        let mut left = placement.pool.cores.clone();
+        left.sort_by_key(|core| (occupied.contains(core), *core));
+        let needed = if wanted <= left.len() { wanted } else { CORES_TO_SPARE_SOME };
+        let (for_hosts, for_lab) =
+            left.split_at(left.len() - if left.len() >= needed + LAB_CORES { LAB_CORES } else { 0 });
+        let sets = plain::divide(&demands, for_hosts);
+        placement.sets = sets.iter().map(|set| Seat::sleeping(set)).collect();
+        placement.pool = Seat::sleeping(if for_lab.is_empty() { for_hosts } else { for_lab });
+        placement.checkers = placement.pool.clone();
+        placement
+    }
+
+    /// Seats are taken from the pool's end, so the first of `cores` go there, and the occupied ones to the front.
+    fn unseated(cores: &[usize], occupied: &[usize]) -> Self {
+        let mut placement = Self::all_sleeping(cores);
+        placement.pool.cores.reverse();
+        placement.pool.cores.sort_by_key(|core| !occupied.contains(core));
+        placement
+    }
+
+    /// Gives the switches' threads up to so many cores, of which bulk may have half.
+    fn seat_switches(&mut self, load: &mut Load, cores: usize) {
+        load.limit_switches(cores, cores / 2);
+        let bulk =
+            load.bulk_threads().into_iter().filter(|(thread, _)| matches!(thread, Thread::SwitchBulk(..)));
+        let bulk = sharing::share(
+            &Vec::from_iter(bulk.map(|(thread, gbps)| (thread, (gbps * 1e9) as u64))),
+            cores / 2,
+        );
+        load.limit_switches(cores - bulk.len(), cores / 2);
+        let mut express = load.express_threads();
+        express.retain(|(thread, _)| matches!(thread, Thread::SwitchExpress(..)));
+        sharing::share(&express, cores - bulk.len())
+            .iter()
+            .chain(&bulk)
+            .for_each(|sharers| self.give_core(sharers));
     }
 
     /// Gives each heavy bulk thread a core, and has the light switches share what is left of `cores`.
@@ -169,8 +229,24 @@ impl Placement {
         &self.pool
     }
 
+    /// The seat of each of this host's threads that has no other. A plain host has no others.
+    pub fn host_pool(&self, host: usize) -> &Seat {
+        self.sets.get(host).unwrap_or(&self.pool)
+    }
+
+    /// What this host is to set, unless the hosts are plain.
+    pub fn tuned(&self, host: usize, load: &Load) -> Option<Tuned> {
+        self.sets.is_empty().then(|| Tuned {
+            busy_caller: load.is_busy_caller(host),
+            reserve_bytes: if self.has_pollers() { load.reserve_bytes(host) } else { 0 },
+            express: self.lane_seats(Thread::Express, host, load.host_express_threads(host)),
+            bulk: self.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
+            issuer: self.seat(Thread::Issuer(host)).clone(),
+        })
+    }
+
     /// Whether any thread polls, as in a run that is to be timed.
-    pub fn has_pollers(&self) -> bool {
+    fn has_pollers(&self) -> bool {
         !self.seats.is_empty()
     }
 
@@ -183,19 +259,25 @@ impl Placement {
     pub fn crowded_threads(&self, load: &Load) -> usize {
         let busy =
             load.express_threads().into_iter().filter(|&(_, visits)| load.per_second(visits) >= BUSY_CALLS);
-        busy.filter(|&(thread, _)| self.seat(thread).waiting != Waiting::Polls).count()
+        busy.filter(|(thread, _)| self.sets.is_empty() || matches!(thread, Thread::SwitchExpress(..)))
+            .filter(|&(thread, _)| self.seat(thread).waiting != Waiting::Polls)
+            .count()
     }
 
-    /// One line for each core that threads poll on, and one for the pool.
+    /// One line for each core that threads poll on, one for each set of plain hosts, and one for the pool.
     pub fn describe(&self) -> Vec<String> {
         let mut by_core = BTreeMap::<usize, Vec<Thread>>::new();
         for (&thread, seat) in &self.seats {
             by_core.entry(seat.cores[0]).or_default().push(thread);
         }
+        let mut by_set = BTreeMap::<&[usize], Vec<usize>>::new();
+        self.sets.iter().enumerate().for_each(|(host, set)| by_set.entry(&set.cores).or_default().push(host));
+        let sets = by_set.iter().map(|(cores, hosts)| format!("cores {cores:?}: hosts {hosts:?}"));
         let polled = by_core.iter().map(|(core, threads)| format!("core {core}: {threads:?}"));
         [format!("cores {:?}: every other thread, sleeping", self.pool.cores)]
             .into_iter()
             .chain(polled)
+            .chain(sets)
             .collect()
     }
 }

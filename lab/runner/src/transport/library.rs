@@ -1,17 +1,22 @@
-//! Lanebreak itself, with keys on, through the public API alone. Behind the lab's switches it is told the link's
-//! rate and MTU, which it would otherwise read from the interface. It is told nothing of the trace.
+//! Lanebreak itself, with keys on, through the public API alone.
+//!
+//! A plain host is the README's program, and sets nothing. A tuned one gets the link's rate, a reserve of memory, and
+//! threads that poll.
 
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
 use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};
 use crate::placement::waiting_of;
-use crate::{HostPlan, Seat, Server, Waiting};
+use crate::{HostPlan, Seat, Server, Tuned, Waiting};
+
+const ETHERNET_MTU: u32 = 1_500;
 
 /// Lanebreak as it comes.
 pub type Lanebreak = Library<false>;
@@ -24,35 +29,19 @@ pub struct Library<const CLASSIC: bool>(Endpoint);
 impl<const CLASSIC: bool> Library<CLASSIC> {
     /// A host's endpoint, but for its handlers.
     pub fn builder(plan: &HostPlan, server: &'static Server) -> Builder {
-        let (seats, network) = (plan.clone(), plan.network.clone());
+        let network = plan.network.clone();
         let mut builder =
             plan.network.aliases(Host(plan.host)).into_iter().fold(Endpoint::builder(), Builder::alias);
-        if let Some(fabric) = plan.network.fabric() {
-            builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+        builder = builder.keys(Key::from(plan.secret)).on_stall(move |Stall { peer, length }| {
+            server.note_stall(network.host_at(peer).expect("only hosts have the key"), length);
+        });
+        // The library asks the interface, but loopback does not know the rack behind it.
+        if let Some(fabric) = plan.network.fabric().filter(|fabric| fabric.mtu < ETHERNET_MTU) {
+            builder = builder.mtu(fabric.mtu as usize);
         }
-        // A killed host's successor does without, since it has to be back on time.
-        if plan.incarnation == 0 {
-            builder = builder.reserve_bytes(plan.reserve_bytes);
+        if let Some(tuned) = &plan.tuned {
+            builder = tune(builder, plan, tuned.clone());
         }
-        if waiting_of(&plan.express) != Waiting::Sleeps
-            && let Some(run_due) = server.take_over_timer()
-        {
-            builder = builder.on_poll(run_due);
-        }
-        let builder = builder
-            .keys(Key::from(plan.secret))
-            .threads(Lane::Express, plan.express.len())
-            .threads(Lane::Bulk, plan.bulk.len())
-            .polling(Lane::Express, polling(&plan.express))
-            .polling(Lane::Bulk, polling(&plan.bulk))
-            .on_thread_start(move |role| match role {
-                Role::Express(nth) => seats.express[nth].take(),
-                Role::Bulk(nth) => seats.bulk[nth].take(),
-                Role::Worker => seats.pool.take(),
-            })
-            .on_stall(move |Stall { peer, length }| {
-                server.note_stall(network.host_at(peer).expect("only hosts have the key"), length);
-            });
         if CLASSIC { builder.tuning(Tuning::classic()) } else { builder }
     }
 }
@@ -63,7 +52,7 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     const REPORTS_STALLS: bool = true;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        Ok(Self(Self::builder(plan, server).handle_others(handler(server)).bind(plan.address())?))
+        Ok(Self(Self::builder(plan, server).handle_others(handler(plan, server)).bind(plan.address())?))
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
@@ -75,10 +64,12 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     }
 
     fn step(&self, requests: Vec<Request>) -> Vec<LibraryCall> {
-        let calls = requests
-            .into_iter()
-            .map(|Request { row, address, body, .. }| (address, Method(row as u64), body));
-        self.0.step(calls).into_calls().into_iter().map(LibraryCall).collect()
+        self.0.step(requests.into_iter().map(addressed)).into_calls().into_iter().map(LibraryCall).collect()
+    }
+
+    async fn whole_step(&self, requests: Vec<Request>) -> Vec<Reply> {
+        let step = self.0.step(requests.into_iter().map(addressed));
+        step.await.into_iter().map(reply).collect()
     }
 
     fn kernel_drops(&self) -> u64 {
@@ -92,6 +83,31 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     }
 }
 
+fn addressed(Request { row, address, body, .. }: Request) -> (SocketAddr, Method, Bytes) {
+    (address, Method(row as u64), body)
+}
+
+fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {
+    if let Some(fabric) = plan.network.fabric() {
+        builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
+    }
+    // A killed host's successor does without, since it has to be back on time.
+    if plan.incarnation == 0 {
+        builder = builder.reserve_bytes(tuned.reserve_bytes);
+    }
+    let pool = plan.pool.clone();
+    builder
+        .threads(Lane::Express, tuned.express.len())
+        .threads(Lane::Bulk, tuned.bulk.len())
+        .polling(Lane::Express, polling(&tuned.express))
+        .polling(Lane::Bulk, polling(&tuned.bulk))
+        .on_thread_start(move |role| match role {
+            Role::Express(nth) => tuned.express[nth].take(),
+            Role::Bulk(nth) => tuned.bulk[nth].take(),
+            Role::Worker => pool.take(),
+        })
+}
+
 fn polling(lane: &[Seat]) -> Polling {
     match waiting_of(lane) {
         Waiting::Polls => Polling::Forever,
@@ -100,8 +116,13 @@ fn polling(lane: &[Seat]) -> Polling {
     }
 }
 
-fn handler(server: &'static Server) -> Handler {
+fn handler(plan: &HostPlan, server: &'static Server) -> Handler {
     let row = |request: &lanebreak::Request| request.method().0 as usize;
+    if plan.tuned.is_none() {
+        return Handler::tokio(move |request| {
+            server.answer_in_task(row(&request), request.into_body()).map(Ok)
+        });
+    }
     if server.answers_at_once() {
         return Handler::inline(move |request| Ok(server.answer(row(&request), request.into_body())));
     }

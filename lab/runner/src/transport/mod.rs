@@ -30,20 +30,21 @@ pub struct Request {
 }
 
 /// A call that is under way. It must end within two seconds.
-pub trait Call: Future<Output = Reply> + Unpin {
+pub trait Call: Future<Output = Reply> + Unpin + Send {
     /// The reply, if it has come. A busy host asks this in a tight loop.
     fn try_reply(&mut self) -> Option<Reply>;
 }
 
 /// One host's end of a transport.
-pub trait Transport: Sized + Sync {
+pub trait Transport: Sized + Sync + 'static {
     /// A call of this transport.
     type Call: Call;
 
     /// Whether it calls [`Server::note_stall`].
     const REPORTS_STALLS: bool = false;
 
-    /// Binds the host's address, seats the transport's threads, and gives every request to `server`.
+    /// Binds the host's address, and gives every request to `server`. On a plain host this is called within the
+    /// application's Tokio runtime. On a tuned one it seats the transport's threads.
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self>;
 
     /// Opens a session with each of these, and returns when all are open.
@@ -55,6 +56,20 @@ pub trait Transport: Sized + Sync {
     /// Starts the calls of one step, without waiting, and returns them in the same order.
     fn step(&self, requests: Vec<Request>) -> Vec<Self::Call> {
         requests.into_iter().map(|request| self.call(request)).collect()
+    }
+
+    /// Makes the calls of one step, and gives their replies in the same order once all have ended.
+    fn whole_step(&self, requests: Vec<Request>) -> impl Future<Output = Vec<Reply>> + Send {
+        let calls = self.step(requests);
+        async {
+            // The last call made is likely the last to end, and waiting for it first saves waking for the others.
+            let mut replies = Vec::with_capacity(calls.len());
+            for call in calls.into_iter().rev() {
+                replies.push(call.await);
+            }
+            replies.reverse();
+            replies
+        }
     }
 
     /// How many packets have overflowed this host's sockets.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::latency::Tally;
+use super::latency::{Tally, from_issue_ns, issue_delay_ns};
 use super::{Group, Latency, Run, latency_ns};
 use crate::{CallRecord, History, Outcome, Row};
 
@@ -51,6 +51,16 @@ pub(super) fn together(run: &Run, label: &str, belongs: impl Fn(&Row) -> bool) -
         tally.add(run.loads.at(row.start_ns), latency_ns);
     }
     tally.into_group(label)
+}
+
+pub(super) fn short_from_issue(run: &Run) -> Group {
+    let mut tally = Tally::default();
+    for (row, call) in run.calls().filter(|(row, _)| row.is_short()) {
+        if let Some(latency_ns) = latency_ns(row, call) {
+            tally.add(run.loads.at(row.start_ns), from_issue_ns(latency_ns, issue_delay_ns(row, call)));
+        }
+    }
+    tally.into_group("all short calls, from their issue")
 }
 
 pub(super) fn short_at_wave_receivers(run: &Run) -> Group {

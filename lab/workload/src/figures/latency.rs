@@ -19,6 +19,16 @@ pub(crate) fn latency_ns(row: &Row, call: &CallRecord) -> Option<u64> {
     }
 }
 
+/// How long after its start a call was issued.
+pub(super) fn issue_delay_ns(row: &Row, call: &CallRecord) -> u64 {
+    call.issued_ns.map_or(0, |issued_ns| issued_ns.saturating_sub(row.start_ns))
+}
+
+/// A latency without that delay.
+pub(super) fn from_issue_ns(latency_ns: u64, issue_delay_ns: u64) -> u64 {
+    if latency_ns == NEVER_NS { NEVER_NS } else { latency_ns.saturating_sub(issue_delay_ns) }
+}
+
 /// A length of time in microseconds. That of an error is infinite, which JSON writes as `null`.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize)]
 pub struct Time(pub f64);
@@ -145,11 +155,11 @@ impl Group {
             return format!("{load} P99 is an error, as {} of {} failed", heaviest.errors, heaviest.count);
         }
         let mut words = format!("{load} P99 {}", heaviest.p99_us);
-        if let Some((ratio, lone)) = self.p99_over_lone_median.zip(self.lone.as_ref()) {
-            words += &format!(", {ratio:.1}x the lone median ({})", lone.p50_us);
-        }
         if let Some((ratio, quiet)) = self.p99_over_quiet_p99.zip(self.quiet.as_ref()) {
             words += &format!(", {ratio:.2}x the quiet P99 ({})", quiet.p99_us);
+        }
+        if let Some((ratio, lone)) = self.p99_over_lone_median.zip(self.lone.as_ref()) {
+            words += &format!(", {ratio:.1}x the lone median ({})", lone.p50_us);
         }
         words
     }

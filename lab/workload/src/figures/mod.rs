@@ -32,6 +32,8 @@ pub struct Figures {
     pub issue_delay: Option<Latency>,
     /// All short calls together.
     pub short_calls: Group,
+    /// The same, timed from when they were issued. See [`StepFigures::from_issue`].
+    pub short_calls_from_issue: Group,
     /// Short calls by size, within a rack and across racks.
     pub short_calls_by_size_and_rack: Vec<Group>,
     /// Short calls from or to the receiver of a wave. Their flood is that wave.
@@ -65,6 +67,7 @@ impl Figures {
             time_to_outcome: calls::time_to_outcome(&run),
             issue_delay: calls::issue_delay(&run),
             short_calls: calls::together(&run, "all short calls", Row::is_short),
+            short_calls_from_issue: calls::short_from_issue(&run),
             long_calls: calls::together(&run, "all longer calls", |row| !row.is_short()),
             short_calls_by_size_and_rack: calls::short_by_size_and_rack(&run),
             short_calls_at_wave_receivers: calls::short_at_wave_receivers(&run),

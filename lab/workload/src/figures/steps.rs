@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::latency::{Tally, ratio};
+use super::latency::{Tally, from_issue_ns, issue_delay_ns, ratio};
 use super::loads::Stage;
-use super::{Group, Latency, Run, latency_ns};
-use crate::{Event, Host};
+use super::{Group, Latency, Run, Time, latency_ns};
+use crate::{Event, Host, SECOND};
 
 /// A trace with more fan-outs than this gets no figures for each.
 const MAX_FAN_OUTS: usize = 8;
@@ -17,6 +17,13 @@ const MAX_FAN_OUTS: usize = 8;
 pub struct StepFigures {
     /// All of them.
     pub all: Group,
+    /// All of them, timed from when they were issued. Transports are compared by these, since the lab's own
+    /// lateness would pull every ratio toward 1.
+    pub from_issue: Group,
+    /// That lateness: how long after its start each step was issued.
+    pub issue_delay: Group,
+    /// The processor time of all hosts in quiet phases, over the steps that started in them.
+    pub cpu_a_quiet_step_us: Option<Time>,
     /// By their number of calls.
     pub by_fan_out: Vec<Group>,
     /// Those issued by the receiver of a wave. Their flood is that wave.
@@ -37,6 +44,7 @@ type ByFanOut = BTreeMap<usize, Tally>;
 
 struct Step {
     start_ns: u64,
+    issue_delay_ns: u64,
     src: Host,
     fan_out: usize,
     /// `None` once a caller was dead.
@@ -46,7 +54,7 @@ struct Step {
 
 pub(super) fn measure(run: &Run) -> Option<StepFigures> {
     let outages: Vec<_> = run.history.events.iter().filter(|event| event.action.is_outage()).collect();
-    let (mut all, mut at_wave_receivers) = (Tally::default(), Tally::default());
+    let [mut all, mut from_issue, mut issue_delay, mut at_wave_receivers] = <[Tally; 4]>::default();
     let [mut by_fan_out, mut at_receivers_by_fan_out, mut calls_by_fan_out] = <[ByFanOut; 3]>::default();
     let (mut during, mut otherwise) = (Vec::new(), Vec::new());
 
@@ -63,6 +71,8 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
         let Some(latency_ns) = step.latency_ns else { continue };
         let stage = run.loads.at(step.start_ns);
         all.add(stage, latency_ns);
+        from_issue.add(stage, from_issue_ns(latency_ns, step.issue_delay_ns));
+        issue_delay.add(stage, step.issue_delay_ns);
         by_fan_out.entry(step.fan_out).or_default().add(stage, latency_ns);
         if let Some(stage) = run.loads.at_wave_receiver(step.start_ns, &[step.src]) {
             at_wave_receivers.add(stage, latency_ns);
@@ -81,8 +91,14 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
         let tallies = tallies.into_iter().filter(|_| (2..=MAX_FAN_OUTS).contains(&fan_outs));
         tallies.map(|(calls, tally)| tally.into_group(label(calls))).collect()
     };
+    let all = all.into_group("all steps");
+    let quiet_cpu = run.history.counters.quiet_host_cpu_s.zip(all.quiet.as_ref().map(|quiet| quiet.count));
     (fan_outs > 0).then(|| StepFigures {
-        all: all.into_group("all steps"),
+        cpu_a_quiet_step_us: quiet_cpu
+            .map(|(cpu_s, steps)| Time::from_ns((cpu_s * SECOND as f64) as u64 / steps as u64)),
+        all,
+        from_issue: from_issue.into_group("all steps, from their issue"),
+        issue_delay: issue_delay.into_group("the lab's lateness in issuing them"),
         by_fan_out: groups(by_fan_out, |calls| format!("of {calls} calls")),
         at_wave_receivers_by_fan_out: groups(at_receivers_by_fan_out, |calls| {
             format!("of {calls} calls, at the waves' receivers")
@@ -104,6 +120,7 @@ fn gather(run: &Run, outages: &[&Event]) -> BTreeMap<i64, Step> {
         let Some(number) = row.step else { continue };
         let first = Step {
             start_ns: row.start_ns,
+            issue_delay_ns: issue_delay_ns(row, call),
             src: row.src,
             fan_out: 0,
             latency_ns: Some(0),

@@ -12,6 +12,8 @@ pub struct Setup {
     pub runner: String,
     /// The transport, by its name on the command line.
     pub transport: String,
+    /// `plain` or `tuned`.
+    pub hosts: String,
     /// The seed.
     pub seed: u64,
     /// Whether sessions were opened before time zero.
@@ -38,6 +40,10 @@ pub struct Counters {
     pub longest_stall_ms: Option<f64>,
     /// The most memory that any host used.
     pub peak_host_rss_bytes: u64,
+    /// The processor time of all hosts together, from the trace's zero on.
+    pub host_cpu_s: Option<f64>,
+    /// The part of that in quiet phases.
+    pub quiet_host_cpu_s: Option<f64>,
     /// The median round trip of a bare polling UDP echo on the same machine.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bare_echo_us: Option<f64>,

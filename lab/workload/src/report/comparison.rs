@@ -34,7 +34,8 @@ impl Comparison {
     /// Compares the runs of each transport, in the order given.
     pub fn new(workload: &Workload, runs_by_transport: &[Vec<Report>]) -> Self {
         let has_steps = workload.trace.iter().any(|row| row.step.is_some());
-        let timed = if has_steps { "steps" } else { "short calls of the slowest size and rack" };
+        let timed =
+            if has_steps { "steps, from their issue" } else { "short calls of the slowest size and rack" };
         let (name, link_gbps) = (workload.built_in.unwrap_or("trace"), workload.topology.link_gbps);
         let runs = runs_by_transport.first().map_or(0, Vec::len);
         let runs = if runs == 1 { "one run".into() } else { format!("median of {runs} runs") };
@@ -80,7 +81,7 @@ fn timed(report: &Report) -> &Group {
     let figures = &report.figures;
     let slowest =
         figures.short_calls_by_size_and_rack.iter().max_by(|a, b| loaded_us(a).total_cmp(&loaded_us(b)));
-    figures.steps.as_ref().map(|steps| &steps.all).or(slowest).unwrap_or(&figures.short_calls)
+    figures.steps.as_ref().map(|steps| &steps.from_issue).or(slowest).unwrap_or(&figures.short_calls)
 }
 
 fn loaded(group: &Group) -> Option<&Latency> {

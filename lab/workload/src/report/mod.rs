@@ -35,7 +35,7 @@ pub struct Facts {
     pub counters: Counters,
 }
 
-/// The verdicts and figures of a run. Its `Display` is the summary, whose last line holds the main figure.
+/// The verdicts and figures of a run. Its `Display` is the summary, which opens with the main figure.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// What was run, and what was counted.

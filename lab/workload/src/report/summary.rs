@@ -1,4 +1,4 @@
-//! A report in a few lines: warnings first, and the main figure last.
+//! A report in a few lines: warnings first, then the main figure, then the rest.
 
 use std::fmt;
 
@@ -14,10 +14,12 @@ impl Report {
             other => other,
         };
         let seed = format!("seed {}", setup.seed);
+        let hosts = if setup.hosts.is_empty() { String::new() } else { format!("{} hosts", setup.hosts) };
         let flag = |is_set, words| if is_set { words } else { "" };
         let parts = [
             &setup.runner,
             transport,
+            &hosts,
             &seed,
             flag(setup.warm, "warm"),
             flag(setup.no_priorities, "no priorities"),
@@ -58,6 +60,19 @@ impl Report {
         failures.try_for_each(|verdict| writeln!(f, "  {}: {}", verdict.promise, verdict.detail))
     }
 
+    fn write_steps(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(steps) = &self.figures.steps else { return Ok(()) };
+        let beside = steps.from_issue.loads().zip(steps.issue_delay.loads());
+        for ((load, all), ((_, issued), (_, late))) in steps.all.loads().zip(beside) {
+            write!(f, "  {load:>7} steps: P50 {}, P99 {}, P99.9 {}", all.p50_us, all.p99_us, all.p999_us)?;
+            write!(f, "; from their issue P50 {}, P99 {}", issued.p50_us, issued.p99_us)?;
+            writeln!(f, "; issued late by P50 {}, P99 {}", late.p50_us, late.p99_us)?;
+        }
+        steps.cpu_a_quiet_step_us.iter().try_for_each(|cpu| {
+            writeln!(f, "  A quiet step takes {cpu} of processor time, on all hosts together")
+        })
+    }
+
     fn write_counters(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let counters = &self.facts.counters;
         write!(f, "Drops: {} in switches, {} in the kernel", counters.switch_drops, counters.kernel_drops)?;
@@ -67,6 +82,9 @@ impl Report {
         }
         if let Some(refusals) = self.figures.time_to_outcome.get("not_executed") {
             write!(f, "; slowest refusal {}", refusals.max_us)?;
+        }
+        if let Some(cpu_s) = counters.host_cpu_s {
+            write!(f, "; hosts' processor time {cpu_s:.1} s")?;
         }
         if let Some(echo_us) = counters.bare_echo_us {
             write!(f, "; bare UDP echo {echo_us:.1} us")?;
@@ -80,16 +98,10 @@ impl fmt::Display for Report {
         for warning in &self.facts.setup.warnings {
             writeln!(f, "WARNING: {warning}")?;
         }
+        writeln!(f, "{}", self.headline())?;
         writeln!(f, "{} ({}): {}", self.facts.scenario, self.title(), self.outcomes())?;
         self.write_verdicts(f)?;
         self.write_counters(f)?;
-        for (load, steps) in self.figures.steps.iter().flat_map(|steps| steps.all.loads()) {
-            writeln!(
-                f,
-                "  {load:>7} steps: P50 {}, P99 {}, P99.9 {}",
-                steps.p50_us, steps.p99_us, steps.p999_us
-            )?;
-        }
-        writeln!(f, "{}", self.headline())
+        self.write_steps(f)
     }
 }

@@ -25,10 +25,13 @@ fn exit_code_after_editing(file: &str, from: &str, to: &str) -> u8 {
 }
 
 #[test]
-fn the_summary_opens_with_the_warning_and_closes_with_the_main_figure() {
+fn the_summary_opens_with_the_warning_and_then_the_main_figure() {
     let summary = check(concluded().path()).unwrap().to_string();
     assert!(summary.starts_with("WARNING: 2 cores"), "{summary}");
-    assert!(summary.ends_with("flood P99 25.0 us, 2.5x the lone median (10.0 us)\n"), "{summary}");
+    assert!(
+        summary.lines().nth(1).unwrap().ends_with("flood P99 25.0 us, 2.5x the lone median (10.0 us)"),
+        "{summary}"
+    );
 }
 
 #[test]

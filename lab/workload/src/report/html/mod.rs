@@ -1,4 +1,4 @@
-//! `report.html`: one file with no script and nothing to fetch. Warnings and verdicts come first.
+//! `report.html`: one file with no script and nothing to fetch. Warnings, the main figure and the verdicts come first.
 
 mod axis;
 mod chart;
@@ -43,13 +43,13 @@ fn header(report: &Report, workload: &Workload) -> String {
         topology.racks, topology.hosts_per_rack, topology.link_gbps, topology.uplink_gbps, topology.mtu
     );
     format!(
-        "{}<h1><span>Lanebreak</span> {}</h1>{}<div class=verdicts>{}</div>{}\
+        "{}<h1><span>Lanebreak</span> {}</h1>{}{}<div class=verdicts>{}</div>\
 <details><summary>How it ran</summary>{}</details>",
         paragraphs("warning", &setup.warnings),
         escape(&report.facts.scenario),
         paragraphs("note", &[[report.title(), network, report.outcomes()].join(" · ")]),
-        String::from_iter(report.verdicts.iter().map(card)),
         paragraphs("headline", &[report.headline()]),
+        String::from_iter(report.verdicts.iter().map(card)),
         paragraphs("note", &setup.notes),
     )
 }

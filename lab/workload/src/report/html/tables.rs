@@ -82,7 +82,7 @@ pub(super) fn short_calls(figures: &Figures) -> String {
             .iter()
             .chain(by_fan_out)
             .chain(at_receivers)
-            .chain([&figures.short_calls]),
+            .chain([&figures.short_calls, &figures.short_calls_from_issue]),
     )
 }
 
@@ -93,8 +93,14 @@ pub(super) fn steps(figures: &Figures) -> String {
     let bystanders = bystanders.into_iter().filter_map(|(label, latency)| Some((label, latency.as_ref()?)));
     let at_receivers = if_distinct(&steps.at_wave_receivers, &steps.all).into_iter();
     let at_receivers = at_receivers.flat_map(|all| steps.at_wave_receivers_by_fan_out.iter().chain([all]));
-    groups("Steps", steps.by_fan_out.iter().chain(at_receivers).chain([&steps.all]))
-        + &latencies("Flood steps that avoid the faulted hosts", bystanders)
+    groups(
+        "Steps",
+        steps.by_fan_out.iter().chain(at_receivers).chain([
+            &steps.all,
+            &steps.from_issue,
+            &steps.issue_delay,
+        ]),
+    ) + &latencies("Flood steps that avoid the faulted hosts", bystanders)
 }
 
 pub(super) fn doublings(figures: &Figures) -> String {
@@ -132,5 +138,6 @@ pub(super) fn counters(facts: &Facts) -> String {
     let rows =
         totals.into_iter().chain(details).map(|(name, count)| [name.replace('_', " "), count.to_string()]);
     let echo = counters.bare_echo_us.map(|us| ["bare UDP echo".to_owned(), Time(us).to_string()]);
-    table("Totals", ["", ""], rows.chain(echo))
+    let cpu = counters.host_cpu_s.map(|cpu_s| ["hosts' processor time".to_owned(), format!("{cpu_s:.2} s")]);
+    table("Totals", ["", ""], rows.chain(cpu).chain(echo))
 }
