@@ -46,6 +46,8 @@ impl Switch {
 
         let panel_file = anonymous_file()?;
         let panel = Panel::create(&path_of(&panel_file), addresses.fabric(), rack)?;
+        // Opening every session at once is a burst that no call of the trace waits for. Lag counts from time zero.
+        panel.measure_lag_from(u64::MAX);
         let process = Child::spawn(Part::Switch(plan.clone()), &panel_file, Surroundings::default())?;
         Ok(Self { panel, panel_file, plan, process, killed: false, earlier_starts: 0 })
     }

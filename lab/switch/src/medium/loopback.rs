@@ -1,7 +1,9 @@
 //! The medium that needs no root: UDP sockets that relay between addresses in 127/8.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use lanebreak_udp::Doorbell;
 
 use super::readable::Readable;
 use super::sockets::Sockets;
@@ -11,22 +13,37 @@ use crate::addresses::HOST_PORTS;
 
 pub(crate) struct Loopback {
     sockets: Sockets,
-    /// Gives the port of a readable socket.
-    readable: Readable,
+    /// The lane's ports but the first, which has the most traffic. That one is read in every round, unasked, since
+    /// a socket that is watched costs more to send to.
+    others: Readable,
 }
 
 impl Medium for Loopback {
     fn open(config: &Config) -> io::Result<Vec<Self>> {
         let watch = |sockets: Sockets| {
-            let readable = Readable::new()?;
-            sockets.own_ports().try_for_each(|port| readable.add(sockets.at(port), port.into()))?;
-            Ok(Self { sockets, readable })
+            let others = Readable::new()?;
+            sockets.own_ports().skip(1).try_for_each(|port| others.add(sockets.at(port), port.into()))?;
+            Ok(Self { sockets, others })
         };
         Sockets::open(config, HOST_PORTS)?.into_iter().map(watch).collect()
     }
 
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
-        self.readable.next()?.map_or(Ok(Received::Nothing), |port| self.sockets.receive(port as u16, frame))
+        if self.others.is_round_over() {
+            self.others.begin_round()?;
+            match self.sockets.receive(self.sockets.lane.first_port(), frame)? {
+                Received::Nothing => {}
+                something => return Ok(something),
+            }
+        }
+        self.others
+            .next_in_round()
+            .map_or(Ok(Received::Nothing), |port| self.sockets.receive(port as u16, frame))
+    }
+
+    fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>) {
+        let first = self.sockets.at(self.sockets.lane.first_port());
+        lanebreak_udp::wait(&self.others, Some(first), doorbell, false, timeout);
     }
 
     fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {
@@ -45,11 +62,5 @@ impl Medium for Loopback {
 
     fn kernel_drops(&mut self) -> DropCount {
         self.sockets.kernel_drops()
-    }
-}
-
-impl AsFd for Loopback {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.readable.as_fd()
     }
 }

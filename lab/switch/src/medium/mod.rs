@@ -8,10 +8,10 @@ mod tun;
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 pub(crate) use ipv4::Headers;
+use lanebreak_udp::Doorbell;
 pub(crate) use loopback::Loopback;
 pub(crate) use tun::{Tun, namespaces};
 
@@ -24,13 +24,16 @@ pub(crate) const MAX_FRAME_BYTES: usize = (1 << 16) + 64;
 /// Says how many batches the kernel has dropped so far on their way to a medium.
 pub(crate) type DropCount = Box<dyn FnMut() -> u64>;
 
-/// One thread's share of one lane. Its descriptor is readable when a batch waits.
-pub(crate) trait Medium: AsFd + Send + Sized {
+/// One thread's share of one lane.
+pub(crate) trait Medium: Send + Sized {
     /// One for each of [`Config::relays`], in order.
     fn open(config: &Config) -> io::Result<Vec<Self>>;
 
     /// Reads one batch into `frame`, without blocking.
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received>;
+
+    /// Sleeps until a batch waits, `doorbell` rings, or `timeout` passes.
+    fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>);
 
     /// Sends some packets of the batch in `frame` to their host, or to its switch if that is another.
     /// Leaves `frame` as it was.

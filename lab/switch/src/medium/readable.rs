@@ -27,12 +27,19 @@ impl Readable {
         Ok(self.epoll.add(descriptor, EpollEvent::new(EpollFlags::EPOLLIN, number as u64))?)
     }
 
-    /// The number of a descriptor that has something to read. Never blocks.
-    pub(super) fn next(&mut self) -> io::Result<Option<usize>> {
-        if self.round.is_empty() {
-            self.round = 0..self.epoll.wait(&mut self.events, EpollTimeout::ZERO)?;
-        }
-        Ok(self.round.next().map(|event| self.events[event].data() as usize))
+    /// Asks the kernel which descriptors have something to read, without blocking.
+    pub(super) fn begin_round(&mut self) -> io::Result<()> {
+        self.round = 0..self.epoll.wait(&mut self.events, EpollTimeout::ZERO)?;
+        Ok(())
+    }
+
+    pub(super) fn is_round_over(&self) -> bool {
+        self.round.is_empty()
+    }
+
+    /// The number of the descriptor whose turn it is.
+    pub(super) fn next_in_round(&mut self) -> Option<usize> {
+        self.round.next().map(|event| self.events[event].data() as usize)
     }
 }
 

@@ -41,6 +41,7 @@ struct Layout {
     faults: Range<usize>,
     jitters: Range<usize>,
     path_loss: usize,
+    lag_from_ns: usize,
     peaks: Range<usize>,
     starts: usize,
     sample_count: usize,
@@ -61,6 +62,7 @@ impl Layout {
             faults: part(fabric.hosts_per_rack * Fault::ALL.len()),
             jitters: part(fabric.hosts_per_rack),
             path_loss: part(1).start,
+            lag_from_ns: part(1).start,
             peaks: part(PortId::all(fabric, 0).len()),
             starts: part(1).start,
             sample_count: part(1).start,
@@ -119,6 +121,12 @@ impl Panel {
         self.words[self.layout.path_loss].store(percent.to_bits(), Release);
     }
 
+    /// Leaves the batches that are relayed before `at_ns`, on `CLOCK_MONOTONIC`, out of the lag. Takes back nothing
+    /// that has been counted.
+    pub fn measure_lag_from(&self, at_ns: u64) {
+        self.words[self.layout.lag_from_ns].store(at_ns, Release);
+    }
+
     /// What the switch has seen so far. Kernel drops and queue samples lag by up to 50 ms.
     pub fn statistics(&self) -> Statistics {
         let tallies: Vec<_> = self.tallies().collect();
@@ -141,6 +149,10 @@ impl Panel {
 
     pub(crate) fn announce_start(&self) {
         self.words[self.layout.starts].fetch_add(1, Release);
+    }
+
+    pub(crate) fn measures_lag(&self, now_ns: u64) -> bool {
+        now_ns >= self.words[self.layout.lag_from_ns].load(Acquire)
     }
 
     pub(crate) fn faults(&self, port: PortId) -> Faults {

@@ -129,8 +129,10 @@ impl<'a, M: Medium> Relay<'a, M> {
             return self.tally.add(Counter::OversizeDrops, arrival.packets() as u64);
         }
         let age_ns = arrival.stamp.and_then(|stamp| stamp.elapsed().ok()).map(|age| age.as_nanos() as u64);
-        age_ns.inspect(|&age_ns| self.tally.record(Delay::Reading, age_ns));
         let now_ns = now_ns();
+        if let Some(age_ns) = age_ns.filter(|_| self.rack.panel.measures_lag(now_ns)) {
+            self.tally.record(Delay::Reading, age_ns);
+        }
         let at_ns = now_ns.saturating_sub(age_ns.unwrap_or(0));
         let (owner, flight) = (self.role.index() as u8, self.flights.begin(arrival.clone()));
         let egress = self.rack.egress(arrival.flow).index(&self.rack.fabric) as u32;
@@ -160,7 +162,9 @@ impl<'a, M: Medium> Relay<'a, M> {
 
     fn send(&mut self, due_by_ns: u64) -> bool {
         self.flights.send_next(due_by_ns, |arrival, frame, Outgoing { run, due_ns, .. }| {
-            self.tally.record(Delay::Sending, now_ns() - due_ns);
+            if self.rack.panel.measures_lag(due_by_ns) {
+                self.tally.record(Delay::Sending, now_ns() - due_ns);
+            }
             let packets = run.packets.len() as u64;
             self.tally.add(Counter::Forwarded, packets);
             self.tally.add(Counter::ForwardedBatches, 1);
@@ -189,9 +193,7 @@ impl<'a, M: Medium> Relay<'a, M> {
         let left_ns = due_ns.into_iter().flatten().min().map(|due_ns| due_ns.saturating_sub(now_ns));
         match (self.waiting, left_ns) {
             (_, Some(..IMMINENT_NS)) if matches!(self.role, Role::Express(_)) => {}
-            (Waiting::Sleep, _) => {
-                lanebreak_udp::wait(&self.medium, None, doorbell, false, left_ns.map(Duration::from_nanos));
-            }
+            (Waiting::Sleep, _) => self.medium.wait(doorbell, left_ns.map(Duration::from_nanos)),
             _ => std::thread::yield_now(),
         }
     }

@@ -197,3 +197,16 @@ fn sixty_racks_run_beside_another_network() {
         assert_eq!(senders, Vec::from_iter((0..last).step_by(39)));
     }
 }
+
+#[test]
+fn lag_is_measured_only_from_the_moment_asked_for() {
+    let network = Network::start(fast_fabric());
+    let [sender, receiver] = [0, 1].map(|host| network.host(host, Express));
+    for (from_ns, is_measured) in [(u64::MAX, false), (1, true)] {
+        network.panels[0].measure_lag_from(from_ns);
+        sender.send(1, 7, 0..1);
+        receiver.receive(1);
+        let lag = network.statistics(0).express_lag;
+        assert_eq!([lag.reading.max_ns > 0, lag.sending.max_ns > 0], [is_measured; 2]);
+    }
+}

@@ -8,12 +8,11 @@ pub(crate) mod namespaces;
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use device::DropCounter;
-use lanebreak_udp::MAX_BATCH_BYTES;
+use lanebreak_udp::{Doorbell, MAX_BATCH_BYTES};
 
 use super::readable::Readable;
 use super::sockets::Sockets;
@@ -101,7 +100,10 @@ impl Medium for Tun {
     }
 
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
-        let Some(index) = self.readable.next()? else { return Ok(Received::Nothing) };
+        if self.readable.is_round_over() {
+            self.readable.begin_round()?;
+        }
+        let Some(index) = self.readable.next_in_round() else { return Ok(Received::Nothing) };
         let Some(mut queue) = self.queues.get(index) else {
             return self.receive_from_trunk(frame);
         };
@@ -110,6 +112,10 @@ impl Medium for Tun {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(Received::Nothing),
             Err(error) => Err(error),
         }
+    }
+
+    fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>) {
+        lanebreak_udp::wait(&self.readable, None, doorbell, false, timeout);
     }
 
     /// A corrupted packet is dropped here, as the checksum that offloading skips would have had it dropped.
@@ -136,11 +142,5 @@ impl Medium for Tun {
             }
             devices + trunk()
         })
-    }
-}
-
-impl AsFd for Tun {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.readable.as_fd()
     }
 }
