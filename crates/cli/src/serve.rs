@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use lanebreak_transfer::{BuilderExt, Folder};
 
 use crate::service::ServiceArguments;
@@ -18,6 +19,9 @@ pub struct Arguments {
     /// Refuse copies into the folder
     #[arg(long)]
     read_only: bool,
+    /// The memory for pieces in flight. The process may take four times as much
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    memory: ByteSize,
     #[command(flatten)]
     service: ServiceArguments,
 }
@@ -27,7 +31,8 @@ impl Arguments {
         let folder =
             Folder::open(&self.folder).with_context(|| format!("cannot serve {}", self.folder.display()))?;
         let folder = if self.read_only { folder.read_only() } else { folder };
-        self.service.run(&self.service.builder()?.serve(folder).bind(&self.listen)?)?;
+        let builder = self.service.builder()?.memory_bytes(self.memory.as_u64().try_into()?);
+        self.service.run(&builder.serve(folder).bind(&self.listen)?)?;
         Ok(ExitCode::SUCCESS)
     }
 }

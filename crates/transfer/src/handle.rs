@@ -7,14 +7,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
 use lanebreak::{Endpoint, Peer};
 
 use crate::link::Link;
-use crate::{TransferError, park};
+use crate::{TransferError, lock, park};
 
 /// How far a transfer has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,7 +61,7 @@ pub(crate) struct Controls {
 
 impl Controls {
     pub fn progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.progress)
     }
 }
 
@@ -145,7 +145,7 @@ impl<T: Send + 'static> Job<T> {
 
     fn run(&self) -> Result<T, TransferError> {
         let mut link = Link::new(&self.endpoint, &self.peer, &self.name, &self.controls)?;
-        let result = self.work.lock().unwrap_or_else(PoisonError::into_inner)(&mut link);
+        let result = lock(&self.work)(&mut link);
         let Progress { done_bytes, resumed_bytes, .. } = *self.controls.progress();
         tracing::debug!(
             done_bytes,
@@ -164,7 +164,7 @@ impl<T: Send + 'static> Job<T> {
 
 impl<T> Job<T> {
     fn result(&self) -> MutexGuard<'_, Option<Result<T, TransferError>>> {
-        self.result.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.result)
     }
 }
 

@@ -35,12 +35,15 @@ mod park;
 mod pass;
 mod pull;
 mod push;
+mod quota;
 mod service;
 mod shelf;
 mod source;
 mod store;
+mod uploads;
 
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use lanebreak::{Builder, Endpoint, ToPeer};
@@ -119,4 +122,9 @@ impl EndpointExt for Endpoint {
             pull::run(link, &mut destination::File::new(&path))
         })
     }
+}
+
+/// A store or a buffer that panics fails its own transfer, and no other.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

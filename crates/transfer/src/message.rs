@@ -1,5 +1,6 @@
 //! The requests that a transfer is made of. Each may run twice, or late, without harm.
 
+use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -112,6 +113,20 @@ impl Offer {
 
 pub(crate) fn hash(piece: &[u8]) -> Bytes {
     Bytes::copy_from_slice(blake3::hash(piece).as_bytes())
+}
+
+/// The [`hash`] of a piece that is read a little at a time, so that it takes no memory.
+pub(crate) fn hash_by_reading(
+    piece: &Range<u64>,
+    mut read_at: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+) -> io::Result<Bytes> {
+    let (mut hasher, mut buffer) = (blake3::Hasher::new(), [0; 32 << 10]);
+    for offset in piece.clone().step_by(buffer.len()) {
+        let length = buffer.len().min(length_of(&(offset..piece.end)));
+        read_at(offset, &mut buffer[..length])?;
+        hasher.update(&buffer[..length]);
+    }
+    Ok(Bytes::copy_from_slice(hasher.finalize().as_bytes()))
 }
 
 pub(crate) fn length_of(piece: &Range<u64>) -> usize {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::error::Setback;
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
-use crate::message::{Offer, Ticket, Verb, hash};
+use crate::message::{Offer, Ticket, Verb};
 use crate::pass::{self, Direction};
 use crate::{Source, TransferError};
 
@@ -85,7 +85,7 @@ impl Direction for FillDraft<'_> {
     }
 
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
-        Ok(hash(&self.source.read(piece)?))
+        Ok(self.source.hash(piece)?)
     }
 
     fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback> {
@@ -106,7 +106,7 @@ impl Direction for CompareObject<'_> {
     }
 
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
-        Ok(hash(&self.source.read(piece)?))
+        Ok(self.source.hash(piece)?)
     }
 
     fn start_move(&self, _: &Link<'_>, _: Range<u64>) -> Result<Pending, Setback> {

@@ -1,31 +1,35 @@
 //! The serving end. A pull leaves nothing here. A push that the fence admits gets a ticket, and only the latest
 //! ticket for a name can touch its draft, so neither a late call nor a rival push can spoil an object.
+//!
+//! Each peer has a share of the threads and of the drafts. Beyond its share it is told "busy", and asks again.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use lanebreak::{Handler, Request};
 
 use crate::error::Objection;
 use crate::fence::{Claim, Fence};
-use crate::message::{Header, Offer, Ticket, Verb, hash};
-use crate::{Draft, Store};
+use crate::message::{Header, Offer, Ticket, Verb};
+use crate::quota::Quota;
+use crate::uploads::{Entry, State, Upload, Uploads};
+use crate::{Draft, Source, Store, lock};
 
-/// Further pushes wait their turn. Each draft in a folder takes two file descriptors.
-const MAX_OPEN_DRAFTS: usize = 256;
-/// A push that has not been heard from for this long is forgotten. A draft on disk stays there.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// Each draft in a folder takes two file descriptors, and a process may by default have 1,024.
+const MAX_DRAFTS: usize = 256;
+/// Each request takes a thread, and memory for a piece. This is enough for every draft to be in its commit,
+/// and for as many requests again.
+const MAX_REQUESTS: usize = 2 * MAX_DRAFTS;
+/// The pieces of eight transfers.
+const MAX_REQUESTS_A_PEER: usize = 32;
 
 pub(crate) fn handler(store: impl Store) -> Handler {
-    let uploads = Uploads { by_name: HashMap::new(), swept_at: Instant::now() };
     let service = Service {
         store: Box::new(store),
         fence: Fence::new(),
-        uploads: Mutex::new(uploads),
-        places: Arc::new(()),
+        uploads: Uploads::new(Instant::now()),
+        drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
+        requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
     };
     Handler::blocking(move |request| Ok(service.answer(&request)?))
 }
@@ -33,64 +37,41 @@ pub(crate) fn handler(store: impl Store) -> Handler {
 struct Service {
     store: Box<dyn Store>,
     fence: Fence,
-    uploads: Mutex<Uploads>,
-    /// Each open draft holds a clone.
-    places: Arc<()>,
-}
-
-struct Uploads {
-    /// With when each was last asked for.
-    by_name: HashMap<String, (Arc<Mutex<Upload>>, Instant)>,
-    swept_at: Instant,
-}
-
-#[derive(Default)]
-struct Upload {
-    /// Of the latest push. After its commit, this may replace what the push wrote.
-    claim: Option<Claim>,
-    ticket: Ticket,
-    state: State,
-}
-
-#[derive(Default)]
-enum State {
-    #[default]
-    Closed,
-    Open {
-        draft: Box<dyn Draft>,
-        length: u64,
-        _place: Arc<()>,
-    },
-    /// Kept so that a commit whose response was lost can be asked for again.
-    Committed(Result<(), Objection>),
+    uploads: Uploads,
+    drafts: Quota,
+    requests: Quota,
 }
 
 impl Service {
     fn answer(&self, request: &Request) -> Result<Bytes, Objection> {
         let (header, data) = Header::parse(request.body()).ok_or_else(malformed)?;
+        let _permit = self.requests.take(request.peer()).ok_or(Objection::Busy)?;
+        let entry = || self.uploads.get(header.name, Instant::now()).ok_or(Objection::Stale);
         match header.verb {
             Verb::Find => {
                 let source = self.store.source(header.name)?;
                 Ok(Offer { ticket: source.version, bytes: source.length }.encode())
             }
-            Verb::Read => self.read(&header),
-            Verb::HashObject => Ok(hash(&self.read(&header)?)),
+            Verb::Read => Ok(self.object(&header)?.read(&header.range)?),
+            Verb::HashObject => Ok(self.object(&header)?.hash(&header.range)?),
             Verb::Claim => Ok(self.fence.claim(self.store.version(header.name)?).encode().into()),
             Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),
-            Verb::Write => self.as_holder(&header, |upload| {
-                upload.state.draft_for(&header)?.write_at(header.range.start, data)?;
+            Verb::Write => as_holder(&*entry()?, &header, |upload| {
+                draft_for(upload, &header)?.write_at(header.range.start, data)?;
                 Ok(Bytes::new())
             }),
             Verb::HashDraft => {
-                self.as_holder(&header, |upload| Ok(upload.state.draft_for(&header)?.hash(&header.range)?))
+                as_holder(&*entry()?, &header, |upload| Ok(draft_for(upload, &header)?.hash(&header.range)?))
             }
-            // A sync can take minutes. Its caller asks again meanwhile, and must not take a thread each time.
-            Verb::Commit if self.is_in_use(header.name) => Err(Objection::Busy),
-            Verb::Commit => self.as_holder(&header, |upload| self.commit(header.name, upload)),
+            Verb::Commit => {
+                let entry = entry()?;
+                let _committing = entry.exclude_commits()?;
+                as_holder(&entry, &header, |upload| self.commit(header.name, upload))
+            }
         }
     }
 
-    fn read(&self, header: &Header<'_>) -> Result<Bytes, Objection> {
+    fn object(&self, header: &Header<'_>) -> Result<Source, Objection> {
         let source = self.store.source(header.name)?;
         if source.version != header.ticket {
             return Err(Objection::Stale);
@@ -98,12 +79,13 @@ impl Service {
         if header.range.end > source.length {
             return Err(malformed());
         }
-        Ok(source.read(&header.range)?)
+        Ok(source)
     }
 
     fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, Objection> {
-        let (upload, length) = (self.upload(header.name), header.range.end);
-        let mut upload = lock(&upload);
+        let (entry, length) = (self.uploads.get_or_add(header.name, Instant::now()), header.range.end);
+        let _not_committing = entry.exclude_commits()?;
+        let mut upload = lock(&entry.upload);
         // After a long wait for the lock the caller has asked again, and may have finished.
         if request.is_cancelled() {
             return Err(Objection::Busy);
@@ -114,13 +96,10 @@ impl Service {
             State::Open { draft, length: old_length, .. } if *old_length == length => draft.held(),
             _ => {
                 upload.state = State::Closed;
-                let place = self.places.clone();
-                if Arc::strong_count(&place) > MAX_OPEN_DRAFTS + 1 {
-                    return Err(Objection::Busy);
-                }
+                let _permit = self.drafts.take(request.peer()).ok_or(Objection::Busy)?;
                 let draft = self.store.draft(header.name, length)?;
                 let held = draft.held();
-                upload.state = State::Open { draft, length, _place: place };
+                upload.state = State::Open { draft, length, _permit };
                 held
             }
         };
@@ -130,7 +109,7 @@ impl Service {
 
     fn commit(&self, name: &str, upload: &mut Upload) -> Result<Bytes, Objection> {
         let result = match (std::mem::take(&mut upload.state), &mut upload.claim) {
-            (State::Open { draft, .. }, Some(claim)) => self.compare_and_swap(name, draft, claim),
+            (State::Open { draft, _permit, .. }, Some(claim)) => self.compare_and_swap(name, draft, claim),
             (State::Committed(result), _) => result,
             _ => return Err(Objection::Stale),
         };
@@ -153,64 +132,27 @@ impl Service {
         claim.replaces = self.store.version(name).ok().flatten();
         Ok(())
     }
-
-    /// Runs `work` if the request's ticket is the latest for its name. If not, the push begins again, and the
-    /// fence says whether it may.
-    fn as_holder(
-        &self,
-        header: &Header<'_>,
-        work: impl FnOnce(&mut Upload) -> Result<Bytes, Objection>,
-    ) -> Result<Bytes, Objection> {
-        let upload = self.upload(header.name);
-        let mut upload = lock(&upload);
-        if upload.ticket == header.ticket { work(&mut upload) } else { Err(Objection::Stale) }
-    }
-
-    fn is_in_use(&self, name: &str) -> bool {
-        matches!(self.upload(name).try_lock(), Err(TryLockError::WouldBlock))
-    }
-
-    fn upload(&self, name: &str) -> Arc<Mutex<Upload>> {
-        let (mut uploads, now) = (lock(&self.uploads), Instant::now());
-        let forgotten = uploads.sweep(now);
-        let (upload, asked_at) = uploads.by_name.entry(name.into()).or_insert_with(|| (Arc::default(), now));
-        *asked_at = now;
-        let upload = upload.clone();
-        drop((uploads, forgotten));
-        upload
-    }
 }
 
-impl Uploads {
-    /// Returns what it took out, since freeing a draft takes a while.
-    fn sweep(&mut self, now: Instant) -> Vec<Arc<Mutex<Upload>>> {
-        if now < self.swept_at + SWEEP_EVERY {
-            return Vec::new();
-        }
-        self.swept_at = now;
-        self.by_name
-            .extract_if(|_, (upload, asked_at)| {
-                now > *asked_at + FORGET_AFTER && Arc::strong_count(upload) == 1
-            })
-            .map(|(_, (upload, _))| upload)
-            .collect()
-    }
+/// Runs `work` if the request's ticket is the latest for its name. If not, the push begins again, and the
+/// fence says whether it may.
+fn as_holder(
+    entry: &Entry,
+    header: &Header<'_>,
+    work: impl FnOnce(&mut Upload) -> Result<Bytes, Objection>,
+) -> Result<Bytes, Objection> {
+    let mut upload = lock(&entry.upload);
+    if upload.ticket == header.ticket { work(&mut upload) } else { Err(Objection::Stale) }
 }
 
-impl State {
-    fn draft_for(&mut self, header: &Header<'_>) -> Result<&mut dyn Draft, Objection> {
-        match self {
-            Self::Open { draft, length, .. } if header.range.end <= *length => Ok(&mut **draft),
-            Self::Open { .. } => Err(malformed()),
-            _ => Err(Objection::Stale),
-        }
+fn draft_for<'a>(upload: &'a mut Upload, header: &Header<'_>) -> Result<&'a mut dyn Draft, Objection> {
+    match &mut upload.state {
+        State::Open { draft, length, .. } if header.range.end <= *length => Ok(&mut **draft),
+        State::Open { .. } => Err(malformed()),
+        _ => Err(Objection::Stale),
     }
 }
 
 fn malformed() -> Objection {
     Objection::Other("the request is malformed; run the same version at both ends".into())
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

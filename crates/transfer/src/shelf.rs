@@ -1,109 +1,180 @@
-//! A store in memory. Its objects and drafts together never take more than its limit from peers.
+//! A store in memory. Whatever peers push, it takes no more than its limit and [`FREE_BOOKKEEPING_BYTES`].
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::ops::DerefMut;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use memmap2::MmapMut;
 
 use crate::pages::allocate;
-use crate::{Draft, Source, Store};
+use crate::{Draft, Source, Store, lock};
+
+/// What the table and the allocator spend on an object, beside its name and its bytes. An upper bound.
+const BOOKKEEPING_BYTES: u64 = 768;
+/// So that a few objects can fill the limit exactly.
+const FREE_BOOKKEEPING_BYTES: u64 = 1 << 20;
+/// An object of this length gets a mapping of its own, of which a process may have only some 65,000.
+const MAPPED_FROM_BYTES: u64 = 2 << 20;
 
 /// Objects in memory, by name. Clones share them: serve one and keep another.
 #[derive(Clone, Debug)]
-pub struct Shelf {
-    limit_bytes: u64,
-    contents: Arc<Mutex<Contents>>,
-}
+pub struct Shelf(Arc<Shared>);
 
 #[derive(Debug, Default)]
-struct Contents {
-    objects: HashMap<String, (Bytes, Source)>,
-    /// Of objects and drafts.
-    bytes: u64,
+struct Shared {
+    limit_bytes: u64,
+    objects: Mutex<HashMap<String, Shelved>>,
+    /// The bytes of the objects and drafts.
+    shelved: Account,
+    /// The same, and those of objects that have left the shelf but are still being sent.
+    resident: Account,
+    bookkeeping: Account,
+}
+
+#[derive(Debug)]
+struct Shelved {
+    object: Bytes,
+    source: Source,
+    _charges: [Charge; 2],
+}
+
+/// What an object or a draft has taken from each account.
+struct Room {
+    shelved: Charge,
+    resident: Charge,
+    bookkeeping: Charge,
 }
 
 impl Shelf {
     /// An empty shelf. A push that would take it over `limit_bytes` is refused.
+    ///
+    /// Each object also costs its name and 768 bytes. The first MiB of those does not count against the limit.
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, contents: Arc::default() }
+        Self(Arc::new(Shared { limit_bytes, ..Shared::default() }))
     }
 
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
         let object = object.into();
-        let mut contents = self.contents();
-        contents.bytes += object.len() as u64;
-        let old = contents.objects.insert(name.into(), (object.clone(), object.into()));
-        contents.bytes -= old.as_ref().map_or(0, |(_, source)| source.length);
-        // Freeing a large object takes a while.
-        drop(contents);
+        self.put(name, self.take_room(name, object.len() as u64), object);
     }
 
     /// An object, if all of it is here.
     pub fn get(&self, name: &str) -> Option<Bytes> {
-        self.contents().objects.get(name).map(|(object, _)| object.clone())
+        lock(&self.0.objects).get(name).map(|shelved| shelved.object.clone())
     }
 
     /// Takes an object away, and so makes room for others.
     pub fn remove(&self, name: &str) -> Option<Bytes> {
-        let mut contents = self.contents();
-        let (object, source) = contents.objects.remove(name)?;
-        contents.bytes -= source.length;
-        Some(object)
+        lock(&self.0.objects).remove(name).map(|shelved| shelved.object)
     }
 
-    fn reserve(&self, bytes: u64) -> io::Result<Reservation> {
-        let mut contents = self.contents();
-        let free = self.limit_bytes.saturating_sub(contents.bytes);
-        if bytes > free {
-            let reason = format!("it needs {bytes} bytes and {free} are free; remove some objects");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, reason));
+    fn put(&self, name: &str, Room { shelved, resident, bookkeeping }: Room, object: Bytes) {
+        let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
+        let new = Shelved { object, source, _charges: [shelved, bookkeeping] };
+        let old = lock(&self.0.objects).insert(name.into(), new);
+        // Only now, since freeing a large object takes a while.
+        drop(old);
+    }
+
+    fn take_room(&self, name: &str, length: u64) -> Room {
+        Room {
+            shelved: self.0.shelved.charge(length),
+            resident: self.0.resident.charge(length),
+            bookkeeping: self.0.bookkeeping.charge(bookkeeping_bytes(name)),
         }
-        contents.bytes += bytes;
-        Ok(Reservation { shelf: self.clone(), bytes })
     }
 
-    fn contents(&self) -> MutexGuard<'_, Contents> {
-        self.contents.lock().unwrap_or_else(PoisonError::into_inner)
+    fn take_room_if_free(&self, name: &str, length: u64) -> io::Result<Room> {
+        let _one_at_a_time = lock(&self.0.objects);
+        let bookkeeping = self.0.bookkeeping.bytes() + bookkeeping_bytes(name);
+        let free = |account: &Account| {
+            let taken = account.bytes().saturating_add(bookkeeping.saturating_sub(FREE_BOOKKEEPING_BYTES));
+            self.0.limit_bytes.checked_sub(taken)
+        };
+        let reason = match free(&self.0.shelved) {
+            None => "it is full; remove some objects".into(),
+            Some(free) if free < length => {
+                format!("it needs {length} bytes and {free} are free; remove some objects")
+            }
+            _ if free(&self.0.resident) < Some(length) => return Err(io::ErrorKind::WouldBlock.into()),
+            _ => return Ok(self.take_room(name, length)),
+        };
+        Err(io::Error::new(io::ErrorKind::StorageFull, reason))
     }
+}
+
+fn bookkeeping_bytes(name: &str) -> u64 {
+    name.len() as u64 + BOOKKEEPING_BYTES
 }
 
 impl Store for Shelf {
     fn source(&self, name: &str) -> io::Result<Source> {
-        Ok(self.contents().objects.get(name).ok_or(io::ErrorKind::NotFound)?.1.clone())
+        Ok(lock(&self.0.objects).get(name).ok_or(io::ErrorKind::NotFound)?.source.clone())
     }
 
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
-        Ok(Box::new(ShelfDraft {
-            room: self.reserve(length)?,
-            memory: allocate(length)?,
-            held: 0,
-            name: name.into(),
-        }))
+        let (room, shelf, name) = (self.take_room_if_free(name, length)?, self.clone(), name.into());
+        Ok(if length < MAPPED_FROM_BYTES {
+            Box::new(ShelfDraft { shelf, name, room, held: 0, memory: vec![0; length as usize] })
+        } else {
+            Box::new(ShelfDraft { shelf, name, room, held: 0, memory: allocate(length)? })
+        })
     }
 }
 
-struct Reservation {
-    shelf: Shelf,
+/// A sum of bytes.
+#[derive(Debug, Default)]
+struct Account(Arc<AtomicU64>);
+
+/// Bytes that count in an account until this is dropped.
+#[derive(Debug)]
+struct Charge {
+    account: Arc<AtomicU64>,
     bytes: u64,
 }
 
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.shelf.contents().bytes -= self.bytes;
+impl Account {
+    fn bytes(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+
+    fn charge(&self, bytes: u64) -> Charge {
+        self.0.fetch_add(bytes, SeqCst);
+        Charge { account: self.0.clone(), bytes }
     }
 }
 
-struct ShelfDraft {
-    room: Reservation,
-    memory: MmapMut,
-    held: u64,
-    name: String,
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.fetch_sub(self.bytes, SeqCst);
+    }
 }
 
-impl Draft for ShelfDraft {
+/// An object that is charged for until the last piece of it has been sent.
+struct Resident {
+    object: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Resident {
+    fn as_ref(&self) -> &[u8] {
+        &self.object
+    }
+}
+
+struct ShelfDraft<M> {
+    shelf: Shelf,
+    name: String,
+    room: Room,
+    held: u64,
+    memory: M,
+}
+
+impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for ShelfDraft<M> {
     fn held(&self) -> u64 {
         self.held
     }
@@ -120,7 +191,7 @@ impl Draft for ShelfDraft {
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        self.room.shelf.insert(&self.name, Bytes::from_owner(self.memory));
+        self.shelf.put(&self.name, self.room, Bytes::from_owner(self.memory));
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 
-use crate::message::{Ticket, length_of};
+use crate::message::{Ticket, hash, hash_by_reading, length_of};
 use crate::pages::fault_in_to_read;
 
 /// A file's times move in ticks of up to this length, so a write may hide in the tick of the one before it.
@@ -66,12 +66,25 @@ impl Source {
             Contents::File(file) => {
                 let mut bytes = vec![0; length_of(piece)];
                 let read = file.read_exact_at(&mut bytes, piece.start);
-                if version(&file.metadata()?) != self.version {
-                    return Err(io::ErrorKind::StaleNetworkFileHandle.into());
-                }
-                read.map(|()| bytes.into())
+                self.check_unchanged(file).and(read).map(|()| bytes.into())
             }
         }
+    }
+
+    /// As for [`read`](Self::read).
+    pub(crate) fn hash(&self, piece: &Range<u64>) -> io::Result<Bytes> {
+        match &self.contents {
+            Contents::Memory(bytes) => Ok(hash(&bytes[piece.start as usize..piece.end as usize])),
+            Contents::File(file) => {
+                let hash = hash_by_reading(piece, |offset, into| file.read_exact_at(into, offset));
+                self.check_unchanged(file).and(hash)
+            }
+        }
+    }
+
+    fn check_unchanged(&self, file: &File) -> io::Result<()> {
+        let is_unchanged = version(&file.metadata()?) == self.version;
+        if is_unchanged { Ok(()) } else { Err(io::ErrorKind::StaleNetworkFileHandle.into()) }
     }
 }
 

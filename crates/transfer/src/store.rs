@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::Source;
-use crate::message::{hash, length_of};
+use crate::message::hash_by_reading;
 
 /// Objects by name. [`Folder`](crate::Folder) and [`Shelf`](crate::Shelf) are the usual ones.
 ///
@@ -50,9 +50,7 @@ pub trait Draft: Send {
 
 impl dyn Draft + '_ {
     pub(crate) fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; length_of(piece)];
-        self.read_at(piece.start, &mut bytes)?;
-        Ok(hash(&bytes))
+        hash_by_reading(piece, |offset, into| self.read_at(offset, into))
     }
 }
 

@@ -34,3 +34,27 @@ fn more_pushes_than_there_may_be_drafts_all_finish() {
         assert!(shelf.get(&nth.to_string()).unwrap() == object(200_000, nth as u64));
     }
 }
+
+#[test]
+fn a_shelf_counts_names_and_empty_objects_against_its_limit() {
+    let (shelf, client) = (Shelf::new(MB as u64), bind(builder()));
+    let server = serve(shelf.clone());
+    let name = |nth: usize| format!("{nth:04000}");
+    let push = |nth| client.push(server.address(), &name(nth), "").wait();
+    let stored = (0..1_000).take_while(|&nth| push(nth).is_ok()).count();
+    // The limit, and the first MiB, which is free.
+    assert!((400..=(MB + (1 << 20)) / 4_000).contains(&stored), "{stored}");
+    shelf.remove(&name(0)).unwrap();
+    push(stored).unwrap();
+}
+
+#[test]
+fn an_object_that_has_left_a_shelf_takes_up_room_while_it_is_still_being_sent() {
+    let shelf = Shelf::new(100);
+    shelf.insert("a", vec![0; 60]);
+    let being_sent = shelf.source("a").unwrap();
+    let _kept_by_the_application = shelf.remove("a");
+    assert_eq!(shelf.draft("b", 60).err().map(|error| error.kind()), Some(std::io::ErrorKind::WouldBlock));
+    drop(being_sent);
+    shelf.draft("b", 60).unwrap();
+}

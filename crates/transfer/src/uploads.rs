@@ -1,0 +1,125 @@
+//! What a server remembers of the latest push to each name. The table is bounded.
+//!
+//! Forgetting is always safe: the push begins again, and the fence says whether it may.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::time::{Duration, Instant};
+
+use crate::error::Objection;
+use crate::fence::Claim;
+use crate::message::Ticket;
+use crate::quota::Permit;
+use crate::{Draft, lock};
+
+/// Several times as many as can have a draft or a request, so that there is always one to forget.
+const MAX_NAMES: usize = 2_048;
+/// A push that has not been heard from for this long is forgotten. A draft on disk stays there.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Uploads(Mutex<Table>);
+
+struct Table {
+    /// With when each was last asked for.
+    by_name: HashMap<String, (Arc<Entry>, Instant)>,
+    swept_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Entry {
+    pub upload: Mutex<Upload>,
+    committing: Mutex<()>,
+}
+
+#[derive(Default)]
+pub(crate) struct Upload {
+    /// After the push's commit, this may replace what the push wrote.
+    pub claim: Option<Claim>,
+    pub ticket: Ticket,
+    pub state: State,
+}
+
+#[derive(Default)]
+pub(crate) enum State {
+    #[default]
+    Closed,
+    Open {
+        draft: Box<dyn Draft>,
+        length: u64,
+        _permit: Permit,
+    },
+    /// Kept so that a commit whose response was lost can be asked for again.
+    Committed(Result<(), Objection>),
+}
+
+impl Entry {
+    /// A commit can take minutes. Callers ask again meanwhile, and must not each take a thread to wait for it.
+    pub fn exclude_commits(&self) -> Result<MutexGuard<'_, ()>, Objection> {
+        match self.committing.try_lock() {
+            Ok(guard) => Ok(guard),
+            Err(TryLockError::Poisoned(poisoned)) => Ok(poisoned.into_inner()),
+            Err(TryLockError::WouldBlock) => Err(Objection::Busy),
+        }
+    }
+}
+
+impl Uploads {
+    pub fn new(now: Instant) -> Self {
+        Self(Mutex::new(Table { by_name: HashMap::new(), swept_at: now }))
+    }
+
+    pub fn get(&self, name: &str, now: Instant) -> Option<Arc<Entry>> {
+        lock(&self.0).touch(name, now)
+    }
+
+    pub fn get_or_add(&self, name: &str, now: Instant) -> Arc<Entry> {
+        let mut table = lock(&self.0);
+        let forgotten = table.sweep(now);
+        let entry = table.touch(name, now).unwrap_or_else(|| table.add(name, now));
+        // Freeing a draft takes a while.
+        drop((table, forgotten));
+        entry
+    }
+}
+
+impl Table {
+    fn touch(&mut self, name: &str, now: Instant) -> Option<Arc<Entry>> {
+        let (entry, asked_at) = self.by_name.get_mut(name)?;
+        *asked_at = now;
+        Some(entry.clone())
+    }
+
+    fn add(&mut self, name: &str, now: Instant) -> Arc<Entry> {
+        if self.by_name.len() >= MAX_NAMES {
+            let idle = self.by_name.iter().filter(|(_, (entry, _))| {
+                Arc::strong_count(entry) == 1 && !matches!(lock(&entry.upload).state, State::Open { .. })
+            });
+            if let Some(oldest) =
+                idle.min_by_key(|(_, (_, asked_at))| *asked_at).map(|(name, _)| name.clone())
+            {
+                self.by_name.remove(&oldest);
+            }
+        }
+        let entry = Arc::<Entry>::default();
+        self.by_name.insert(name.into(), (entry.clone(), now));
+        entry
+    }
+
+    fn sweep(&mut self, now: Instant) -> Vec<Arc<Entry>> {
+        if now < self.swept_at + SWEEP_EVERY {
+            return Vec::new();
+        }
+        self.swept_at = now;
+        self.by_name
+            .extract_if(|_, (entry, asked_at)| {
+                now > *asked_at + FORGET_AFTER && Arc::strong_count(entry) == 1
+            })
+            .map(|(_, (entry, _))| entry)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+#[path = "uploads_tests.rs"]
+mod tests;
