@@ -1,13 +1,14 @@
 //! The server: five handlers around a [`Store`] and its [`Tickets`].
 //!
-//! Handlers that only read run in the express lane. Those that may free a value run on workers, and free it after
-//! they have let go of the lock, because unmapping megabytes would hold up every lookup.
+//! Handlers that only read run in the express lane. Those that may free a value run on [`writers`], and free it
+//! after they have let go of the lock, because unmapping megabytes would hold up every lookup.
 
 mod headroom;
 mod store;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod writers;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -44,8 +45,7 @@ pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>
         .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
         .handle(wire::GET, Handler::inline(serve(Cache::get)))
         .handle(wire::OFFER, Handler::inline(serve(Cache::offer)))
-        .handle(wire::DELETE, Handler::blocking(serve(Cache::delete)))
-        .handle_others(Handler::blocking(serve(Cache::put)))
+        .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)))
 }
 
 struct Cache {
@@ -69,7 +69,11 @@ impl Cache {
     fn offer(&self, request: Request) -> Reply {
         let keys = wire::read_keys(request.body())?;
         let mut tickets = lock(&self.tickets);
-        Ok(keys.iter().flat_map(|key| tickets.issue(key).0.to_be_bytes()).collect())
+        Ok(keys.iter().flat_map(|key| tickets.issue(request.peer(), key).0.to_be_bytes()).collect())
+    }
+
+    fn write(&self, request: Request) -> Reply {
+        if request.method() == wire::DELETE { self.delete(request) } else { self.put(request) }
     }
 
     fn put(&self, request: Request) -> Reply {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lru::LruCache;
 
 /// Roughly what the table, the list and the allocator spend on each entry.
-const OVERHEAD_BYTES: usize = 160;
+const OVERHEAD_BYTES: usize = 256;
 /// Values below this are always copied, so that they do not keep a lane's small buffers from being used again.
 const ALWAYS_COPY_BYTES: usize = 64 << 10;
 

@@ -1,5 +1,10 @@
-use super::tickets::MAX_TICKETS;
+use std::net::SocketAddr;
+
 use super::*;
+
+fn peer(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
 
 #[test]
 fn the_store_agrees_with_a_list_kept_in_order_of_use() {
@@ -40,8 +45,8 @@ fn a_value_is_charged_for_its_whole_buffer_or_moved_to_one_that_fits() {
 #[test]
 fn a_ticket_is_good_once_and_only_where_it_was_issued() {
     let (mut tickets, mut restarted) = (Tickets::default(), Tickets::default());
-    let ticket = tickets.issue(b"mine");
-    restarted.issue(b"theirs");
+    let ticket = tickets.issue(peer(1), b"mine");
+    restarted.issue(peer(1), b"theirs");
     assert_eq!(restarted.redeem(ticket), None);
     assert_eq!(tickets.redeem(ticket).as_deref(), Some(&b"mine"[..]));
     assert_eq!(tickets.redeem(ticket), None);
@@ -49,10 +54,19 @@ fn a_ticket_is_good_once_and_only_where_it_was_issued() {
 
 #[test]
 fn tickets_that_are_never_redeemed_are_forgotten_oldest_first() {
-    let mut tickets = Tickets::default();
-    let issued: Vec<_> = (0..=MAX_TICKETS).map(|number| tickets.issue(&number.to_be_bytes())).collect();
+    let (mut tickets, fit) = (Tickets::default(), tickets::MAX_BYTES / (8 + tickets::OVERHEAD_BYTES));
+    let issue = |number: usize| tickets.issue(peer(number as u16), &number.to_be_bytes());
+    let issued: Vec<_> = (0..=fit).map(issue).collect();
     assert_eq!(tickets.redeem(issued[0]), None);
     assert_eq!(tickets.redeem(issued[1]).as_deref(), Some(&1_usize.to_be_bytes()[..]));
+}
+
+#[test]
+fn a_peer_that_offers_without_end_voids_only_its_own_tickets() {
+    let mut tickets = Tickets::default();
+    let [own, below, above] = [2, 1, 3].map(|port| tickets.issue(peer(port), b"key"));
+    (0..2 * tickets::MAX_BYTES / 1_000).for_each(|_| _ = tickets.issue(peer(2), &[0; 1_000]));
+    assert_eq!([own, below, above].map(|ticket| tickets.redeem(ticket).is_some()), [false, true, true]);
 }
 
 #[test]

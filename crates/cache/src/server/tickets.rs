@@ -1,40 +1,74 @@
-//! The keys whose values are on their way.
+//! The keys whose values are on their way. They take a bounded amount of memory, and one peer at most half of it.
 //!
 //! A ticket is good once. Tickets count up from a random 64-bit start, so one from before a restart names nothing,
 //! and its value cannot be stored under somebody else's key.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::SocketAddr;
 
 use lanebreak::Method;
 
-/// A ticket that this many others have followed is void.
-pub(super) const MAX_TICKETS: usize = 65_536;
+/// Beyond this the oldest tickets are void.
+pub(super) const MAX_BYTES: usize = 32 << 20;
+/// Beyond this a peer's own oldest tickets are void. It is some 65,000 of them.
+pub(super) const MAX_BYTES_A_PEER: usize = MAX_BYTES / 2;
+/// Roughly what the trees and the allocator spend on each ticket.
+pub(super) const OVERHEAD_BYTES: usize = 240;
 
 pub(super) struct Tickets {
-    /// The number of the first of `keys`.
-    oldest: u64,
-    /// `None` once redeemed.
-    keys: VecDeque<Option<Box<[u8]>>>,
+    start: u64,
+    issued: u64,
+    /// By the order of issue, with the peer that offered each.
+    keys: BTreeMap<u64, (SocketAddr, Box<[u8]>)>,
+    by_peer: BTreeSet<(SocketAddr, u64)>,
+    bytes: usize,
+    /// Only the peers that hold some.
+    bytes_by_peer: HashMap<SocketAddr, usize>,
 }
 
 impl Default for Tickets {
     fn default() -> Self {
-        Self { oldest: fastrand::u64(..), keys: VecDeque::new() }
+        Self {
+            start: fastrand::u64(..),
+            issued: 0,
+            keys: BTreeMap::new(),
+            by_peer: BTreeSet::new(),
+            bytes: 0,
+            bytes_by_peer: HashMap::new(),
+        }
     }
 }
 
 impl Tickets {
-    pub fn issue(&mut self, key: &[u8]) -> Method {
-        if self.keys.len() == MAX_TICKETS {
-            self.keys.pop_front();
-            self.oldest = self.oldest.wrapping_add(1);
+    pub fn issue(&mut self, peer: SocketAddr, key: &[u8]) -> Method {
+        self.issued += 1;
+        self.keys.insert(self.issued, (peer, key.into()));
+        self.by_peer.insert((peer, self.issued));
+        self.bytes += key.len() + OVERHEAD_BYTES;
+        *self.bytes_by_peer.entry(peer).or_default() += key.len() + OVERHEAD_BYTES;
+        while self.bytes_by_peer[&peer] > MAX_BYTES_A_PEER
+            && let Some(&(_, oldest)) = self.by_peer.range((peer, 0)..).next()
+        {
+            self.remove(oldest);
         }
-        let ticket = Method(self.oldest.wrapping_add(self.keys.len() as u64));
-        self.keys.push_back(Some(key.into()));
-        ticket
+        while self.bytes > MAX_BYTES
+            && let Some(&oldest) = self.keys.keys().next()
+        {
+            self.remove(oldest);
+        }
+        Method(self.start.wrapping_add(self.issued))
     }
 
     pub fn redeem(&mut self, ticket: Method) -> Option<Box<[u8]>> {
-        self.keys.get_mut(usize::try_from(ticket.0.wrapping_sub(self.oldest)).ok()?)?.take()
+        self.remove(ticket.0.wrapping_sub(self.start))
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Box<[u8]>> {
+        let (peer, key) = self.keys.remove(&number)?;
+        self.by_peer.remove(&(peer, number));
+        self.bytes -= key.len() + OVERHEAD_BYTES;
+        let left = self.bytes_by_peer.remove(&peer)? - (key.len() + OVERHEAD_BYTES);
+        self.bytes_by_peer.extend((left > 0).then_some((peer, left)));
+        Some(key)
     }
 }

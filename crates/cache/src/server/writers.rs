@@ -1,0 +1,27 @@
+//! The few threads that change the store.
+//!
+//! A request that waits for one counts against the endpoint's memory. With a thread for each request, those
+//! that waited for the store's lock would count against nothing.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, mpsc};
+
+use lanebreak::{Handler, Job, Request};
+
+use super::{Reply, lock};
+
+/// The threads end when the handler is dropped. If none can be started, every request is refused.
+pub(super) fn handler(threads: usize, write: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Handler {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let shared = Arc::new((Mutex::new(jobs), write));
+    for shared in std::iter::repeat_n(shared, threads) {
+        let _ = std::thread::Builder::new().name("lb-cache".into()).spawn(move || {
+            let (jobs, write) = &*shared;
+            let next = || lock(jobs).recv().ok();
+            for (request, responder) in std::iter::from_fn(next).filter_map(Job::start) {
+                let _ = catch_unwind(AssertUnwindSafe(|| responder.respond(write(request))));
+            }
+        });
+    }
+    Handler::queued(move |job| drop(sender.send(job)))
+}
