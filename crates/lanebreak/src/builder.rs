@@ -178,8 +178,11 @@ impl Builder {
         self
     }
 
-    /// The memory for long messages that are arriving: 2 GiB by default. Requests that wait for a handler may
-    /// hold as much again. A message that finds no room waits for it.
+    /// The memory for long messages that are arriving: 2 GiB by default. A message that finds no room waits for it.
+    ///
+    /// Requests that are being served, and long responses until they have been sent, may hold as much again. A
+    /// response that goes to several callers counts once. A caller's requests are refused while it holds more
+    /// than is free, so allow twice what one caller may have under way.
     pub fn memory_bytes(mut self, bytes: usize) -> Self {
         self.settings.config.memory_bytes = bytes;
         self

@@ -25,7 +25,7 @@ class Settings(TypedDict, total=False):
     lane_threads: int
     """How many threads each lane has. One peer uses one."""
     memory_bytes: int
-    """The memory for long messages that are arriving: 2 GiB by default."""
+    """The memory for long messages that are arriving: 2 GiB by default. Calls being served may hold as much again."""
     handler_queue: int
     """How many requests may wait for a handler: 65,536 by default. More are refused."""
     aliases: Sequence[str]

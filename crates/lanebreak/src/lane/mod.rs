@@ -30,7 +30,7 @@ use crate::bulk::BulkLane;
 use crate::clock::Clock;
 use crate::metrics::Latencies;
 use crate::names::unresolved;
-use crate::serve::Queue;
+use crate::serve::{Ledger, Queue};
 use crate::slot::{Ending, Slot};
 use crate::workers::Workers;
 
@@ -47,6 +47,7 @@ pub(crate) struct Lanes {
     bulk: BulkLane,
     pub workers: Workers,
     pub queue: Arc<Queue>,
+    pub ledger: Arc<Ledger>,
 }
 
 /// The way to one express thread.

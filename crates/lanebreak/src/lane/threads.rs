@@ -12,7 +12,7 @@ use super::{Command, ExpressShard, Lanes, Mailbox, sockets};
 use crate::builder::Settings;
 use crate::bulk::BulkLane;
 use crate::clock::Clock;
-use crate::serve::Routes;
+use crate::serve::{Ledger, Routes};
 use crate::workers::Workers;
 use crate::{BindError, Role};
 
@@ -83,6 +83,7 @@ pub(crate) fn start(
     let bulk = BulkLane::start(sockets.bulk, &settings, clock, workers.clone(), move |report| {
         mailboxes.post(report)
     })?;
+    let ledger = Arc::new(Ledger::new(&settings.config));
     let lanes = Arc::new(Lanes {
         address: sockets.express[0].0.local_addr(),
         express,
@@ -91,6 +92,7 @@ pub(crate) fn start(
         clock,
         workers,
         queue: Arc::default(),
+        ledger,
     });
     let mut threads = Threads { lanes: lanes.clone(), handles: Mutex::default() };
     for (index, sockets) in sockets.express.into_iter().enumerate() {

@@ -99,10 +99,15 @@ fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lan
         ("unfinished_calls", "Calls under way, as caller and as server.", stats.unfinished_calls),
         ("waiting_requests", "Requests whose handlers have not started.", waiting_requests),
         ("waiting_bytes", "Memory held for requests whose handlers have not started.", waiting_bytes),
+        (
+            "served_bytes",
+            "Memory held for requests being served and long responses being sent.",
+            lanes.ledger.held_bytes(),
+        ),
         ("held_bytes", "Memory held for arriving messages and saved responses.", stats.held_bytes),
         (
             "memory_limit_bytes",
-            "The most that arriving messages may hold.",
+            "The most that arriving messages may hold, and that calls being served may.",
             lanes.settings.config.memory_bytes,
         ),
         ("budget_bytes", "How much may be granted at once, as learned so far.", stats.budget_bytes),

@@ -2,6 +2,7 @@
 //!
 //! A short request for an inline handler is run at once, and needs nothing more. Any other becomes a [`Job`].
 
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,13 +13,14 @@ use rustc_hash::FxHashMap;
 
 use super::handler::{Handler, Kind, Reply};
 use super::job::{Job, Place};
+use super::ledger::Accounts;
 use super::request::{Cancellation, Request, Responder, to_answer};
 use crate::lane::{Command, Lanes, Mailbox};
 use crate::recycler::Recycler;
 use crate::spans;
 
-/// When to try again after a refusal: about as long as quick handlers take to empty a full queue.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The time to try again is about as long as quick handlers take to empty a full queue.
+pub(super) const OVERLOADED: Verdict = Verdict::Overloaded { retry_after: Duration::from_millis(50) };
 
 /// Which handler serves which method.
 #[derive(Clone, Default)]
@@ -50,20 +52,32 @@ pub(crate) struct Dispatcher {
     /// How to cancel each job that has not been answered.
     unanswered: FxHashMap<RequestId, Arc<Cancellation>>,
     cancellations: Recycler<Cancellation>,
+    accounts: Accounts,
 }
 
 impl Dispatcher {
     pub fn new(routes: Routes, lanes: Arc<Lanes>, mailbox: Arc<Mailbox<Command>>) -> Self {
-        Self { routes, lanes, mailbox, unanswered: FxHashMap::default(), cancellations: Recycler::new() }
+        let accounts = Accounts::new(lanes.ledger.clone());
+        Self {
+            routes,
+            lanes,
+            mailbox,
+            accounts,
+            unanswered: FxHashMap::default(),
+            cancellations: Recycler::new(),
+        }
     }
 
     /// Whether a request would be accepted if it were here now. If not, a long one need not be moved at all.
-    pub fn screen(&self, method: Method, bytes: usize) -> Result<(), Verdict> {
+    pub fn screen(&self, peer: SocketAddr, method: Method, bytes: usize) -> Result<(), Verdict> {
         self.routes.find(method)?;
         let Lanes { queue, settings, .. } = &*self.lanes;
-        let (queued, queued_bytes) = queue.size();
-        let full = queued >= settings.handler_queue || queued_bytes + bytes > settings.config.memory_bytes;
-        if full { Err(Verdict::Overloaded { retry_after: RETRY_AFTER }) } else { Ok(()) }
+        let (queued, _) = queue.size();
+        if queued < settings.handler_queue && self.accounts.has_room(peer, bytes) {
+            Ok(())
+        } else {
+            Err(OVERLOADED)
+        }
     }
 
     /// Runs a request, refuses it, or sends it on its way. Returns its answer, unless that will come by mail.
@@ -78,10 +92,13 @@ impl Dispatcher {
         let kind = self.routes.find(method)?;
         let is_short = bytes <= self.lanes.settings.config.tuning.short_bytes;
         let place = match kind {
-            Kind::Inline(handler) if is_short => return run_inline(&**handler, request, one_way).map(Some),
+            _ if !self.accounts.has_room(peer, bytes) => return Err(OVERLOADED),
+            Kind::Inline(handler) if is_short => {
+                return Ok(Some(self.accounts.settle(peer, run_inline(&**handler, request, one_way)?)));
+            }
             Kind::Deferred(_) if is_short => None,
             _ => {
-                self.screen(method, bytes)?;
+                self.screen(peer, method, bytes)?;
                 Some(Place::take(&self.lanes.queue, bytes))
             }
         };
@@ -89,9 +106,15 @@ impl Dispatcher {
         let cancellation = self.cancellations.lend();
         self.unanswered.insert(id, cancellation.clone());
         request.cancellation = Some(cancellation.clone());
+        let charge = self.accounts.charge_request(peer, bytes);
         // A job that is dropped before it starts was in a runtime or a queue that has shut down.
-        let responder =
-            Responder { id, lane: self.mailbox.clone(), cancellation, unanswered: Some(Verdict::Draining) };
+        let responder = Responder {
+            id,
+            lane: self.mailbox.clone(),
+            cancellation,
+            charge,
+            unanswered: Some(Verdict::Draining),
+        };
         let job = Job { request, responder, one_way, place };
         match kind {
             Kind::Tokio(runtime, handler) => drop(runtime.spawn(job.run_as_task(handler.clone()))),

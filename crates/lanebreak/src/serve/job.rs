@@ -13,6 +13,7 @@ use bytes::Bytes;
 use lanebreak_proto::{Answer, Verdict};
 use tracing::Instrument;
 
+use super::dispatch::OVERLOADED;
 use super::handler::{Kind, Task};
 use super::request::{Request, Responder};
 use crate::spans;
@@ -63,13 +64,17 @@ pub struct Job {
 }
 
 impl Job {
-    /// What to run the handler with, unless it is too late to (rule D2).
+    /// What to run the handler with, unless it is too late to (rule D2) or its caller has no memory left.
     pub fn start(self) -> Option<(Request, Responder)> {
         let Self { request, mut responder, one_way, place } = self;
         drop(place);
         let expired = Instant::now() >= request.deadline;
         if expired || responder.is_cancelled() {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
+            return None;
+        }
+        if !responder.charge.may_start() {
+            responder.answer(Answer::Verdict(OVERLOADED));
             return None;
         }
         responder.unanswered = Some(Verdict::Panicked);

@@ -3,7 +3,10 @@
 mod dispatch;
 mod handler;
 mod job;
+mod ledger;
 mod request;
+
+pub(crate) use self::ledger::Ledger;
 
 pub(crate) use self::dispatch::{Dispatcher, Routes};
 pub use self::handler::Handler;

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use lanebreak_proto::{Answer, Method, RequestId, Verdict};
 
 use super::handler::Reply;
+use super::ledger::Charge;
 use crate::lane::{Command, Mailbox};
 use crate::loans::lend;
 
@@ -85,6 +86,8 @@ pub struct Responder {
     pub(super) id: RequestId,
     pub(super) lane: Arc<Mailbox<Command>>,
     pub(super) cancellation: Arc<Cancellation>,
+    /// The request counts for as long as its handler has this.
+    pub(super) charge: Charge,
     /// What to say if this is dropped. `None` once something has been said.
     pub(super) unanswered: Option<Verdict>,
 }
@@ -108,7 +111,7 @@ impl Responder {
 
     pub(super) fn answer(&mut self, answer: Answer) {
         if self.unanswered.take().is_some() {
-            self.lane.post(Command::Answer(self.id, answer));
+            self.lane.post(Command::Answer(self.id, self.charge.settle(answer)));
         }
     }
 }

@@ -7,15 +7,13 @@ use lanebreak::{Failure, Lane, Refusal};
 use super::*;
 
 /// Carries the express lane between one caller and `server`, until nothing has come for three seconds.
-fn forward(socket: UdpSocket, server: SocketAddr) {
+pub fn forward(socket: UdpSocket, server: SocketAddr) {
     socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
-    std::thread::spawn(move || {
-        let (mut packet, mut caller) = ([0; 2_000], server);
-        while let Ok((length, from)) = socket.recv_from(&mut packet) {
-            caller = if from == server { caller } else { from };
-            _ = socket.send_to(&packet[..length], if from == server { caller } else { server });
-        }
-    });
+    let (mut packet, mut caller) = ([0; 2_000], server);
+    while let Ok((length, from)) = socket.recv_from(&mut packet) {
+        caller = if from == server { caller } else { from };
+        _ = socket.send_to(&packet[..length], if from == server { caller } else { server });
+    }
 }
 
 #[test]
@@ -24,7 +22,8 @@ fn a_server_behind_a_relay_runs_only_the_calls_that_were_addressed_to_its_alias(
         let relays = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [known, unknown] = relays.each_ref().map(|relay| relay.local_addr().unwrap());
         let server = echo_builder().alias(known).bind(local).unwrap();
-        relays.into_iter().for_each(|relay| forward(relay, ([127, 0, 0, 1], server.address().port()).into()));
+        let address = ([127, 0, 0, 1], server.address().port()).into();
+        relays.into_iter().for_each(|relay| drop(std::thread::spawn(move || forward(relay, address))));
         let client = bind(builder());
         assert_eq!(client.call(known, "echo", "hello").wait().unwrap(), "hello");
         let error = client.call(unknown, "echo", "hello").wait().unwrap_err();

@@ -6,6 +6,7 @@ mod addresses;
 mod calls;
 mod handlers;
 mod lifecycle;
+mod memory;
 mod observing;
 mod operating;
 

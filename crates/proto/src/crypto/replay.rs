@@ -1,12 +1,17 @@
-//! Remembers which of the latest packet numbers have been seen.
+//! Remembers which of the latest packet numbers have been seen, in a ring of words (RFC 6479).
+
+const WORDS: usize = 17;
+/// How far below the highest a number can be told. A session's packets share their numbers but not their
+/// priority, so one may be passed by as many as a port holds: 700 of full size in 1 MB.
+const WINDOW: u64 = (WORDS as u64 - 1) * 64;
 
 /// Accepts each number at most once. A number far below the highest is too old to tell, and refused.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ReplayWindow {
     /// One past the highest number seen.
     end: u64,
-    /// Bit `i` is set if `end - 1 - i` has been seen.
-    seen: u128,
+    /// A bit for each number. A word is cleared when the highest number moves into it.
+    seen: [u64; WORDS],
 }
 
 impl ReplayWindow {
@@ -15,18 +20,22 @@ impl ReplayWindow {
     }
 
     pub fn is_new(&self, number: u64) -> bool {
-        number >= self.end || (self.end - 1 - number < 128 && self.seen >> (self.end - 1 - number) & 1 == 0)
+        number >= self.end
+            || (self.end - number <= WINDOW && self.seen[slot(number / 64)] >> (number % 64) & 1 == 0)
     }
 
     /// Records a number that was new, once its packet has proved authentic.
     pub fn record(&mut self, number: u64) {
         if number >= self.end {
-            let ahead = u32::try_from(number + 1 - self.end).unwrap_or(u32::MAX);
-            self.seen = self.seen.checked_shl(ahead).unwrap_or(0);
+            (self.end.div_ceil(64)..=number / 64).take(WORDS).for_each(|word| self.seen[slot(word)] = 0);
             self.end = number + 1;
         }
-        self.seen |= 1 << (self.end - 1 - number);
+        self.seen[slot(number / 64)] |= 1 << (number % 64);
     }
+}
+
+fn slot(word: u64) -> usize {
+    (word % WORDS as u64) as usize
 }
 
 #[cfg(test)]

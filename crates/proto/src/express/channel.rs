@@ -1,5 +1,6 @@
 //! One end of a session as a secure path for packets: keys, packet numbers and the replay window.
 
+use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(super) struct Channel {
     pub ours: Terms,
     /// What the peer allows us to send.
     pub theirs: Terms,
+    /// At a server, what the outbox holds for this session. Only the outbox changes it.
+    pub queued_bytes: Cell<usize>,
     secret: Secret,
     least_round_trip: Duration,
     /// The cipher for each direction, with the epoch that it is for. Both are made with the session, so that
@@ -61,6 +64,7 @@ impl Channel {
             theirs,
             sealer: (0, secret.cipher(side.sends(0))),
             opener: (0, secret.cipher(side.receives(0))),
+            queued_bytes: Cell::new(0),
             secret,
             least_round_trip: MAX_RTT,
             next_number: 0,
@@ -87,10 +91,12 @@ impl Channel {
         let (number, epoch) = (self.next_number, self.next_number >> EPOCH_BITS);
         self.next_number += 1;
         let kind = if self.side == Side::Caller { kind::FROM_CALLER } else { kind::FROM_SERVER };
-        let purpose = self.side.sends(epoch);
+        if epoch != self.sealer.0 {
+            self.sealer = (epoch, self.secret.cipher(self.side.sends(epoch)));
+        }
         let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
         let header_bytes = wire::put(packet, &header);
-        cipher(&mut self.sealer, epoch, || self.secret.cipher(purpose)).seal(number, packet, header_bytes);
+        self.sealer.1.seal(number, packet, header_bytes);
     }
 
     /// Decrypts a packet's frames into `scratch`, if the packet is new and authentic.
@@ -108,10 +114,13 @@ impl Channel {
         if !self.seen.is_new(number) {
             return Err(Dropped::Replayed);
         }
-        let purpose = self.side.receives(epoch);
-        let opener = cipher(&mut self.opener, epoch, || self.secret.cipher(purpose));
+        let other = (epoch != self.opener.0).then(|| self.secret.cipher(self.side.receives(epoch)));
+        let opener = other.as_ref().unwrap_or(&self.opener.1);
         if !opener.open(number, packet.header.as_bytes(), packet.body, packet.trailer, body) {
             return Err(Dropped::Unauthentic);
+        }
+        if let Some(next) = other.filter(|_| epoch > self.opener.0) {
+            self.opener = (epoch, next);
         }
         self.seen.record(number);
         Ok(body)
@@ -155,10 +164,6 @@ impl Side {
     }
 }
 
-/// The cipher for `epoch`: the one that is kept, or a new one in its place.
-fn cipher(kept: &mut (u64, Cipher), epoch: u64, derive: impl FnOnce() -> Cipher) -> &Cipher {
-    if kept.0 != epoch {
-        *kept = (epoch, derive());
-    }
-    &kept.1
-}
+#[cfg(test)]
+#[path = "channel_tests.rs"]
+mod tests;

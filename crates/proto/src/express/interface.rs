@@ -84,6 +84,8 @@ pub enum Event<T> {
     Announced {
         /// What to answer it by.
         id: RequestId,
+        /// The caller's address.
+        peer: SocketAddr,
         /// The handler that it is for.
         method: Method,
         /// Its length.

@@ -8,8 +8,11 @@
 //!
 //! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame
 //! is ever held back in the hope that more will come.
+//!
+//! Callers decide what a server queues, so that has a bound (rule W7). What exceeds it is dropped, as by a full
+//! port, and is asked for again.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -34,11 +37,59 @@ const SLACK_PER_CALL: Duration = Duration::from_micros(3);
 const MAX_SLACK: Duration = Duration::from_millis(2);
 /// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
 const MAX_HANDSHAKES: usize = 16_384;
+/// The most that the server's frames may hold, over all sessions.
+const MAX_SERVER_BYTES: usize = 64 << 20;
+/// A session may hold one part in this many of what is free. Alone that is about what a socket's send buffer takes.
+const PARTS_OF_FREE: usize = 15;
 
 struct Waiting {
     owner: (Side, SessionId),
     frame: Frame,
     data: Bytes,
+}
+
+/// The copy of a response's head that waits at one priority. One that is starved does not keep another from a
+/// higher priority (rule M3).
+type CopyId = (SessionId, Seq, usize);
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.data.len()
+    }
+
+    fn copy_id(&self, priority: Priority) -> Option<CopyId> {
+        let is_copy = matches!(self.frame.says, Says::Response { piece, .. } if piece.again);
+        is_copy.then_some((self.owner.1, self.frame.seq, priority.level()))
+    }
+}
+
+/// What the server has queued.
+#[derive(Default)]
+struct Backlog {
+    bytes: usize,
+    copies: HashSet<CopyId>,
+}
+
+impl Backlog {
+    /// Counts a frame in, unless it is to be dropped.
+    fn admit(&mut self, waiting: &Waiting, priority: Priority, channel: &Channel) -> bool {
+        let has_room =
+            channel.queued_bytes.get() * PARTS_OF_FREE < MAX_SERVER_BYTES.saturating_sub(self.bytes);
+        let is_admitted = has_room && waiting.copy_id(priority).is_none_or(|copy| self.copies.insert(copy));
+        if is_admitted {
+            self.bytes += waiting.bytes();
+            channel.queued_bytes.update(|bytes| bytes + waiting.bytes());
+        }
+        is_admitted
+    }
+
+    /// Counts any frame out. Returns how much it counted for.
+    fn remove(&mut self, waiting: &Waiting, priority: Priority) -> usize {
+        let bytes = if waiting.owner.0 == Side::Server { waiting.bytes() } else { 0 };
+        waiting.copy_id(priority).map(|copy| self.copies.remove(&copy));
+        self.bytes -= bytes;
+        bytes
+    }
 }
 
 /// Frames in order of when they are due. A frame that has left early, with another of its session, leaves a
@@ -54,6 +105,7 @@ pub(super) fn due(now: Time, fan_out: u16) -> Time {
 pub(super) struct Outbox {
     /// Indexed by priority, then by side.
     frames: [[Queue; 2]; Priority::COUNT],
+    backlog: Backlog,
     /// How many of the latest sends were the server's.
     answers_in_a_row: usize,
     /// Indexed by side. A side sends one when it has no frame at the highest priority that is waiting.
@@ -78,8 +130,11 @@ impl Outbox {
         priority: Priority,
         due: Option<Time>,
     ) {
-        let queue = &mut self.frames[priority.level()][channel.side as usize];
-        let waiting = Some(Waiting { owner: (channel.side, channel.id), frame, data });
+        let waiting = Waiting { owner: (channel.side, channel.id), frame, data };
+        if channel.side == Side::Server && !self.backlog.admit(&waiting, priority, channel) {
+            return;
+        }
+        let (queue, waiting) = (&mut self.frames[priority.level()][channel.side as usize], Some(waiting));
         let last = queue.back().map_or(Time(0), |&(due, _)| due);
         match due.unwrap_or(last) {
             due if due < last => queue.insert(queue.partition_point(|other| other.0 <= due), (due, waiting)),
@@ -129,7 +184,7 @@ impl Outbox {
     pub fn skip_frame(&mut self) {
         if let Some((priority, side)) = self.next_queue() {
             let queue = &mut self.frames[priority.level()][side as usize];
-            queue[0].1 = None;
+            queue[0].1.take().map(|waiting| self.backlog.remove(&waiting, priority));
             trim(queue);
         }
     }
@@ -141,10 +196,13 @@ impl Outbox {
         let queue = &mut self.frames[priority.level()][side as usize];
         let owner = (channel.side, channel.id);
         let mut batch = Batch::new(channel, buffer);
-        let mut others = 0;
+        let (mut others, mut freed) = (0, 0);
         for (_, slot) in queue.iter_mut() {
             match slot.take_if(|waiting| waiting.owner == owner) {
-                Some(Waiting { frame, data, .. }) => batch.add(frame, data),
+                Some(waiting) => {
+                    freed += self.backlog.remove(&waiting, priority);
+                    batch.add(waiting.frame, waiting.data);
+                }
                 None => others += 1,
             }
             if others == LOOKAHEAD || batch.bytes() > BATCH_BYTES {
@@ -152,7 +210,9 @@ impl Outbox {
             }
         }
         trim(queue);
-        batch.finish(priority)
+        let transmit = batch.finish(priority);
+        *channel.queued_bytes.get_mut() -= freed;
+        transmit
     }
 
     /// The queue of the next frame. `None` if there is none, or if a handshake packet goes first.

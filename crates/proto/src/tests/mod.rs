@@ -1,6 +1,7 @@
 //! Tests that join whole endpoints on a virtual clock. Each ends by checking that nothing is left.
 
 mod addresses;
+mod bounds;
 mod calls;
 pub mod hostile;
 mod long_messages;

@@ -34,6 +34,8 @@ pub struct Host {
     pub express: Express<usize>,
     pub bulk: Bulk,
     pub frozen: bool,
+    /// Its express lane takes packets, but what it has to send piles up, as when it reads faster than it can send.
+    pub cannot_send: bool,
     port_idle_at: Time,
 }
 
@@ -105,6 +107,7 @@ impl Network {
             express,
             bulk: Bulk::new(self.config.clone(), Box::new(Heap)),
             frozen: false,
+            cannot_send: false,
             port_idle_at: Time(0),
         }
     }
@@ -233,7 +236,9 @@ impl Network {
         while let Some(stall) = host.bulk.poll_stall() {
             self.longest_stall = self.longest_stall.max(stall.length);
         }
-        while let Some(transmit) = self.hosts[index].express.poll_transmit(buffer) {
+        while !self.hosts[index].cannot_send
+            && let Some(transmit) = self.hosts[index].express.poll_transmit(buffer)
+        {
             self.send(address(index), transmit, buffer);
         }
         while let Some(transmit) = self.hosts[index].bulk.poll_transmit(now, buffer) {

@@ -34,8 +34,8 @@ impl ExpressLane {
                 let Some(answer) = self.dispatcher.dispatch(request) else { return true };
                 self.answer(self.lanes.clock.now(), id, answer);
             }
-            Event::Announced { id, method, bytes } => {
-                let Err(verdict) = self.dispatcher.screen(method, bytes) else { return true };
+            Event::Announced { id, peer, method, bytes } => {
+                let Err(verdict) = self.dispatcher.screen(peer, method, bytes) else { return true };
                 self.answer(self.lanes.clock.now(), id, Answer::Verdict(verdict));
             }
             Event::Cancelled(id) => self.dispatcher.cancel(id),

@@ -9,7 +9,7 @@ mod marks;
 mod served;
 mod session;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -54,8 +54,9 @@ pub(super) struct Server {
     last_id: SessionId,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// The session that each recent hello opened, so that a copy of the hello does not open another.
-    hellos: FxHashMap<HelloId, SessionId>,
+    /// The session that each recent hello opened, so that a copy of the hello does not open another. Whoever
+    /// replays a hello chooses its address, so the hash is keyed.
+    hellos: HashMap<HelloId, SessionId>,
     /// Those hellos, oldest first. It also still names some whose sessions have been forgotten.
     hello_order: VecDeque<HelloId>,
     timers: Timers<SessionId>,
@@ -70,7 +71,7 @@ impl Server {
             // With the top bit clear, counting up never comes round to zero.
             last_id: SessionId(first_id.map_or(0, u64::from_be_bytes) >> 1),
             sessions: FxHashMap::default(),
-            hellos: FxHashMap::default(),
+            hellos: HashMap::new(),
             hello_order: VecDeque::new(),
             timers: Timers::default(),
             common: Common::default(),

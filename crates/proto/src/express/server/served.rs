@@ -2,6 +2,7 @@
 
 use std::ops::{AddAssign, SubAssign};
 
+use crate::express::channel::Channel;
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
 use crate::units::{Method, Seq, Time};
@@ -52,10 +53,29 @@ pub(in crate::express) struct Tally {
     pub bytes: usize,
     /// Calls that a draining server must wait for.
     pub unfinished: usize,
+    /// Set aside for those calls. An answer may come long after its request was let in, and must find room.
+    reserved_bytes: usize,
+}
+
+impl Tally {
+    /// What a call counts for until it is finished, beside what it holds: room for any response that is short by
+    /// either end's terms. A longer one is the driver's to count.
+    pub fn of_being_unfinished(channel: &Channel) -> Self {
+        let heads = [channel.ours.short_bytes, channel.theirs.short_bytes, channel.theirs.prefix_bytes];
+        Self {
+            bytes: 0,
+            unfinished: 1,
+            reserved_bytes: heads.into_iter().max().map_or(0, |bytes| bytes.get().into()),
+        }
+    }
+
+    pub fn committed(&self) -> usize {
+        self.bytes + self.reserved_bytes
+    }
 }
 
 impl Stage {
-    pub fn tally(&self) -> Tally {
+    pub fn tally(&self, channel: &Channel) -> Tally {
         /// Roughly what the bulk lane keeps for a message that is waiting its turn.
         const IN_BULK_BYTES: usize = 4_096;
         let (bytes, unfinished) = match self {
@@ -65,7 +85,8 @@ impl Stage {
             Self::Responded { response, sending, .. } => (response.bytes(), *sending),
             Self::Judged(_) => (0, false),
         };
-        Tally { bytes: bytes + size_of::<Served>(), unfinished: unfinished.into() }
+        let rest = if unfinished { Tally::of_being_unfinished(channel) } else { Tally::default() };
+        Tally { bytes: bytes + size_of::<Served>(), ..rest }
     }
 }
 
@@ -73,6 +94,7 @@ impl AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.unfinished += other.unfinished;
+        self.reserved_bytes += other.reserved_bytes;
     }
 }
 
@@ -80,5 +102,6 @@ impl SubAssign for Tally {
     fn sub_assign(&mut self, other: Self) {
         self.bytes -= other.bytes;
         self.unfinished -= other.unfinished;
+        self.reserved_bytes -= other.reserved_bytes;
     }
 }

@@ -109,8 +109,8 @@ impl Session {
             }
             (Report::Sent, Stage::Responded { sending: sending @ true, .. }) => {
                 *sending = false;
-                self.tally.unfinished -= 1;
-                turn.common.tally.unfinished -= 1;
+                self.tally -= Tally::of_being_unfinished(&self.channel);
+                turn.common.tally -= Tally::of_being_unfinished(&self.channel);
             }
             (report, _) => return Some(report),
         }
@@ -131,7 +131,7 @@ impl Session {
 
     /// The first deadline among the unfinished calls.
     pub fn first_unfinished_deadline(&self) -> Time {
-        let unfinished = self.calls.iter().filter(|call| call.stage.tally().unfinished > 0);
+        let unfinished = self.calls.iter().filter(|call| call.stage.tally(&self.channel).unfinished > 0);
         unfinished.map(|call| call.deadline).min().unwrap_or(Time::NEVER)
     }
 
@@ -149,8 +149,8 @@ impl Session {
         if let Stage::Running { cancelled: false } = call.stage {
             turn.shared.events.push_back(Event::Cancelled(self.request_id(call.seq)));
         }
-        self.tally -= call.stage.tally();
-        turn.common.tally -= call.stage.tally();
+        self.tally -= call.stage.tally(&self.channel);
+        turn.common.tally -= call.stage.tally(&self.channel);
     }
 
     fn stop_bulk<T>(&self, call: &Served, turn: &mut Turn<'_, T>) {
@@ -166,8 +166,8 @@ impl Session {
 
     /// Moves a call on, and keeps the tallies in step.
     fn set_stage<T>(&mut self, at: usize, stage: Stage, turn: &mut Turn<'_, T>) {
-        let new = stage.tally();
-        let old = std::mem::replace(&mut self.calls[at].stage, stage).tally();
+        let new = stage.tally(&self.channel);
+        let old = std::mem::replace(&mut self.calls[at].stage, stage).tally(&self.channel);
         for tally in [&mut self.tally, &mut turn.common.tally] {
             *tally += new;
             *tally -= old;

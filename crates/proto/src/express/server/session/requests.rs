@@ -14,10 +14,12 @@ use crate::units::{Round, Seq};
 use crate::wire::Dropped;
 use crate::wire::frame::{Gap, Piece};
 
-/// The most memory that all sessions together may hold. Beyond it new calls are ignored, and so come again.
+/// The memory for the heads and saved answers of all sessions is half of the endpoint's, within these bounds.
+const MIN_HELD_BYTES: usize = 64 << 20;
 const MAX_HELD_BYTES: usize = 1 << 30;
-/// The same, for one session.
-const MAX_SESSION_BYTES: usize = MAX_HELD_BYTES / 4;
+/// A session's new calls are ignored, and so come again, while it holds more than one part in this many of what is
+/// free (rule O7). Alone it gets a quarter of the whole.
+const PARTS_OF_FREE: usize = 3;
 
 impl Session {
     /// Marks a new number and gives its call an entry.
@@ -28,12 +30,13 @@ impl Session {
         stage: Stage,
         turn: &mut Turn<'_, T>,
     ) -> Result<(), Dropped> {
-        if self.tally.bytes > MAX_SESSION_BYTES || turn.common.tally.bytes > MAX_HELD_BYTES {
+        let limit = (turn.shared.config.memory_bytes / 2).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES);
+        if self.tally.committed() * PARTS_OF_FREE >= limit.saturating_sub(turn.common.tally.committed()) {
             return Err(Dropped::NoRoom);
         }
         self.marks.mark(seq..seq.next())?;
-        self.tally += stage.tally();
-        turn.common.tally += stage.tally();
+        self.tally += stage.tally(&self.channel);
+        turn.common.tally += stage.tally(&self.channel);
         let (arrived, deadline) = (turn.now, turn.now + time_left);
         let served = Served { seq, arrived, deadline, again: false, told_working: false, stage };
         self.calls.insert(self.calls.partition_point(|call| call.seq < seq), served);
@@ -73,8 +76,8 @@ impl Session {
         } else {
             let message = self.channel.long_message(seq, Leg::Request, piece.length, self.calls[at].deadline);
             turn.shared.order(Order::Receive { message, head, into: None });
-            let (id, method) = (self.request_id(seq), target.method);
-            turn.shared.events.push_back(Event::Announced { id, method, bytes: piece.length });
+            let (id, peer, method) = (self.request_id(seq), self.channel.peer, target.method);
+            turn.shared.events.push_back(Event::Announced { id, peer, method, bytes: piece.length });
             self.set_stage(at, Stage::InBulk(target), turn);
             self.tell(seq, Gap::NONE, turn);
         }

@@ -1,0 +1,166 @@
+//! Counts the memory that an endpoint holds for its callers: each request until its handler is done with it, and
+//! each long response until the last lane lets go of it.
+//!
+//! The limit is shared by Choudhury and Hahne's dynamic threshold, as a switch shares its buffer: a peer may take
+//! more only while it holds less than a multiple of what is free. So no peer can have it all, and one that holds
+//! nothing is refused only when nothing is free.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use bytes::Bytes;
+use lanebreak_proto::{Answer, Config, Verdict};
+
+/// The multiple for starting a request. A lone peer is refused, "not executed", at half of the limit.
+const REQUEST_ALPHA: usize = 1;
+/// The multiple for keeping a response. Its handler has run, so refusing it is worse, and comes at three quarters.
+const RESPONSE_ALPHA: usize = 3;
+/// About what a request costs beside its bytes: its job, its task and its entries.
+const REQUEST_OVERHEAD_BYTES: usize = 1_024;
+/// A table is not searched for dead entries until it has this many, which is more than a cluster has hosts.
+const PRUNE_ABOVE: usize = 14_000;
+
+/// One for each endpoint.
+pub(crate) struct Ledger {
+    limit: usize,
+    short_bytes: usize,
+    held: AtomicUsize,
+    /// The responses that are held, by address and length, so that a shard which goes to many callers counts once.
+    /// Letting go of a response does not take this lock, so the bulk lane never holds it.
+    responses: Mutex<HashMap<(usize, usize), Weak<Charge>>>,
+}
+
+/// What is held for one peer.
+struct Account {
+    ledger: Arc<Ledger>,
+    held: AtomicUsize,
+}
+
+/// Memory that counts against a peer and the endpoint, until this is dropped.
+pub(super) struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+/// The accounts of one express thread's peers.
+pub(super) struct Accounts {
+    ledger: Arc<Ledger>,
+    by_peer: HashMap<SocketAddr, Arc<Account>>,
+}
+
+impl Ledger {
+    pub fn new(config: &Config) -> Self {
+        let (limit, short_bytes) = (config.memory_bytes, config.tuning.short_bytes);
+        Self { limit, short_bytes, held: 0.into(), responses: Mutex::default() }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    /// A short response is the express lane's to count.
+    fn counts(&self, answer: &Answer) -> bool {
+        matches!(answer, Answer::Response(response) if response.len() > self.short_bytes)
+    }
+}
+
+impl Accounts {
+    pub fn new(ledger: Arc<Ledger>) -> Self {
+        Self { ledger, by_peer: HashMap::new() }
+    }
+
+    /// Whether `peer` may bring a request of this length.
+    pub fn has_room(&self, peer: SocketAddr, bytes: usize) -> bool {
+        let held = self.ledger.held_bytes();
+        let free = self.ledger.limit.saturating_sub(held);
+        let of_peer = || self.by_peer.get(&peer).map_or(0, |account| account.held.load(Relaxed));
+        // No peer holds more than all together, so there is seldom any need to look this one up.
+        bytes < free && (held < REQUEST_ALPHA * free || of_peer() < REQUEST_ALPHA * free)
+    }
+
+    pub fn charge_request(&mut self, peer: SocketAddr, bytes: usize) -> Charge {
+        prune(&mut self.by_peer, |account| Arc::strong_count(account) > 1);
+        let open = || Arc::new(Account { ledger: self.ledger.clone(), held: 0.into() });
+        Charge::new(self.by_peer.entry(peer).or_insert_with(open), bytes + REQUEST_OVERHEAD_BYTES)
+    }
+
+    /// [`Charge::settle`] for a request that was answered too soon to be charged.
+    pub fn settle(&mut self, peer: SocketAddr, answer: Answer) -> Answer {
+        if self.ledger.counts(&answer) { self.charge_request(peer, 0).settle(answer) } else { answer }
+    }
+}
+
+impl Charge {
+    fn new(account: &Arc<Account>, bytes: usize) -> Self {
+        account.held.fetch_add(bytes, Relaxed);
+        account.ledger.held.fetch_add(bytes, Relaxed);
+        Self { account: account.clone(), bytes }
+    }
+
+    /// Whether a request that has waited may still start. Others' responses may have filled the memory meanwhile.
+    pub fn may_start(&self) -> bool {
+        self.is_below(REQUEST_ALPHA)
+    }
+
+    /// Counts the response to the request that this is for, or refuses it.
+    pub fn settle(&self, answer: Answer) -> Answer {
+        let ledger = &self.account.ledger;
+        let response = match (ledger.counts(&answer), answer) {
+            (true, Answer::Response(response)) => response,
+            (_, other) => return other,
+        };
+        let mut responses = ledger.responses.lock().unwrap_or_else(PoisonError::into_inner);
+        prune(&mut responses, |charge| charge.strong_count() > 0);
+        let known = responses.entry((response.as_ptr().addr(), response.len())).or_default();
+        let charge = match known.upgrade() {
+            Some(charge) => charge,
+            None if self.is_below(RESPONSE_ALPHA) => Arc::new(Self::new(&self.account, response.len())),
+            None => return Answer::Verdict(Verdict::ResponseRefused),
+        };
+        *known = Arc::downgrade(&charge);
+        Answer::Response(Bytes::from_owner(Charged { _charge: charge, response }))
+    }
+
+    /// Whether, but for this charge, its peer holds less than `alpha` times what is free.
+    fn is_below(&self, alpha: usize) -> bool {
+        let Account { ledger, held } = &*self.account;
+        let free = ledger.limit.saturating_sub(ledger.held_bytes() - self.bytes);
+        held.load(Relaxed) - self.bytes < free.saturating_mul(alpha)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.held.fetch_sub(self.bytes, Relaxed);
+        self.account.ledger.held.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The charge is dropped first, so that it cannot be found for other memory at the same address.
+struct Charged {
+    _charge: Arc<Charge>,
+    response: Bytes,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.response
+    }
+}
+
+/// Drops the dead entries of a large table that would otherwise grow. It leaves room for as many again as it keeps,
+/// so that the cost for each new entry is constant.
+fn prune<K: Eq + Hash, V>(table: &mut HashMap<K, V>, is_live: impl Fn(&V) -> bool) {
+    if table.len() > PRUNE_ABOVE && table.len() == table.capacity() {
+        table.retain(|_, value| is_live(value));
+        table.reserve(table.len());
+    }
+}
+
+#[cfg(test)]
+#[path = "ledger_tests.rs"]
+mod tests;
