@@ -4,10 +4,10 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use indicatif::ProgressBar;
-use lanebreak_sim::Options;
-use lanebreak_workload::{Action, FileError};
+use lanebreak_sim::{Hosts, Options};
+use lanebreak_workload::FileError;
 
-use crate::scenario::{ScenarioArguments, conclude};
+use crate::scenario::{HostsName, ScenarioArguments, conclude};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,7 +19,7 @@ pub struct Arguments {
     /// Use checksums in place of keys, and compare long messages by length alone, as large runs always do
     #[arg(long)]
     stand_ins: bool,
-    /// Do not tell the endpoints their link's rate
+    /// Do not tell tuned hosts their link's rate
     #[arg(long)]
     no_link_rate: bool,
     /// Have no port mark packets, so that only delay and loss tell of congestion
@@ -34,16 +34,22 @@ enum Transport {
     Classic,
 }
 
+impl From<HostsName> for Hosts {
+    fn from(name: HostsName) -> Self {
+        match name {
+            HostsName::Plain => Self::Plain,
+            HostsName::Tuned => Self::Tuned,
+        }
+    }
+}
+
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let workload = self.scenario.load(1.0)?;
-        for action in [Action::Busy, Action::Jitter, Action::Neighbour] {
-            workload.refuse(action, "no runner yet")?;
-        }
-        workload.refuse_switch_limit("no runner yet")?;
         let dir = self.scenario.make_out_dir()?;
         let options = Options {
             seed: self.scenario.seed,
+            hosts: self.scenario.hosts.into(),
             warm: self.scenario.warm,
             no_priorities: self.scenario.no_priorities,
             no_link_rate: self.no_link_rate,

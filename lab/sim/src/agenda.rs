@@ -6,8 +6,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use lanebreak_workload::Host;
+
 use crate::host::LaneId;
-use crate::network::{HeldPacket, PortId};
+use crate::network::{HeldPacket, PortId, StreamId};
 
 const WHEEL_NS: usize = 4096;
 const WORD_BITS: usize = u64::BITS as usize;
@@ -25,6 +27,10 @@ pub(crate) enum Event {
     Release(HeldPacket),
     /// A lane may have work.
     Wake(LaneId),
+    /// A plain host's application may have work.
+    Tasks(Host),
+    /// A neighbour's stream may have a packet to send.
+    Stream(StreamId),
 }
 
 #[derive(Default)]

@@ -23,16 +23,31 @@ use lanebreak_workload::{History, Workload};
 use crate::script::Script;
 use crate::world::World;
 
+/// What kind of host runs the protocol. Tests of the protocol want hosts whose times follow from arithmetic, so the
+/// default here is not the command line's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hosts {
+    /// The library's defaults, called from Tokio, on `host_cores` cores. It is told no link rate, and its threads pay
+    /// for wakings, system calls, bytes and page faults.
+    Plain,
+    /// Each of `lane_threads` pairs of threads polls on cores of its own, and pays only `packet_cost_ns`. A host that
+    /// is the target of a `busy` fault has no cores to spare, and so is a plain one that is told its link's rate.
+    #[default]
+    Tuned,
+}
+
 /// How to run a workload.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Decides the payloads, the keys, and which packets the faults hit.
     pub seed: u64,
+    /// What kind of host runs the protocol.
+    pub hosts: Hosts,
     /// Open the sessions before time zero.
     pub warm: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
-    /// Do not tell the endpoints their link's rate.
+    /// Do not tell tuned hosts their link's rate.
     pub no_link_rate: bool,
     /// Have no port mark packets, whatever the topology's threshold.
     pub no_ecn: bool,

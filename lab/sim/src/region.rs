@@ -90,6 +90,10 @@ impl<'a> Region<'a> {
                 &mut self.surroundings,
                 &mut self.buffer,
             ),
+            Event::Tasks(host) => {
+                self.machines[host.index() - self.first_host].run_tasks(&mut self.surroundings)
+            }
+            Event::Stream(stream) => network.handle_stream(stream, agenda),
             Event::Row => self.start_rows(),
             Event::FaultBegins(index) => {
                 self.active_faults.insert(index);
@@ -145,19 +149,21 @@ impl<'a> Region<'a> {
             let alike = active.filter(|fault| {
                 fault.action == action && fault.target.numbers(action, topology).contains(&number)
             });
-            let percent =
+            let value =
                 alike.map(|fault| if action.is_outage() { 100.0 } else { fault.value }).fold(0.0, f64::max);
-            let (host, in_force) = (Host(number), percent > 0.0);
+            let (host, in_force) = (Host(number), value > 0.0);
             match action {
                 Action::Kill => self.machines[host.index() - self.first_host].set_dead(in_force, script),
                 Action::Pause => self.machines[host.index() - self.first_host].set_paused(in_force, agenda),
                 Action::KillSwitch => network.set_switch(number, in_force),
-                Action::Isolate => network.set_fault(host, PortFault::Isolate, percent),
-                Action::Loss => network.set_fault(host, PortFault::Loss, percent),
-                Action::Duplicate => network.set_fault(host, PortFault::Duplicate, percent),
-                Action::Reorder => network.set_fault(host, PortFault::Reorder, percent),
-                Action::Corrupt => network.set_fault(host, PortFault::Corrupt, percent),
-                Action::Busy | Action::Jitter | Action::Neighbour => unreachable!("{action:?} was refused"),
+                Action::Isolate => network.set_fault(host, PortFault::Isolate, value),
+                Action::Loss => network.set_fault(host, PortFault::Loss, value),
+                Action::Duplicate => network.set_fault(host, PortFault::Duplicate, value),
+                Action::Reorder => network.set_fault(host, PortFault::Reorder, value),
+                Action::Corrupt => network.set_fault(host, PortFault::Corrupt, value),
+                Action::Busy => self.machines[host.index() - self.first_host].set_busy(value),
+                Action::Jitter => network.set_jitter(host, (value * US as f64) as u64),
+                Action::Neighbour => network.set_neighbours(host, value as usize, agenda),
             }
         }
     }

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning};
-use lanebreak_workload::{Host, Setup, Workload};
-use rustc_hash::FxHashMap;
+use lanebreak_workload::{Action, Host, Setup, Topology, Workload};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Options;
+use crate::{Hosts, Options};
 
 /// With stand-ins, a message longer than this is compared by its length alone. No head is longer.
 pub(crate) const STAND_IN_BYTES: usize = 64 << 10;
@@ -30,6 +30,8 @@ pub(crate) struct Script<'a> {
 pub(crate) struct HostScript {
     pub config: Config,
     pub clock: Clock,
+    /// Whether its threads sleep, share cores, and pay for all that they do.
+    pub is_plain: bool,
 }
 
 /// A host's own clock.
@@ -70,13 +72,22 @@ impl<'a> Script<'a> {
     pub fn new(workload: &'a Workload, mut options: Options) -> Self {
         let topology = &workload.topology;
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
+        options.no_link_rate |= options.hosts == Hosts::Plain;
         let config = Config {
             aliases: Vec::new(),
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
             socket_bytes: topology.socket_buffer_bytes as usize,
-            memory_bytes: Config::default().memory_bytes / topology.lane_threads as usize,
+            memory_bytes: Config::default().memory_bytes,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
+        };
+        let busy = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
+        let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));
+        let host = |number| {
+            let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));
+            let mut host = HostScript { config: config.clone(), clock: Clock::TRUE, is_plain };
+            host.config.memory_bytes /= host.lane_threads(topology) as usize;
+            host
         };
         let mut key = [0; 32];
         fastrand::Rng::with_seed(options.seed).fill(&mut key);
@@ -84,7 +95,7 @@ impl<'a> Script<'a> {
             workload,
             options,
             keys: if options.stand_ins { Keys::none() } else { Key::from(key).into() },
-            hosts: vec![HostScript { config, clock: Clock::TRUE }; topology.hosts() as usize],
+            hosts: (0..topology.hosts()).map(host).collect(),
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
             replay: None,
@@ -108,10 +119,15 @@ impl<'a> Script<'a> {
 
     /// How the run is described in its report.
     pub fn setup(&self) -> Setup {
-        let Options { seed, warm, no_priorities, no_link_rate, no_ecn, classic, stand_ins } = self.options;
+        let Options { seed, hosts, warm, no_priorities, no_link_rate, no_ecn, classic, stand_ins } =
+            self.options;
         let notes = [
             (true, "Simulated. A host's memory is the most that it held in messages at once."),
             (stand_ins, "Stand-ins: checksums in place of keys, and long messages compared by length alone."),
+            (
+                hosts == Hosts::Plain,
+                "Plain hosts, which pay for wakings, system calls, bytes and page faults.",
+            ),
             (no_link_rate, "The endpoints were not told their link's rate."),
             (no_ecn, "No port marked packets."),
         ];
@@ -119,7 +135,7 @@ impl<'a> Script<'a> {
         let transport = if classic { "classic" } else { "lanebreak" }.into();
         Setup {
             runner: "sim".into(),
-            hosts: "tuned".into(),
+            hosts: if hosts == Hosts::Plain { "plain" } else { "tuned" }.into(),
             transport,
             seed,
             warm,
@@ -127,6 +143,13 @@ impl<'a> Script<'a> {
             warnings: Vec::new(),
             notes,
         }
+    }
+}
+
+impl HostScript {
+    /// Of each lane. The library's default is one.
+    pub fn lane_threads(&self, topology: &Topology) -> u64 {
+        if self.is_plain { 1 } else { topology.lane_threads }
     }
 }
 

@@ -4,6 +4,8 @@
 //! cable's delay at a time: nothing that a rack sends in that time can reach another before it is over. So the
 //! history does not depend on the number of cores.
 
+use std::collections::BTreeSet;
+
 use lanebreak_workload::{
     self as workload, Action, CallRecord, Counters, DEADLINE_NS, History, Outcome, Payloads, SECOND,
     Workload, longest_stall_ms,
@@ -11,6 +13,7 @@ use lanebreak_workload::{
 use rayon::prelude::*;
 
 use crate::host::Machine;
+use crate::network::SLOT_NS;
 use crate::recorder::Recorder;
 use crate::region::Region;
 use crate::script::Script;
@@ -119,7 +122,7 @@ impl<'a> World<'a> {
         let unissued = CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::CallerDown };
         let mut calls = vec![unissued; workload.trace.len()];
         let (mut executions, mut stalls, mut ports, mut machines) = (vec![], vec![], vec![], vec![]);
-        let mut counters = Counters::default();
+        let (mut counters, mut neighbour_bytes) = (Counters::default(), vec![]);
         for Region { machines: own, surroundings, .. } in self.regions {
             let recorder = surroundings.recorder;
             for (row, issued_ns) in recorder.open {
@@ -131,14 +134,28 @@ impl<'a> World<'a> {
             executions.extend(recorder.executions);
             stalls.extend(recorder.stalls);
             *counters.details.entry("simulated_events".into()).or_default() += surroundings.agenda.events();
+            neighbour_bytes.extend(surroundings.network.neighbour_bytes().clone());
             ports.extend(surroundings.network.into_samples(&mut counters));
             own.iter().for_each(|machine| machine.add_to(&mut counters));
             machines.extend(own);
         }
         executions.sort_by_key(|execution| execution.at_ns);
         counters.longest_stall_ms = Some(longest_stall_ms(&workload.topology, &events, stalls));
+        counters.neighbour_gbps = neighbour_gbps(workload, &calls, &neighbour_bytes);
         (History { setup: self.script.setup(), calls, executions, events, counters, ports }, machines)
     }
+}
+
+/// What the neighbours' streams got while long calls were under way, from their bytes in each slot.
+fn neighbour_gbps(workload: &Workload, calls: &[CallRecord], bytes: &[(u64, u64)]) -> Option<f64> {
+    let faults = workload.faults.iter().filter(|fault| fault.action == Action::Neighbour);
+    let streaming =
+        BTreeSet::from_iter(faults.flat_map(|fault| fault.at_ns / SLOT_NS..fault.end_ns().div_ceil(SLOT_NS)));
+    let long = workload.trace.iter().zip(calls).filter(|(row, _)| !row.is_short());
+    let spans = long.filter_map(|(_, call)| Some(call.issued_ns? / SLOT_NS..=call.ended_ns? / SLOT_NS));
+    let slots = BTreeSet::from_iter(spans.flat_map(|span| streaming.range(span)));
+    let bytes: u64 = bytes.iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, bytes)| bytes).sum();
+    (!slots.is_empty()).then(|| 8.0 * bytes as f64 / (slots.len() as u64 * SLOT_NS) as f64)
 }
 
 /// Whether the host that issued a row was killed at any time from its start on.

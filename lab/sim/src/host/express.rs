@@ -1,8 +1,7 @@
-//! The express lane, and the application on top of it: it issues its host's rows and serves those of others.
-//!
-//! A row's number travels as the call's method. Handlers run in the lane and cost nothing.
+//! The express lane, and the application's calls and answers as they reach it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use lanebreak_proto::{
     Answer, CallHandle, Event, Express, MAX_BATCH_BYTES, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
@@ -11,6 +10,7 @@ use lanebreak_proto::{
 use lanebreak_workload::Host;
 
 use super::Context;
+use super::application::{Task, start_handler};
 use super::thread::Lane;
 use crate::network::{LaneKind, Packet, address_of};
 use crate::script::Quirk;
@@ -29,13 +29,20 @@ pub(super) struct ExpressLane {
     pub protocol: Express<Option<usize>>,
     pub from_bulk: VecDeque<ToExpress>,
     pub to_bulk: VecDeque<ToBulk>,
+    pub to_application: Vec<Task>,
     /// Each with its true time.
     pub chores: BTreeSet<(u64, Chore)>,
 }
 
 impl ExpressLane {
     pub fn new(protocol: Express<Option<usize>>) -> Self {
-        Self { protocol, from_bulk: VecDeque::new(), to_bulk: VecDeque::new(), chores: BTreeSet::new() }
+        Self {
+            protocol,
+            from_bulk: VecDeque::new(),
+            to_bulk: VecDeque::new(),
+            to_application: Vec::new(),
+            chores: BTreeSet::new(),
+        }
     }
 
     fn issue(&mut self, row: usize, fan_out: u16, due_ns: u64, context: &mut Context) {
@@ -62,10 +69,12 @@ impl ExpressLane {
         if self.refuse_unknown(row, id, context) {
             return;
         }
-        context.recorder.execute(context.now_ns, (context.host, context.incarnation), row, &request.body);
-        match context.script.workload.trace[row].service_ns {
-            0 => self.answer(row, id, context),
-            service_ns => _ = self.chores.insert((context.now_ns + service_ns, Chore::Answer { row, id })),
+        if context.is_plain() {
+            return self.to_application.push(Task::Serve(request));
+        }
+        match start_handler(&request, context) {
+            (0, _) => self.answer(row, id, context),
+            (service_ns, answer) => _ = self.chores.insert((context.now_ns + service_ns, answer)),
         }
     }
 
@@ -88,6 +97,7 @@ impl ExpressLane {
 
 impl Lane for ExpressLane {
     const KIND: LaneKind = LaneKind::Express;
+    const PLAIN_BATCHES_PER_TURN: usize = 16;
 
     fn take_orders(&mut self, context: &mut Context) {
         self.from_bulk.drain(..).for_each(|handoff| self.protocol.handle_handoff(context.now, handoff));
@@ -104,15 +114,25 @@ impl Lane for ExpressLane {
         }
     }
 
-    fn handle_packet(&mut self, now: Time, packet: &Packet) {
-        let datagram = &packet.cargo;
-        self.protocol.handle_packet(now, datagram.source(), address_of(datagram.to), datagram.bytes());
+    fn handle_packet(&mut self, context: &mut Context, waited: Duration, packet: &Packet) {
+        let (from, to) = (packet.cargo.source(), address_of(packet.cargo.to));
+        self.protocol.handle_stale_packet(context.now, waited, from, to, packet.cargo.bytes());
+    }
+
+    fn poll_timeout(&mut self) -> Option<Time> {
+        self.protocol.poll_timeout()
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.protocol.handle_timeout(now);
     }
 
     fn act(&mut self, context: &mut Context) {
-        self.protocol.handle_timeout(context.now);
         while let Some(event) = self.protocol.poll_event() {
             match event {
+                Event::Ended(Some(row), result) if context.is_plain() => {
+                    self.to_application.push(Task::End(row, result))
+                }
                 Event::Ended(Some(row), result) => context.recorder.end(context.now_ns, row, result),
                 Event::Ended(None, _) => context.recorder.connecting -= 1,
                 Event::Announced { id, method, .. } => {

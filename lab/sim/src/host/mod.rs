@@ -2,17 +2,25 @@
 //!
 //! As in the library, an endpoint with several lane threads is that many pairs of lanes, and each peer belongs to
 //! one pair, by its address. A kill drops the process with all that it knew; a pause stops it and its sockets fill.
+//! A plain host also has a [`Processor`], which makes its threads late, and a thread for its [`Application`].
 
+mod application;
 mod bulk;
+mod costs;
 mod express;
+mod memory;
+mod processor;
 mod shard;
 mod thread;
 
 use lanebreak_proto::{self as proto, MAX_BATCH_BYTES, Time};
 use lanebreak_udp::shard_of;
-use lanebreak_workload::{Counters, Host};
+use lanebreak_workload::{Counters, Host, SECOND};
 
+use self::application::{Application, Task};
+use self::costs::WAKE_UP_NS;
 pub(crate) use self::express::Chore;
+use self::processor::{Processor, Schedule};
 use self::shard::Shard;
 use crate::agenda::{Agenda, Event};
 use crate::network::{LaneKind, Network, Packet, address_of};
@@ -50,12 +58,35 @@ struct Context<'c, 'a> {
     agenda: &'c mut Agenda,
     network: &'c mut Network<'a>,
     recorder: &'c mut Recorder<'a>,
+    processor: Option<&'c mut Processor>,
+}
+
+/// A tuned host has no processor: each of its threads has a core to itself, and never sleeps.
+impl Context<'_, '_> {
+    fn is_plain(&self) -> bool {
+        self.processor.is_some()
+    }
+
+    fn delay(&mut self, thread: &mut Schedule) -> Option<u64> {
+        self.processor.as_mut()?.delay(thread, self.now_ns)
+    }
+
+    fn spend(&mut self, thread: &mut Schedule, work_ns: u64) -> u64 {
+        let now_ns = self.now_ns;
+        self.processor.as_mut().map_or(now_ns + work_ns, |processor| processor.spend(thread, now_ns, work_ns))
+    }
+
+    fn rest(&self, thread: &mut Schedule, poll_ns: u64) {
+        self.processor.iter().for_each(|processor| processor.rest(thread, self.now_ns, poll_ns));
+    }
 }
 
 pub(crate) struct Machine {
     host: Host,
     /// The process. Empty while it is dead.
     shards: Vec<Shard>,
+    application: Application,
+    processor: Option<Processor>,
     incarnation: u32,
     is_paused: bool,
     running_since_ns: u64,
@@ -68,7 +99,11 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub fn new(host: Host, script: &Script) -> Self {
+        let seed = script.options.seed.rotate_left(32) ^ u64::from(host.0);
+        let processor = || Processor::new(script.workload.topology.host_cores as usize, seed);
         Self {
+            application: Application::default(),
+            processor: script.hosts[host.index()].is_plain.then(processor),
             host,
             shards: Shard::process(host, 0, script),
             incarnation: 0,
@@ -84,6 +119,7 @@ impl Machine {
     pub fn set_dead(&mut self, is_dead: bool, script: &Script) {
         if is_dead {
             self.shards.drain(..).for_each(|shard| shard.add_counters_to(&mut self.past_counters));
+            self.application = Application::default();
         } else if self.shards.is_empty() {
             self.incarnation += 1;
             self.shards = Shard::process(self.host, self.incarnation, script);
@@ -98,21 +134,37 @@ impl Machine {
                     self.wake_by(agenda.now_ns(), LaneId { host: self.host, shard, kind }, agenda);
                 }
             }
+            self.rouse_application(agenda.now_ns(), agenda);
+        }
+    }
+
+    /// Other threads want `percent` of each core.
+    pub fn set_busy(&mut self, percent: f64) {
+        self.processor.as_mut().expect("a host that is ever busy is plain").busy_share = percent / 100.0;
+    }
+
+    /// Has the application do something about `peer` at `at_ns`, unless the host is dead.
+    pub fn assign(&mut self, at_ns: u64, chore: Chore, peer: Host, agenda: &mut Agenda) {
+        if self.processor.is_none() {
+            self.post(at_ns, chore, peer, agenda);
+        } else if !self.shards.is_empty() {
+            self.application.add(at_ns, Task::Post(peer, chore));
+            self.rouse_application(at_ns, agenda);
         }
     }
 
     /// Has the lane that deals with `peer` do something at `at_ns`, unless the host is dead.
-    pub fn assign(&mut self, at_ns: u64, chore: Chore, peer: Host, agenda: &mut Agenda) {
+    fn post(&mut self, at_ns: u64, chore: Chore, peer: Host, agenda: &mut Agenda) {
         if let Some(lane) = self.lane_for(peer, LaneKind::Express) {
             self.shards[usize::from(lane.shard)].assign(at_ns, chore);
-            self.rouse(at_ns, lane, agenda);
+            self.rouse(at_ns.max(agenda.now_ns()), lane, agenda);
         }
     }
 
     pub fn receive(&mut self, packet: Packet, agenda: &mut Agenda) {
         let Some(lane) = self.lane_for(packet.cargo.from, packet.cargo.lane) else { return };
-        let capacity_bytes = self.socket_bytes;
-        match self.thread(lane).offer(packet, capacity_bytes) {
+        let (capacity_bytes, is_plain) = (self.socket_bytes, self.processor.is_some());
+        match self.thread(lane).offer(packet, agenda.now_ns(), capacity_bytes, is_plain) {
             true => self.rouse(agenda.now_ns(), lane, agenda),
             false => self.socket_drops += 1,
         }
@@ -125,18 +177,70 @@ impl Machine {
         surroundings: &mut Surroundings,
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) {
-        let Surroundings { script, agenda, network, recorder } = surroundings;
-        let now_ns = agenda.now_ns();
-        if self.shards.is_empty()
-            || self.thread(lane).wake_ns.take_if(|at_ns| *at_ns == now_ns).is_none()
-            || self.is_paused
-        {
+        let now_ns = surroundings.agenda.now_ns();
+        if self.shards.is_empty() || !is_due(&mut self.thread(lane).wake_ns, now_ns) || self.is_paused {
             return;
         }
+        let mut processor = self.processor.take();
+        let context = &mut self.context(surroundings, processor.as_mut());
+        let next_ns = match lane.kind {
+            LaneKind::Express => self.run_express(lane, context, buffer),
+            LaneKind::Bulk => self.run_bulk(lane, context, buffer),
+        };
+        let shard = &mut self.shards[usize::from(lane.shard)];
+        let (other, tasks) = (shard.carry_handoffs().map(|kind| LaneId { kind, ..lane }), shard.take_tasks());
+        let has_tasks = !tasks.is_empty();
+        tasks.into_iter().for_each(|task| self.application.add(now_ns, task));
+        let sleepers = u64::from(other.is_some_and(|other| self.thread(other).schedule.is_asleep(now_ns)))
+            + u64::from(has_tasks && self.application.schedule.is_asleep(now_ns));
+        if sleepers > 0 {
+            context.spend(&mut self.thread(lane).schedule, sleepers * WAKE_UP_NS);
+        }
+        self.processor = processor;
+
+        let agenda = &mut surroundings.agenda;
+        if let Some(at_ns) = next_ns {
+            self.wake_by(at_ns, lane, agenda);
+        }
+        if let Some(other) = other {
+            self.rouse(now_ns, other, agenda);
+        }
+        if has_tasks {
+            self.rouse_application(now_ns, agenda);
+        }
+        self.peak_held_bytes = self.peak_held_bytes.max(self.shards.iter().map(Shard::held_bytes).sum());
+    }
+
+    /// Runs a plain host's application, unless this wake has been superseded.
+    pub fn run_tasks(&mut self, surroundings: &mut Surroundings) {
+        let now_ns = surroundings.agenda.now_ns();
+        if !is_due(&mut self.application.wake_ns, now_ns) || self.is_paused {
+            return;
+        }
+        let mut processor = self.processor.take();
+        let context = &mut self.context(surroundings, processor.as_mut());
+        let posted = std::mem::take(&mut self.application.posted);
+        let lane = posted.first().and_then(|&(_, peer, _)| self.lane_for(peer, LaneKind::Express));
+        if lane.is_some_and(|lane| self.thread(lane).schedule.is_asleep(now_ns)) {
+            context.spend(&mut self.application.schedule, WAKE_UP_NS);
+        }
+        posted.into_iter().for_each(|(due_ns, peer, chore)| self.post(due_ns, chore, peer, context.agenda));
+        let next_ns = context.delay(&mut self.application.schedule).or_else(|| self.application.run(context));
+        self.processor = processor;
+        if let Some(at_ns) = next_ns {
+            self.rouse_application(at_ns, &mut surroundings.agenda);
+        }
+    }
+
+    fn context<'c, 'a>(
+        &self,
+        Surroundings { script, agenda, network, recorder }: &'c mut Surroundings<'a>,
+        processor: Option<&'c mut Processor>,
+    ) -> Context<'c, 'a> {
         let Self { host, incarnation, running_since_ns, .. } = *self;
-        let clock = script.hosts[host.index()].clock;
+        let (clock, now_ns) = (script.hosts[host.index()].clock, agenda.now_ns());
         let now = clock.read(now_ns);
-        let mut context = Context {
+        Context {
             host,
             incarnation,
             clock,
@@ -147,18 +251,8 @@ impl Machine {
             agenda,
             network,
             recorder,
-        };
-        let next_ns = match lane.kind {
-            LaneKind::Express => self.run_express(lane, &mut context, buffer),
-            LaneKind::Bulk => self.run_bulk(lane, &mut context, buffer),
-        };
-        if let Some(at_ns) = next_ns {
-            self.wake_by(at_ns, lane, agenda);
+            processor,
         }
-        if let Some(kind) = self.shards[usize::from(lane.shard)].carry_handoffs() {
-            self.rouse(now_ns, LaneId { kind, ..lane }, agenda);
-        }
-        self.peak_held_bytes = self.peak_held_bytes.max(self.shards.iter().map(Shard::held_bytes).sum());
     }
 
     /// Bulk is paced to the link, so its lanes are told what this one puts there.
@@ -204,10 +298,14 @@ impl Machine {
     }
 
     fn wake_by(&mut self, at_ns: u64, lane: LaneId, agenda: &mut Agenda) {
-        let wake_ns = &mut self.thread(lane).wake_ns;
-        if wake_ns.is_none_or(|planned_ns| at_ns < planned_ns) {
-            *wake_ns = Some(at_ns);
-            agenda.add(at_ns, Event::Wake(lane));
+        let thread = self.thread(lane);
+        plan(&mut thread.wake_ns, at_ns.max(thread.schedule.ready_ns), Event::Wake(lane), agenda);
+    }
+
+    fn rouse_application(&mut self, at_ns: u64, agenda: &mut Agenda) {
+        if self.processor.is_some() {
+            let Application { wake_ns, schedule, .. } = &mut self.application;
+            plan(wake_ns, at_ns.max(schedule.ready_ns), Event::Tasks(self.host), agenda);
         }
     }
 
@@ -220,10 +318,25 @@ impl Machine {
     pub fn add_to(&self, counters: &mut Counters) {
         let mut own = self.past_counters.clone();
         self.shards.iter().for_each(|shard| shard.add_counters_to(&mut own));
+        if let Some(processor) = &self.processor {
+            *counters.host_cpu_s.get_or_insert(0.0) += processor.spent_ns as f64 / SECOND as f64;
+        }
         counters.kernel_drops += self.socket_drops;
         counters.peak_host_rss_bytes = counters.peak_host_rss_bytes.max(self.peak_held_bytes as u64);
         for (name, _, count) in own.iter() {
             *counters.details.entry(name.into()).or_default() += count;
         }
     }
+}
+
+/// Brings a thread's next wake forward to `at_ns`. The event that was on the agenda stays there, and no longer counts.
+fn plan(wake_ns: &mut Option<u64>, at_ns: u64, event: Event, agenda: &mut Agenda) {
+    if wake_ns.is_none_or(|planned_ns| at_ns < planned_ns) {
+        *wake_ns = Some(at_ns);
+        agenda.add(at_ns, event);
+    }
+}
+
+fn is_due(wake_ns: &mut Option<u64>, now_ns: u64) -> bool {
+    wake_ns.take_if(|at_ns| *at_ns == now_ns).is_some()
 }

@@ -3,12 +3,14 @@
 use lanebreak_proto::{Counters, Express, Load, MAX_BATCH_BYTES, Time};
 use lanebreak_workload::Host;
 
+use super::application::Task;
 use super::bulk::BulkLane;
 use super::express::ExpressLane;
+use super::memory::Pool;
 use super::thread::Thread;
 use super::{Chore, Context};
 use crate::network::LaneKind;
-use crate::script::Script;
+use crate::script::{HostScript, Script};
 
 pub(super) struct Shard {
     express: ExpressLane,
@@ -20,7 +22,7 @@ pub(super) struct Shard {
 impl Shard {
     /// The shards of a process that is starting.
     pub fn process(host: Host, incarnation: u32, script: &Script) -> Vec<Self> {
-        let config = &script.hosts[host.index()].config;
+        let own @ HostScript { config, is_plain, .. } = &script.hosts[host.index()];
         let shard = |number| {
             // The protocol hashes its seed, so it is enough that none repeats.
             let parts =
@@ -29,11 +31,11 @@ impl Shard {
             Self {
                 express: ExpressLane::new(Express::new(config.clone(), script.keys.clone(), seed)),
                 express_thread: Thread::default(),
-                bulk: BulkLane::new(config.clone(), script.options.stand_ins),
+                bulk: BulkLane::new(config.clone(), Pool::new(script.options.stand_ins, *is_plain)),
                 bulk_thread: Thread::default(),
             }
         };
-        (0..script.workload.topology.lane_threads).map(shard).collect()
+        (0..own.lane_threads(&script.workload.topology)).map(shard).collect()
     }
 
     pub fn thread(&mut self, kind: LaneKind) -> &mut Thread {
@@ -45,6 +47,11 @@ impl Shard {
 
     pub fn assign(&mut self, at_ns: u64, chore: Chore) {
         self.express.chores.insert((at_ns, chore));
+    }
+
+    /// What the express lane has left for a plain host's application.
+    pub fn take_tasks(&mut self) -> Vec<Task> {
+        std::mem::take(&mut self.express.to_application)
     }
 
     pub fn run_express(&mut self, context: &mut Context, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<u64> {

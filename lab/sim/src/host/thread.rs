@@ -1,30 +1,48 @@
 //! A lane's thread: its socket, and the time that its work takes.
 //!
-//! It turns as the library's lanes do: take orders, read, act, send. Each batch read or sent costs the same
-//! fixed time, and all else is free. It stops after each cost, so a kill or a pause can land in mid-turn.
+//! It turns as the library's lanes do: take orders, read, act, send. Each batch read or sent costs
+//! `packet_cost_ns`. On a tuned host all else is free, and a plain one also pays the [`costs`](super::costs). The
+//! thread stops after each cost, so a kill or a pause can land in mid-turn.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use lanebreak_proto::{MAX_BATCH_BYTES, Time, Transmit};
+use lanebreak_workload::{MS, US};
 
 use super::Context;
+use super::costs::{BATCH_OVERHEAD_BYTES, READ_KB_NS, READ_NS, SEND_KB_NS, SEND_NS};
+use super::processor::Schedule;
 use crate::network::{Batch, LaneKind, Packet};
 
-/// The most batches that one turn reads, and the most that it sends.
+/// The most batches that one turn of a tuned host reads, and the most that it sends.
 const BATCHES_PER_TURN: usize = 16;
 /// A turn fires a few dozen timers, and no lane has this many turns' worth.
 const MAX_OVERDUE_TURNS: u32 = 100_000;
 /// How much of its own a bulk socket may have in the host's queue: what Linux makes of the library's setting.
 const BULK_SEND_BUFFER_BYTES: usize = 256 << 10;
+/// The next three are the library's. A lane polls for this long after its last work.
+const POLL_NS: u64 = 150 * US;
+/// If the socket was empty this recently, the protocol is told that packets have not waited in it.
+const NEGLIGIBLE_WAIT_NS: u64 = MS;
+/// How long timers are put off while the socket has more to read.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
 /// One of the protocol's state machines, with what drives it.
 pub(super) trait Lane {
     const KIND: LaneKind;
+    const PLAIN_BATCHES_PER_TURN: usize;
 
     /// Takes what the other lane and the application have left.
     fn take_orders(&mut self, context: &mut Context);
-    fn handle_packet(&mut self, now: Time, packet: &Packet);
-    /// Fires the timers that are due, and passes on what has come of the turn so far.
+    fn handle_packet(&mut self, context: &mut Context, waited: Duration, packet: &Packet);
+    fn poll_timeout(&mut self) -> Option<Time>;
+    fn handle_timeout(&mut self, now: Time);
+    /// The cost of the page faults that it has taken since it was last asked.
+    fn take_faults_ns(&mut self, _now_ns: u64) -> u64 {
+        0
+    }
+    /// Passes on what has come of the turn so far.
     fn act(&mut self, context: &mut Context);
     fn poll_transmit(
         &mut self,
@@ -57,9 +75,16 @@ enum Stage {
 pub(super) struct Thread {
     /// The one wake on the agenda that counts.
     pub wake_ns: Option<u64>,
+    pub schedule: Schedule,
     stage: Stage,
-    socket: VecDeque<Packet>,
+    /// Each packet with when it arrived, and what the socket was charged for it.
+    socket: VecDeque<(Packet, u64, usize)>,
     socket_bytes: usize,
+    /// When the latest turn began, and the latest that found the socket empty or emptied it.
+    began_ns: u64,
+    emptied_ns: u64,
+    /// What the packets that it has read cost, beyond their batches.
+    unpaid_ns: u64,
     overdue_turns: u32,
     /// Reaches the link once its cost has been spent.
     leaving: Option<Batch>,
@@ -78,12 +103,15 @@ impl Thread {
         self.leaving.as_ref().map(Batch::wire_bytes)
     }
 
-    /// Puts a packet in the socket, unless that would make it hold more than `capacity_bytes`.
-    pub fn offer(&mut self, packet: Packet, capacity_bytes: usize) -> bool {
-        let fits = self.socket_bytes + packet.ip_bytes as usize <= capacity_bytes;
+    /// Puts a packet in the socket, unless that would make it hold more than `capacity_bytes`. Linux allows twice what
+    /// was asked for, and charges its overhead against that.
+    pub fn offer(&mut self, packet: Packet, now_ns: u64, capacity_bytes: usize, is_plain: bool) -> bool {
+        let overhead_bytes = if is_plain && packet.cargo.opens_batch { BATCH_OVERHEAD_BYTES } else { 0 };
+        let bytes = packet.ip_bytes as usize + overhead_bytes;
+        let fits = self.socket_bytes + bytes <= if is_plain { 2 * capacity_bytes } else { capacity_bytes };
         if fits {
-            self.socket_bytes += packet.ip_bytes as usize;
-            self.socket.push_back(packet);
+            self.socket_bytes += bytes;
+            self.socket.push_back((packet, now_ns, bytes));
         }
         fits
     }
@@ -95,25 +123,36 @@ impl Thread {
         context: &mut Context,
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) -> Option<u64> {
-        let after_cost_ns = context.now_ns + context.script.workload.topology.packet_cost_ns;
+        let most_batches = if context.is_plain() { L::PLAIN_BATCHES_PER_TURN } else { BATCHES_PER_TURN };
         if let Some(batch) = self.leaving.take() {
             let gone_ns = context.network.send(&batch, context.agenda);
             self.unsent.extend((L::KIND == LaneKind::Bulk).then(|| (gone_ns, batch.wire_bytes())));
         }
+        if let Some(later_ns) = context.delay(&mut self.schedule) {
+            return Some(later_ns);
+        }
+        self.unpaid_ns += lane.take_faults_ns(context.now_ns);
         if self.is_idle() {
             lane.take_orders(context);
-            let waiting = self.socket.iter().filter(|packet| packet.cargo.opens_batch);
-            self.stage = Stage::Reading { batches: waiting.take(BATCHES_PER_TURN).count(), paid: false };
+            let waiting = self.socket.iter().filter(|(packet, ..)| packet.cargo.opens_batch);
+            self.stage = Stage::Reading { batches: waiting.take(most_batches).count(), paid: false };
+            self.began_ns = context.now_ns;
         }
         if matches!(self.stage, Stage::Reading { .. }) {
-            if !self.read(lane, context.now) {
-                return Some(after_cost_ns);
+            if !self.read(lane, context) {
+                return Some(self.pay(READ_NS, context));
             }
+            self.fire_timers(lane, context);
             lane.act(context);
-            self.stage = Stage::Sending { batches: BATCHES_PER_TURN };
+            self.stage = Stage::Sending { batches: most_batches };
+            self.unpaid_ns += lane.take_faults_ns(context.now_ns);
+            if self.unpaid_ns > 0 {
+                return Some(context.spend(&mut self.schedule, std::mem::take(&mut self.unpaid_ns)));
+            }
         }
         if let Some(room_ns) = self.blocked_until(context.now_ns) {
             self.stage = Stage::Idle;
+            context.rest(&mut self.schedule, POLL_NS);
             return Some(if self.socket.is_empty() { room_ns } else { context.now_ns });
         }
         if let Stage::Sending { batches: batches @ 1.. } = &mut self.stage
@@ -121,11 +160,36 @@ impl Thread {
         {
             *batches = if lane.should_read(context.now) { 0 } else { *batches - 1 };
             self.leaving = Some(Batch::new(context.host, L::KIND, transmit, buffer));
-            return Some(after_cost_ns);
+            return Some(self.pay(SEND_NS + transmit.bytes as u64 * SEND_KB_NS / 1_000, context));
         }
-        let has_more =
-            std::mem::take(&mut self.stage) == Stage::Sending { batches: 0 } || !self.socket.is_empty();
-        if has_more { Some(context.now_ns) } else { self.rest(context.now_ns, lane.next_due_ns(context)) }
+        if std::mem::take(&mut self.stage) == (Stage::Sending { batches: 0 }) || !self.socket.is_empty() {
+            return Some(context.now_ns);
+        }
+        self.emptied_ns = context.now_ns;
+        context.rest(&mut self.schedule, POLL_NS);
+        self.rest(context.now_ns, lane.next_due_ns(context))
+    }
+
+    /// Spends the cost of one batch, which on a plain host is `plain_ns` more. Returns when that is over.
+    fn pay(&mut self, plain_ns: u64, context: &mut Context) -> u64 {
+        let more_ns = if context.is_plain() { plain_ns + std::mem::take(&mut self.unpaid_ns) } else { 0 };
+        context.spend(&mut self.schedule, context.script.workload.topology.packet_cost_ns + more_ns)
+    }
+
+    /// A thread that can be late judges its timers by when it began to read, or answers that lie unread would look lost.
+    fn fire_timers(&mut self, lane: &mut impl Lane, context: &Context) {
+        if !context.is_plain() {
+            return lane.handle_timeout(context.now);
+        }
+        let is_emptied = self.socket.front().is_none_or(|&(_, arrived_ns, _)| arrived_ns > self.began_ns);
+        if is_emptied {
+            self.emptied_ns = self.began_ns;
+        }
+        let (began, delay) =
+            (context.clock.read(self.began_ns), if is_emptied { Duration::ZERO } else { MAX_TIMER_DELAY });
+        if lane.poll_timeout().is_some_and(|at| began >= at + delay) {
+            lane.handle_timeout(began);
+        }
     }
 
     /// A timer that is due already gets another turn a nanosecond later, but not for ever.
@@ -144,15 +208,24 @@ impl Thread {
     }
 
     /// Reads the turn's packets. Returns false if it must first spend the cost of a batch.
-    fn read(&mut self, lane: &mut impl Lane, now: Time) -> bool {
-        while let (Stage::Reading { batches, paid }, Some(packet)) = (&mut self.stage, self.socket.front()) {
+    fn read(&mut self, lane: &mut impl Lane, context: &mut Context) -> bool {
+        let (now_ns, is_plain) = (context.now_ns, context.is_plain());
+        let is_stale = is_plain && now_ns - self.emptied_ns > NEGLIGIBLE_WAIT_NS;
+        while let (Stage::Reading { batches, paid }, Some((packet, arrived_ns, bytes))) =
+            (&mut self.stage, self.socket.front())
+        {
             if packet.cargo.opens_batch && !std::mem::take(paid) {
                 let Some(left) = batches.checked_sub(1) else { break };
                 (*batches, *paid) = (left, true);
                 return false;
             }
-            lane.handle_packet(now, packet);
-            self.socket_bytes -= packet.ip_bytes as usize;
+            lane.handle_packet(
+                context,
+                Duration::from_nanos(if is_stale { now_ns - arrived_ns } else { 0 }),
+                packet,
+            );
+            self.unpaid_ns += if is_plain { u64::from(packet.ip_bytes) * READ_KB_NS / 1_000 } else { 0 };
+            self.socket_bytes -= bytes;
             self.socket.pop_front();
         }
         true

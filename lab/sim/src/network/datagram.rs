@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanebreak_proto::{Transmit, bulk_address};
-use lanebreak_switch::model::{self, BitFlip, Ecn};
+use lanebreak_switch::model::{self, BitFlip, Ecn, Priority};
 use lanebreak_workload::Host;
+
+use super::StreamId;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const EXPRESS_PORT: u16 = 7400;
@@ -39,7 +41,7 @@ impl LaneKind {
 
 pub(crate) type Packet = model::Packet<Datagram>;
 
-/// A UDP payload between two lanes of one kind.
+/// A UDP payload between two lanes of one kind, or an empty stand-in for a neighbour's TCP segment.
 #[derive(Clone, Debug)]
 pub(crate) struct Datagram {
     pub from: Host,
@@ -47,11 +49,21 @@ pub(crate) struct Datagram {
     pub lane: LaneKind,
     /// A receiver pays for a batch once, with its first packet.
     pub opens_batch: bool,
+    /// For a neighbour's segment, its stream and its number.
+    pub segment: Option<(StreamId, u64)>,
     batch: Arc<[u8]>,
     range: Range<u16>,
 }
 
 impl Datagram {
+    /// A neighbour's segment, at DSCP 0 and without ECN, as Linux sends by default.
+    pub fn segment(to: Host, segment: (StreamId, u64), ip_bytes: u32) -> Packet {
+        let (lane, segment) = (LaneKind::Bulk, Some(segment));
+        let cargo =
+            Self { from: to, to, lane, opens_batch: false, segment, batch: Arc::default(), range: 0..0 };
+        Packet { ip_bytes, priority: Priority::of_dscp(0), ecn: Ecn::NotEct, cargo }
+    }
+
     pub fn source(&self) -> SocketAddr {
         self.lane.address_at(self.from)
     }
@@ -95,6 +107,7 @@ impl Batch {
                 to: host_at(to),
                 lane: self.lane,
                 opens_batch: start == 0,
+                segment: None,
                 batch: self.bytes.clone(),
                 range: start as u16..end as u16,
             };

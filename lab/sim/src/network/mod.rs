@@ -3,23 +3,29 @@
 //! A port has one event on the agenda while it holds packets, and none otherwise. That event is a packet's
 //! arrival at the far end of the cable, so a hop costs one event.
 
+mod cubic;
 mod datagram;
 mod depths;
+mod neighbours;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
-use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Port};
+use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Port};
 use lanebreak_workload::{Counters, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
 pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
 use self::depths::Depths;
+use self::neighbours::Neighbours;
+pub(crate) use self::neighbours::{SLOT_NS, StreamId};
 use crate::agenda::{Agenda, Event};
 use crate::script::Script;
 
 slotmap::new_key_type! {
-    /// A packet that was reordered, duplicated or saved for replay, or that is coming from another region.
+    /// A packet that was reordered, duplicated or saved for replay, that waits for its switch's forwarder, or that is
+    /// coming from another region.
     pub(crate) struct HeldPacket;
 }
 
@@ -35,6 +41,15 @@ enum Hop {
 /// A port: its kind, and the number of its host or rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PortId(Hop, u32);
+
+/// What a held packet does next.
+#[derive(Clone, Copy)]
+enum Release {
+    /// It has left this port.
+    From(PortId),
+    /// It has passed a forwarder, and joins this port.
+    Into(PortId),
+}
 
 struct Line {
     port: Port<datagram::Datagram>,
@@ -53,9 +68,13 @@ pub(crate) struct Network<'a> {
     /// By hop, then by host or rack.
     lines: [Vec<Line>; 4],
     faults: Vec<Faults>,
+    /// By host: from it, and to it.
+    jitters: Vec<[Jitter; 2]>,
+    /// These two are by rack.
     switch_is_dead: Vec<bool>,
-    /// Each with the port that it has left.
-    held: SlotMap<HeldPacket, (PortId, Packet)>,
+    forwarders: Vec<Option<Forwarder>>,
+    neighbours: Neighbours,
+    held: SlotMap<HeldPacket, (Release, Packet)>,
     dice: Dice,
     rng: Rng,
     drops: u64,
@@ -83,6 +102,9 @@ impl<'a> Network<'a> {
                 lines(hosts, fabric.downlink()),
             ],
             faults: vec![Faults::default(); hosts],
+            jitters: vec![Default::default(); hosts],
+            forwarders: vec![fabric.forwarder(); fabric.racks],
+            neighbours: Neighbours::new(fabric),
             switch_is_dead: vec![false; fabric.racks],
             held: SlotMap::with_key(),
             dice: Dice::new(seed),
@@ -94,6 +116,26 @@ impl<'a> Network<'a> {
 
     pub fn set_fault(&mut self, host: Host, fault: Fault, percent: f64) {
         self.faults[(host.0 - self.firsts[0]) as usize].set(fault, percent);
+    }
+
+    pub fn set_jitter(&mut self, host: Host, most_ns: u64) {
+        self.jitters[(host.0 - self.firsts[0]) as usize].iter_mut().for_each(|jitter| jitter.set(most_ns));
+    }
+
+    pub fn set_neighbours(&mut self, host: Host, streams: usize, agenda: &mut Agenda) {
+        self.neighbours.set(host, streams, agenda);
+    }
+
+    /// Lets a neighbour's stream send.
+    pub fn handle_stream(&mut self, stream: StreamId, agenda: &mut Agenda) {
+        if let Some(packet) = self.neighbours.poll_transmit(stream, agenda) {
+            self.forward(PortId(Hop::FromHost, packet.cargo.to.0), packet, agenda);
+        }
+    }
+
+    /// The payload that the neighbours' streams delivered, by slot of [`SLOT_NS`].
+    pub fn neighbour_bytes(&self) -> &BTreeMap<u64, u64> {
+        &self.neighbours.delivered
     }
 
     /// A dead switch loses whatever reaches it, and whatever was to leave it.
@@ -147,8 +189,11 @@ impl<'a> Network<'a> {
 
     /// Like [`Self::handle_arrival`], for a packet that was held back.
     pub fn handle_release(&mut self, held: HeldPacket, agenda: &mut Agenda) -> Option<Packet> {
-        let (port, packet) = self.held.remove(held)?;
-        self.forward(port, packet, agenda)
+        match self.held.remove(held)? {
+            (Release::From(port), packet) => return self.forward(port, packet, agenda),
+            (Release::Into(port), packet) => self.enqueue(port, packet, agenda),
+        }
+        None
     }
 
     /// Applies the faults of the host whose link the packet has just crossed.
@@ -158,11 +203,12 @@ impl<'a> Network<'a> {
             let delay_ns = (replay.latest_ns as f64 * 1e-6_f64.powf(self.rng.f64())) as u64;
             self.hold(port, packet.clone(), delay_ns, agenda);
         }
-        let Fate::Passed { duplicated, delay_ns, flip } =
-            self.faults[(port.1 - self.firsts[0]) as usize].judge(&mut self.dice)
-        else {
+        let host = (port.1 - self.firsts[0]) as usize;
+        let Fate::Passed { duplicated, delay_ns, flip } = self.faults[host].judge(&mut self.dice) else {
             return None;
         };
+        let jitter = &mut self.jitters[host][usize::from(port.0 == Hop::ToHost)];
+        let delay_ns = delay_ns + jitter.delay_ns(agenda.now_ns(), &mut self.dice);
         if let Some(flip) = flip {
             packet.cargo.damage(flip);
         }
@@ -177,7 +223,8 @@ impl<'a> Network<'a> {
     }
 
     fn hold(&mut self, port: PortId, packet: Packet, delay_ns: u64, agenda: &mut Agenda) {
-        agenda.add(agenda.now_ns() + delay_ns, Event::Release(self.held.insert((port, packet))));
+        agenda
+            .add(agenda.now_ns() + delay_ns, Event::Release(self.held.insert((Release::From(port), packet))));
     }
 
     fn forward(&mut self, PortId(hop, _): PortId, packet: Packet, agenda: &mut Agenda) -> Option<Packet> {
@@ -193,9 +240,26 @@ impl<'a> Network<'a> {
         if self.switch_is_dead[switch as usize] || self.is_cut(from, to, agenda.now_ns()) {
             return None;
         }
-        let Some(next) = next else { return Some(packet) };
-        self.enqueue(next, packet, agenda);
+        match (next, packet.cargo.segment) {
+            (None, None) => return Some(packet),
+            (None, Some(segment)) => {
+                self.neighbours.receive(segment, agenda.now_ns() - self.zero_ns.unwrap_or(0), agenda)
+            }
+            (Some(next), _) if hop == Hop::OutOfRack => self.enqueue(next, packet, agenda),
+            (Some(next), _) => self.cross_switch(switch, next, packet, agenda),
+        }
         None
+    }
+
+    fn cross_switch(&mut self, rack: u32, next: PortId, packet: Packet, agenda: &mut Agenda) {
+        let now_ns = agenda.now_ns();
+        match self.forwarders[rack as usize].as_mut().map(|forwarder| forwarder.admit(now_ns)) {
+            None => self.enqueue(next, packet, agenda),
+            Some(None) => self.drops += 1,
+            Some(Some(turn_ns)) => {
+                agenda.add(turn_ns, Event::Release(self.held.insert((Release::Into(next), packet))))
+            }
+        }
     }
 
     fn is_cut(&self, from: Host, to: Host, now_ns: u64) -> bool {

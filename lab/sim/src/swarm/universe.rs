@@ -10,8 +10,8 @@ use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
 use super::{traffic, trouble};
-use crate::Options;
 use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
+use crate::{Hosts, Options};
 
 /// Seeded chance, in the shapes that the swarm draws from.
 pub(super) struct Chance(pub Rng);
@@ -57,6 +57,7 @@ impl Universe {
         let hosts = (0..topology.hosts()).map(|_| HostScript {
             config: config(chance, &topology),
             clock: if true_clocks { Clock::TRUE } else { clock(chance) },
+            is_plain: false,
         });
         let mut universe = Self {
             hosts: hosts.collect(),
@@ -68,6 +69,7 @@ impl Universe {
             replay: None,
             options: Options {
                 seed,
+                hosts: Hosts::Tuned,
                 warm: chance.one_in(4),
                 no_priorities: chance.one_in(5),
                 ..Options::default()

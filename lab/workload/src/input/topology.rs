@@ -67,9 +67,12 @@ pub struct Topology {
     /// What a simulated lane spends to send or receive one packet or one batch.
     #[serde(default = "default::<1_000>")]
     pub packet_cost_ns: u64,
-    /// How many threads of each lane a simulated host has.
+    /// How many threads of each lane a tuned host has in the simulator.
     #[serde(default = "default::<2>")]
     pub lane_threads: u64,
+    /// How many cores a plain host has in the simulator.
+    #[serde(default = "default::<4>")]
+    pub host_cores: u64,
 }
 
 fn default<const VALUE: u64>() -> u64 {
@@ -124,6 +127,7 @@ impl Topology {
             (self.delay_ns.unwrap_or(0) <= crate::SECOND, "delay_ns", "at most a second"),
             (self.packet_cost_ns <= crate::SECOND, "packet_cost_ns", "at most a second"),
             ((1..=64).contains(&self.lane_threads), "lane_threads", "from 1 to 64"),
+            ((1..=64).contains(&self.host_cores), "host_cores", "from 1 to 64"),
         ];
         rules.into_iter().find(|(holds, ..)| !holds).map(|(_, key, expected)| (key, expected))
     }

@@ -1,0 +1,142 @@
+//! The memory that a bulk lane receives into, and the page faults that a plain host takes on it.
+//!
+//! As in the library, a buffer goes back to a shelf for its size and is warm from then on, and a worker faults in one
+//! spare whenever a shelf of large buffers is empty. Any other buffer is cold, and the lane pays for each page.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use lanebreak_proto::{Buffer, Heap, MAX_MESSAGE_BYTES, Memory};
+
+use super::costs::{HUGE_PAGE, PAGE};
+use crate::script::STAND_IN_BYTES;
+
+/// From this size on the library asks for huge pages, and keeps a spare.
+const LARGE_BYTES: usize = 1 << 20;
+
+/// The lane and the protocol each hold a handle on the same pool.
+#[derive(Clone)]
+pub(super) struct Pool {
+    stand_ins: bool,
+    /// `None` on a tuned host, which has reserved its memory.
+    pages: Option<Arc<Mutex<Pages>>>,
+}
+
+#[derive(Default)]
+struct Pages {
+    now_ns: u64,
+    /// For each power of two: from when each buffer is ready, soonest first.
+    shelves: [VecDeque<u64>; 32],
+    unpaid_ns: u64,
+}
+
+impl Pool {
+    pub fn new(stand_ins: bool, is_cold: bool) -> Self {
+        Self { stand_ins, pages: is_cold.then(Arc::default) }
+    }
+
+    /// Tells the pool the time, and returns the cost of the faults that have been taken since the last call.
+    pub fn take_faults_ns(&self, now_ns: u64) -> u64 {
+        self.pages.as_deref().map(lock).map_or(0, |mut pages| {
+            pages.now_ns = now_ns;
+            std::mem::take(&mut pages.unpaid_ns)
+        })
+    }
+}
+
+fn lock(pages: &Mutex<Pages>) -> MutexGuard<'_, Pages> {
+    pages.lock().expect("one thread uses a host at a time")
+}
+
+impl Memory for Pool {
+    fn allocate(&mut self, bytes: usize) -> Box<dyn Buffer> {
+        let is_stand_in = self.stand_ins && bytes > STAND_IN_BYTES;
+        let room = if is_stand_in { Box::new(Sink::default()) } else { Heap.allocate(bytes) };
+        let Some(home) = self.pages.clone() else { return room };
+        let shelf = bytes.next_power_of_two().ilog2() as usize;
+        let is_warm = lock(&home).take(shelf, bytes);
+        Box::new(Paged { room, warm_bytes: if is_warm { usize::MAX } else { 0 }, loan: Loan { home, shelf } })
+    }
+}
+
+impl Pages {
+    /// Takes a warm buffer if there is one.
+    fn take(&mut self, shelf: usize, bytes: usize) -> bool {
+        let (now_ns, buffers) = (self.now_ns, &mut self.shelves[shelf]);
+        let is_warm = buffers.front().is_some_and(|&ready_ns| ready_ns <= now_ns);
+        if is_warm {
+            buffers.pop_front();
+        }
+        if buffers.is_empty() && 1 << shelf >= LARGE_BYTES {
+            let (page_bytes, fault_ns) = page_of(shelf);
+            buffers.push_back(now_ns + bytes.div_ceil(page_bytes) as u64 * fault_ns);
+        }
+        is_warm
+    }
+}
+
+fn page_of(shelf: usize) -> (usize, u64) {
+    if 1 << shelf >= HUGE_PAGE.0 { HUGE_PAGE } else { PAGE }
+}
+
+struct Paged {
+    room: Box<dyn Buffer>,
+    /// A message is written nearly in order, so the pages up to here have been touched.
+    warm_bytes: usize,
+    loan: Loan,
+}
+
+/// Puts a buffer back when its message ends. The application is taken to let go of a message at once.
+struct Loan {
+    home: Arc<Mutex<Pages>>,
+    shelf: usize,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        lock(&self.home).shelves[self.shelf].push_front(0);
+    }
+}
+
+impl Buffer for Paged {
+    fn capacity(&self) -> usize {
+        self.room.capacity()
+    }
+
+    fn window(&mut self, range: Range<usize>) -> &mut [u8] {
+        if range.end > self.warm_bytes {
+            let (page_bytes, fault_ns) = page_of(self.loan.shelf);
+            let pages = (range.end - self.warm_bytes).div_ceil(page_bytes);
+            self.warm_bytes += pages * page_bytes;
+            lock(&self.loan.home).unpaid_ns += pages as u64 * fault_ns;
+        }
+        self.room.window(range)
+    }
+
+    fn finish(self: Box<Self>, length: usize) -> Bytes {
+        self.room.finish(length)
+    }
+}
+
+/// A buffer that keeps only the last thing written to it, and finishes as zeros.
+#[derive(Debug, Default)]
+struct Sink(Vec<u8>);
+
+impl Buffer for Sink {
+    fn capacity(&self) -> usize {
+        MAX_MESSAGE_BYTES
+    }
+
+    fn window(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.0.resize(range.len(), 0);
+        &mut self.0
+    }
+
+    fn finish(self: Box<Self>, length: usize) -> Bytes {
+        // Never touched, so it takes no memory.
+        static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MAX_MESSAGE_BYTES]);
+        Bytes::from_static(&ZEROS[..length])
+    }
+}
