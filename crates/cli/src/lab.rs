@@ -46,18 +46,28 @@ impl Arguments {
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
-        let usual = self.scenario.lab_options(self.transport);
+        let (scenario, transport) = (&self.scenario, self.transport);
         let options = Options {
+            transport: transport.to_string(),
+            host_environment: transport.environment(),
+            seed: scenario.seed,
+            warm: scenario.warm,
+            no_priorities: scenario.no_priorities,
+            hosts: scenario.hosts.into(),
             rack: match self.rack {
                 RackName::Process => RackKind::Process,
                 RackName::Kernel => RackKind::Kernel,
             },
-            tun: usual.tun || self.tun,
+            tun: transport.needs_tun() || self.tun,
+            small_batches: transport == TransportName::Quic,
+            separate_calls: matches!(
+                transport,
+                TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
+            ),
             lane_threads: self
                 .lane_threads
                 .map_or_else(|| lane_threads_for(workload.topology.link_gbps), usize::from),
             pcap_folder: self.pcap.then(|| dir.clone()),
-            ..usual
         };
         let history =
             interrupt::catching(|asked| lanebreak_runner::run(&workload, &machine, &options, asked))?;
@@ -69,27 +79,4 @@ impl Arguments {
 /// As a service would choose: one thread receives at least half of a 25 Gbit/s link.
 fn lane_threads_for(link_gbps: f64) -> usize {
     ((link_gbps / 12.5).ceil() as usize).clamp(1, 3)
-}
-
-impl ScenarioArguments {
-    /// How the lab runs this transport, unless it is told more.
-    pub fn lab_options(&self, transport: TransportName) -> Options {
-        Options {
-            transport: transport.to_string(),
-            host_environment: transport.environment(),
-            seed: self.seed,
-            warm: self.warm,
-            no_priorities: self.no_priorities,
-            rack: RackKind::Process,
-            tun: transport.needs_tun(),
-            small_batches: transport == TransportName::Quic,
-            separate_calls: matches!(
-                transport,
-                TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
-            ),
-            lane_threads: 1,
-            hosts: self.hosts.into(),
-            pcap_folder: None,
-        }
-    }
 }

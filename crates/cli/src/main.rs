@@ -3,9 +3,9 @@
 mod bench;
 mod cache;
 mod check;
-mod compare;
 mod cp;
 mod doctor;
+mod figures;
 mod host;
 mod interrupt;
 mod keys;
@@ -53,8 +53,8 @@ enum Command {
     Cache(cache::Arguments),
     /// Print a new cluster key. Put it in a file on every host, and name that in LANEBREAK_KEY_FILE
     Keygen(keys::Arguments),
-    /// Run a scenario over Lanebreak, TCP, gRPC and QUIC in turn, and draw one chart
-    Compare(compare::Arguments),
+    /// Run Lanebreak and its rivals, or two builds, in turn, and write the tables and charts
+    Figures(figures::Arguments),
     /// Copy a file to or from a served folder. Run it again to resume
     Cp(cp::Arguments),
     /// Serve a folder for `cp`
@@ -83,7 +83,7 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => arguments.run(),
         Command::Cache(arguments) => arguments.run(),
         Command::Keygen(arguments) => arguments.run(),
-        Command::Compare(arguments) => arguments.run(),
+        Command::Figures(arguments) => arguments.run(),
         Command::Cp(arguments) => arguments.run(),
         Command::Serve(arguments) => arguments.run(),
         Command::Doctor(arguments) => arguments.run(),

@@ -55,17 +55,24 @@ impl ScenarioArguments {
 
     /// Makes the folder for the results.
     pub fn make_out_dir(&self) -> anyhow::Result<PathBuf> {
-        if let Some(out) = &self.out {
-            let bad_folder =
-                |error: io::Error| FileError { path: out.clone(), line: None, problem: error.to_string() };
-            fs::create_dir_all(out).map_err(bad_folder)?;
-            return Ok(out.clone());
-        }
         let name =
             Path::new(&self.scenario).file_name().map_or("trace".into(), |name| name.to_string_lossy());
-        new_folder(Path::new("runs"), &name)
-            .context("cannot make a folder under runs/; name another with --out")
+        make_out_dir(self.out.as_deref(), &name)
     }
+}
+
+/// Makes `out`, or else a new folder under `runs/` that is called after `name`.
+pub fn make_out_dir(out: Option<&Path>, name: &str) -> anyhow::Result<PathBuf> {
+    let Some(out) = out else {
+        return new_folder(Path::new("runs"), name)
+            .context("cannot make a folder under runs/; name another with --out");
+    };
+    fs::create_dir_all(out).map_err(|error| FileError {
+        path: out.into(),
+        line: None,
+        problem: error.to_string(),
+    })?;
+    Ok(out.into())
 }
 
 /// A scenario for separate machines, all of which must be given the same.

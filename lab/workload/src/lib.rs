@@ -24,7 +24,7 @@ pub use history::{
 };
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;
-pub use report::{Comparison, Facts, Report, check, conclude};
+pub use report::{Comparison, Facts, Report, Standing, check, conclude};
 
 /// A microsecond, in the nanoseconds that every time in this crate is counted in.
 pub const US: u64 = 1_000;

@@ -31,7 +31,7 @@ fn the_transports_over_udp_need_no_privilege_cold_or_warm() {
 }
 
 #[test]
-fn compare_runs_every_transport_on_tun_ports_or_says_what_it_lacks() {
+fn figures_runs_every_transport_on_tun_ports_or_says_what_it_lacks() {
     ["plain", "tuned"].into_iter().for_each(compare);
 }
 
@@ -39,10 +39,11 @@ fn compare(hosts: &str) {
     let workload = calls_steps_and_slow_handlers();
     let folders = Folders::new(&workload);
     let output = lanebreak()
-        .args(["compare", "--hosts", hosts])
+        .arg("figures")
         .arg(folders.input())
         .arg("--out")
         .arg(folders.out())
+        .args(["--", "--hosts", hosts])
         .output()
         .unwrap();
     if !output.status.success() {
@@ -50,10 +51,35 @@ fn compare(hosts: &str) {
         assert!(said.contains("TUN port"), "{said}");
         return eprintln!("TCP and gRPC were not tested: {said}");
     }
-    let chart = fs::read_to_string(folders.out().join("compare.svg")).unwrap();
+    let (tables, all_ok) =
+        (String::from_utf8_lossy(&output.stdout), format!(" 0 of {} |", workload.trace.len()));
+    assert!(
+        tables.contains(&format!("| failed |{}", all_ok.repeat(6))) && !tables.contains("broke"),
+        "{tables}"
+    );
+    let chart = fs::read_to_string(folders.out().join("input.svg")).unwrap();
     for transport in ["lanebreak", "tcp", "tcp-dscp", "tcp-careful", "grpc", "quic"] {
-        let dir = folders.out().join(format!("{transport}-1"));
-        assert_all_ok(&lanebreak_workload::History::read(&dir, &workload).unwrap());
         assert!(chart.contains(&format!(">{transport}")));
     }
+}
+
+#[test]
+fn figures_sets_two_builds_side_by_side_and_resumes_only_what_was_asked_the_same() {
+    let folders = Folders::new(&calls_steps_and_slow_handlers());
+    let runs_made = |flags: &[&str]| {
+        let mut figures = lanebreak();
+        figures.arg("figures").arg(folders.input()).arg("--out").arg(folders.out());
+        let output =
+            figures.args(["--against", env!("CARGO_BIN_EXE_lanebreak"), "--resume"]).args(flags).output();
+        let output = output.unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains("| lanebreak | old | new over old |"),
+            "{output:?}"
+        );
+        String::from_utf8_lossy(&output.stderr).matches(", run ").count()
+    };
+    assert_eq!(runs_made(&[]), 2);
+    assert_eq!(runs_made(&["--runs", "2", "--within", "1"]), 0);
+    assert_eq!(runs_made(&["--runs", "2"]), 2);
+    assert_eq!(runs_made(&["--", "--warm"]), 2);
 }

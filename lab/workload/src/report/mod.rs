@@ -11,7 +11,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-pub use comparison::Comparison;
+pub use comparison::{Comparison, Standing};
 
 use crate::figures::Figures;
 use crate::promises::{self, Status, Verdict};

@@ -67,7 +67,8 @@ fn grid(axis: &Axis, (left, width): (f64, f64), floor: f64) -> String {
 
 fn row(standing: &Standing, y: f64, latency: &Axis, goodput: &Axis) -> String {
     let across = |time: crate::figures::Time| LATENCY.0 + latency.place(time.0) * LATENCY.1;
-    let mut row = text(16.0, y, "start", &standing.name());
+    let mut row =
+        text(16.0, y, "start", &format!("{}{}", standing.name, if standing.warned { " *" } else { "" }));
     if let (Some(p99), Some(worst)) = (standing.loaded_p99, standing.worst_p99) {
         let (from, to) = (across(p99), across(worst));
         row += &format!("<path d='M{from:.1} {y}H{to:.1}m0 -5v10' fill='none' stroke='#cf222e'/>");

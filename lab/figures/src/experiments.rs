@@ -1,0 +1,260 @@
+//! The fixed set of experiments. A name, a seed and a scale always give the same workload.
+
+use lanebreak_workload::{
+    Action, Fault, FileError, Host, Load, MS, Phase, Row, SECOND, Target, Topology, Workload,
+};
+
+use crate::measures::Measure::{self, *};
+
+/// One figure of Lanebreak's over a figure of a rival's, or over another of its own.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ratio {
+    pub measure: Measure,
+    pub rival: Option<&'static str>,
+    pub base: Measure,
+}
+
+/// A workload, how to run it, and what to show of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Experiment<'a> {
+    /// Its name on the command line.
+    pub name: &'a str,
+    /// What it is, in a line.
+    pub about: &'a str,
+    /// `process` or `kernel`.
+    pub rack: &'a str,
+    /// The transports that Lanebreak is compared with.
+    pub rivals: &'static [&'static str],
+    pub(crate) flags: &'static [&'static str],
+    pub(crate) columns: &'static [Measure],
+    pub(crate) ratios: &'static [Ratio],
+    /// The scenario that it starts from, and what it does to that at a given scale.
+    scenario: &'a str,
+    alter: fn(&mut Workload, f64),
+}
+
+const DSCP: &str = "tcp-dscp";
+const CAREFUL: &str = "tcp-careful";
+
+const fn over(measure: Measure, rival: &'static str) -> Ratio {
+    Ratio { measure, rival: Some(rival), base: measure }
+}
+
+const STEPS: Experiment = Experiment {
+    name: "default",
+    about: "steps of 36 calls to 12 servers, while the caller pulls 50 x 16 MB from them",
+    rack: "kernel",
+    rivals: &[DSCP, CAREFUL],
+    flags: &[],
+    columns: &[LoneP50, QuietP50, QuietP99, FloodP50, FloodP99, LateP99, Gbps, StepCpu, Failed, Steal],
+    ratios: &[
+        Ratio { base: QuietP99, ..over(FloodP99, DSCP) },
+        over(FloodP99, CAREFUL),
+        Ratio { measure: FloodP99, rival: None, base: QuietP99 },
+        over(LoneP50, DSCP),
+        over(QuietP50, DSCP),
+        over(QuietP99, DSCP),
+        over(StepCpu, DSCP),
+        over(Gbps, DSCP),
+    ],
+    scenario: "steps-few",
+    alter: |_, _| {},
+};
+
+const SHARDS: Experiment = Experiment {
+    name: "cold",
+    about: "five pulls of 50 x 16 MB from 12 servers, with no session open and no memory touched beforehand",
+    rivals: &[DSCP],
+    columns: &[Failed, Gbps, LongP50, LongMax, Steal],
+    ratios: &[over(Gbps, DSCP), over(LongMax, DSCP)],
+    alter: only_shards,
+    ..STEPS
+};
+
+const NEIGHBOUR: Experiment = Experiment {
+    name: "neighbour",
+    about: "`cold`, beside four CUBIC streams from four more hosts",
+    columns: &[Failed, Gbps, NeighbourGbps, LongMax, Steal],
+    alter: |workload, scale| {
+        only_shards(workload, scale);
+        workload.topology.hosts_per_rack += 4;
+        throughout(workload, Action::Neighbour, Target::One(CALLER.0), 4.0);
+    },
+    ..SHARDS
+};
+
+const LONG_CALLS: Experiment = Experiment { ratios: &[over(LongP50, DSCP), over(LongMax, DSCP)], ..SHARDS };
+
+/// Every experiment, in the order in which the documents have them.
+pub const EXPERIMENTS: &[Experiment] = &[
+    STEPS,
+    Experiment {
+        name: "fifo",
+        about: "`default`, with no priority queues",
+        flags: &["--no-priorities"],
+        ..STEPS
+    },
+    Experiment {
+        name: "busy",
+        about: "`default`, with a busy thread on every core of every host",
+        alter: |workload, _| busy(workload),
+        ..STEPS
+    },
+    Experiment {
+        name: "push",
+        about: "`default`, but the caller pushes the shards, through a NIC with one queue",
+        alter: |workload, _| push_shards(workload),
+        ..STEPS
+    },
+    SHARDS,
+    Experiment {
+        name: "small-sockets",
+        about: "`cold`, with sockets of at most 212,992 bytes",
+        alter: |workload, scale| {
+            only_shards(workload, scale);
+            workload.topology.socket_buffer_bytes = 212_992;
+        },
+        ..SHARDS
+    },
+    Experiment {
+        name: "busy-shards",
+        about: "`cold`, with a busy thread on every core of every host",
+        alter: |workload, scale| {
+            only_shards(workload, scale);
+            busy(workload);
+        },
+        ..SHARDS
+    },
+    Experiment {
+        name: "jitter",
+        about: "five calls of 4 MB, one at a time, with 0 to 20 ms of jitter",
+        rack: "process",
+        alter: |workload, scale| {
+            long_calls(workload, 4e6 * scale);
+            throughout(workload, Action::Jitter, Target::One(CALLER.0), 20_000.0);
+        },
+        ..LONG_CALLS
+    },
+    Experiment {
+        name: "busy-call",
+        about: "five calls of 64 MB, one at a time, with a busy thread on every core of both hosts",
+        alter: |workload, scale| {
+            long_calls(workload, 64e6 * scale);
+            busy(workload);
+        },
+        ..LONG_CALLS
+    },
+    NEIGHBOUR,
+    Experiment {
+        name: "neighbour-fifo",
+        about: "`neighbour`, with no priority queues",
+        flags: &["--no-priorities"],
+        ..NEIGHBOUR
+    },
+    Experiment {
+        name: "relapse",
+        about: "70,000 calls a second among 120 hosts, and one of three switches down for 0.4 s",
+        rack: "process",
+        rivals: &[DSCP],
+        flags: &["--warm"],
+        columns: &[Failed, BackIn, PacketsACall, LateP99, Steal],
+        ratios: &[over(PacketsACall, DSCP)],
+        scenario: "relapse",
+        alter: |_, _| {},
+    },
+];
+
+impl<'a> Experiment<'a> {
+    /// The experiment with this name. Any other name is a scenario, to be run as it is over every transport.
+    pub fn named(name: &'a str) -> Self {
+        let scenario = Self {
+            name,
+            about: "the scenario as it is",
+            rack: "process",
+            rivals: &["tcp", DSCP, CAREFUL, "grpc", "quic"],
+            scenario: name,
+            ..STEPS
+        };
+        EXPERIMENTS.iter().find(|experiment| experiment.name == name).copied().unwrap_or(scenario)
+    }
+
+    /// Its name, or the last part of that if it is a folder's.
+    pub fn file_name(&self) -> &'a str {
+        self.name.rsplit('/').find(|part| !part.trim_matches('.').is_empty()).unwrap_or("trace")
+    }
+
+    /// `scale` shrinks the links and the load, for a small machine.
+    pub(crate) fn workload(&self, seed: u64, scale: f64) -> Result<Workload, FileError> {
+        let mut workload = Workload { folder: None, ..Workload::load(self.scenario, seed, scale)? };
+        (self.alter)(&mut workload, scale);
+        Ok(workload)
+    }
+}
+
+const CALLER: Host = Host(0);
+/// What asks for a long message, or answers it.
+const TOKEN_BYTES: u32 = 100;
+
+/// Five instants, so far apart that every call from one has ended by the next. The first lets faults take hold.
+fn far_apart() -> impl Iterator<Item = u64> {
+    (0..5).map(|nth| 500 * MS + nth * 2 * SECOND)
+}
+
+fn only_shards(workload: &mut Workload, scale: f64) {
+    let servers = (1..workload.topology.hosts()).map(Host).cycle().take(50);
+    let wave = |at_ns| {
+        servers.clone().map(move |dst| Row::new(at_ns, CALLER, dst, TOKEN_BYTES, (16e6 * scale) as u32))
+    };
+    (workload.trace, workload.phases) = (far_apart().flat_map(wave).collect(), vec![]);
+}
+
+fn long_calls(workload: &mut Workload, bytes: f64) {
+    *workload = Workload {
+        trace: far_apart().map(|at_ns| Row::new(at_ns, CALLER, Host(1), TOKEN_BYTES, bytes as u32)).collect(),
+        ..Workload::new(Topology { hosts_per_rack: 2, ..workload.topology.clone() })
+    };
+}
+
+/// Shards that spread out over many hosts are no wave, so each flood is cut down to the least time that they can take.
+fn push_shards(workload: &mut Workload) {
+    let mut floods = Vec::<Phase>::new();
+    for row in workload.trace.iter_mut().filter(|row| !row.is_short()) {
+        (row.request_bytes, row.response_bytes) = (row.response_bytes, row.request_bytes);
+        let on_the_wire_ns = (8.0 * f64::from(row.request_bytes) / workload.topology.link_gbps) as u64;
+        match floods.last_mut().filter(|flood| flood.start_ns == row.start_ns) {
+            Some(flood) => flood.end_ns += on_the_wire_ns,
+            None => floods.push(Phase {
+                start_ns: row.start_ns,
+                end_ns: row.start_ns + on_the_wire_ns,
+                load: Load::Flood,
+            }),
+        }
+    }
+    workload.phases.retain(|phase| phase.load != Load::Flood);
+    workload.phases.extend(floods);
+    workload.phases.sort_by_key(|phase| phase.start_ns);
+}
+
+fn busy(workload: &mut Workload) {
+    throughout(workload, Action::Busy, Target::All, 100.0);
+}
+
+/// Adds a fault that outlasts every call, by so much that the lab does not wait for its end.
+fn throughout(workload: &mut Workload, action: Action, target: Target, value: f64) {
+    let duration_ns = workload.span_ns() + 60 * SECOND;
+    workload.faults.insert(0, Fault { at_ns: 0, action, target, duration_ns, value });
+}
+
+/// Keeps what comes before the second lone phase, if there is one.
+pub(crate) fn keep_first_round(workload: &mut Workload) {
+    let second_lone = workload.phases.iter().filter(|phase| phase.load == Load::Lone).nth(1);
+    if let Some(end_ns) = second_lone.map(|phase| phase.start_ns) {
+        workload.trace.retain(|row| row.start_ns < end_ns);
+        workload.phases.retain(|phase| phase.start_ns < end_ns);
+        workload.faults.retain(|fault| fault.at_ns < end_ns);
+    }
+}
+
+#[cfg(test)]
+#[path = "experiments_tests.rs"]
+mod tests;

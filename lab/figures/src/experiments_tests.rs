@@ -1,0 +1,23 @@
+use super::*;
+
+#[test]
+fn every_ratio_is_over_a_rival_that_runs() {
+    for experiment in EXPERIMENTS {
+        let mut rivals = experiment.ratios.iter().filter_map(|ratio| ratio.rival);
+        assert!(rivals.all(|rival| experiment.rivals.contains(&rival)), "{}", experiment.name);
+    }
+}
+
+#[test]
+fn pushed_shards_leave_the_caller_and_a_flood_lasts_as_long_as_they_must_fill_its_link() {
+    let mut workload = Experiment::named("push").workload(1, 1.0).unwrap();
+    keep_first_round(&mut workload);
+    let shards = Vec::from_iter(workload.trace.iter().filter(|row| !row.is_short()));
+    assert_eq!(shards.len(), 100);
+    assert!(shards.iter().all(|row| row.src == CALLER && row.request_bytes == 16_000_000));
+    let floods = workload.phases.iter().filter(|phase| phase.load == Load::Flood);
+    assert_eq!(
+        Vec::from_iter(floods.map(|flood| (flood.start_ns / MS, flood.end_ns / MS))),
+        [(1500, 2140), (2400, 3040)]
+    );
+}
