@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use lanebreak_runner::{Machine, Options, RackKind};
 
-use crate::interrupt;
-use crate::scenario::{ScenarioArguments, conclude};
-use crate::transport::TransportName;
+use super::interrupt;
+use super::scenario::{ScenarioArguments, conclude};
+use super::transport::TransportName;
 
 #[derive(clap::Args)]
 pub struct Arguments {

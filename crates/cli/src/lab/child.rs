@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::ValueEnum;
 use lanebreak_runner::{Child, HostPlan, Part, Transport};
 
-use crate::transport::{TransportName, WithTransport};
+use super::transport::{TransportName, WithTransport};
 
 #[derive(clap::Args)]
 pub struct Arguments {}

@@ -9,8 +9,8 @@ use anyhow::Context;
 use lanebreak_figures::{EXPERIMENTS, Entrant, Experiment, Results, Series};
 use lanebreak_runner::Machine;
 
-use crate::scenario::make_out_dir;
-use crate::transport::TransportName;
+use super::scenario::make_out_dir;
+use super::transport::TransportName;
 
 #[derive(clap::Args)]
 #[command(after_help = list_experiments())]

@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use lanebreak_sim::{Hosts, Options};
 use lanebreak_workload::FileError;
 
-use crate::scenario::{HostsName, ScenarioArguments, conclude};
+use super::scenario::{HostsName, ScenarioArguments, conclude};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -11,8 +11,8 @@ use lanebreak::{KEY_FILE_VARIABLE, Key};
 use lanebreak_runner::{Solo, Transport, read_addresses};
 use lanebreak_workload::Workload;
 
-use crate::scenario::{HostsName, ScaledScenario};
-use crate::transport::{TransportName, WithTransport};
+use super::scenario::{HostsName, ScaledScenario};
+use super::transport::{TransportName, WithTransport};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use lanebreak_workload::read_events;
 
-use crate::scenario::{ScaledScenario, conclude};
+use super::scenario::{ScaledScenario, conclude};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,0 +1,69 @@
+//! The subcommands that measure and test Lanebreak. A build without the feature `lab` has none of them.
+
+mod bench;
+mod check;
+mod child;
+mod figures;
+mod host;
+mod interrupt;
+mod merge;
+mod run;
+mod scenario;
+mod sim;
+mod swarm;
+mod transport;
+
+use std::process::ExitCode;
+
+use lanebreak_runner::Interrupted;
+use lanebreak_workload::FileError;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a scenario on real processes and a software rack, check the promises, and report
+    Lab(run::Arguments),
+    /// Run a scenario in virtual time, check the promises, and report
+    Sim(sim::Arguments),
+    /// Simulate many small networks that seeds invent, with every kind of fault
+    Swarm(swarm::Arguments),
+    /// Be one host of a scenario, on a real network
+    Host(host::Arguments),
+    /// Join what `host` recorded on each machine, check the promises, and report
+    Merge(merge::Arguments),
+    /// Judge a finished run again
+    Check(check::Arguments),
+    /// Measure round trip, call rate and bulk rate with no switch, each beside a bare socket's
+    Bench(bench::Arguments),
+    /// Run Lanebreak and its rivals, or two builds, in turn, and write the tables and charts
+    Figures(figures::Arguments),
+    #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
+    Child(child::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> ExitCode {
+        let result = match self {
+            Self::Lab(arguments) => arguments.run(),
+            Self::Sim(arguments) => arguments.run(),
+            Self::Swarm(arguments) => arguments.run(),
+            Self::Host(arguments) => arguments.run(),
+            Self::Merge(arguments) => arguments.run(),
+            Self::Check(arguments) => arguments.run(),
+            Self::Bench(arguments) => arguments.run(),
+            Self::Figures(arguments) => arguments.run(),
+            Self::Child(arguments) => arguments.run(),
+        };
+        result.unwrap_or_else(|error| crate::fail(&error, exit_code(&error)))
+    }
+}
+
+fn exit_code(error: &anyhow::Error) -> ExitCode {
+    if error.is::<FileError>() {
+        FileError::EXIT_CODE.into()
+    } else if error.is::<Interrupted>() {
+        // As a shell reports a death by Ctrl-C.
+        130.into()
+    } else {
+        ExitCode::FAILURE
+    }
+}
