@@ -21,6 +21,7 @@
 //!
 //! `docs/transfers.md` is the guide.
 
+mod buffers;
 mod destination;
 mod divided;
 mod error;

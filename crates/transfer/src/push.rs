@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::buffers::Buffers;
 use crate::error::Setback;
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
@@ -33,7 +34,7 @@ impl Push {
                 }
                 draft => draft?,
             };
-            let fill = FillDraft { source: &self.source, ticket: draft.ticket };
+            let fill = FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
             pass::run(link, fill, self.source.length, draft.bytes)?;
             self.has_asked_to_commit = true;
             link.ask(&link.header(Verb::Commit, draft.ticket, 0..0)).map(drop)
@@ -76,6 +77,7 @@ fn new_claim(link: &mut Link<'_>) -> Result<Claim, Setback> {
 
 struct FillDraft<'a> {
     source: &'a Source,
+    buffers: Buffers,
     ticket: Ticket,
 }
 
@@ -89,7 +91,7 @@ impl Direction for FillDraft<'_> {
     }
 
     fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback> {
-        let data = self.source.read(&piece)?;
+        let data = self.source.read(&piece, &self.buffers)?;
         Ok(link.call(&link.header(Verb::Write, self.ticket, piece), data))
     }
 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use lanebreak::{Handler, Request};
 
+use crate::buffers::Buffers;
 use crate::error::Objection;
 use crate::fence::{Claim, Fence};
 use crate::message::{Header, Offer, Ticket, Verb};
@@ -26,6 +27,7 @@ const MAX_REQUESTS_A_PEER: usize = 32;
 pub(crate) fn handler(store: impl Store) -> Handler {
     let service = Service {
         store: Box::new(store),
+        buffers: Buffers::default(),
         fence: Fence::new(),
         uploads: Uploads::new(Instant::now()),
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
@@ -36,6 +38,7 @@ pub(crate) fn handler(store: impl Store) -> Handler {
 
 struct Service {
     store: Box<dyn Store>,
+    buffers: Buffers,
     fence: Fence,
     uploads: Uploads,
     drafts: Quota,
@@ -52,7 +55,7 @@ impl Service {
                 let source = self.store.source(header.name)?;
                 Ok(Offer { ticket: source.version, bytes: source.length }.encode())
             }
-            Verb::Read => Ok(self.object(&header)?.read(&header.range)?),
+            Verb::Read => Ok(self.object(&header)?.read(&header.range, &self.buffers)?),
             Verb::HashObject => Ok(self.object(&header)?.hash(&header.range)?),
             Verb::Claim => Ok(self.fence.claim(self.store.version(header.name)?).encode().into()),
             Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),

@@ -11,6 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 
+use crate::buffers::Buffers;
 use crate::message::{Ticket, hash, hash_by_reading, length_of};
 use crate::pages::fault_in_to_read;
 
@@ -56,7 +57,7 @@ impl Source {
     }
 
     /// The piece must lie within the length.
-    pub(crate) fn read(&self, piece: &Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read(&self, piece: &Range<u64>, buffers: &Buffers) -> io::Result<Bytes> {
         match &self.contents {
             Contents::Memory(bytes) => {
                 let bytes = bytes.slice(piece.start as usize..piece.end as usize);
@@ -64,9 +65,8 @@ impl Source {
                 Ok(bytes)
             }
             Contents::File(file) => {
-                let mut bytes = vec![0; length_of(piece)];
-                let read = file.read_exact_at(&mut bytes, piece.start);
-                self.check_unchanged(file).and(read).map(|()| bytes.into())
+                let read = buffers.filled(length_of(piece), |into| file.read_exact_at(into, piece.start));
+                self.check_unchanged(file).and(read)
             }
         }
     }
