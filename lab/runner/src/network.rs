@@ -62,13 +62,4 @@ impl Network {
             Self::Kernel(_) | Self::Real(_) => Vec::new(),
         }
     }
-
-    pub(crate) fn host_at(&self, address: SocketAddr) -> Option<Host> {
-        let index = match self {
-            Self::Racks(plan) => plan.host_at(address),
-            Self::Kernel(plan) => plan.host_at(address),
-            Self::Real(addresses) => addresses.iter().position(|&known| known == address),
-        };
-        index.map(|index| Host(index as u32))
-    }
 }

@@ -11,6 +11,7 @@ mod addresses;
 mod capture;
 mod clock;
 mod config;
+mod deliveries;
 mod medium;
 pub mod model;
 mod namespace;
@@ -20,6 +21,7 @@ mod switch;
 
 pub use addresses::{AddressPlan, HOST_PORTS, Reservation};
 pub use config::{Config, Lane, Role, Threads, Waiting};
+pub use deliveries::{Delivery, DeliverySampler};
 pub use namespace::Namespace;
 pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};
 pub use switch::{run, run_until};

@@ -19,8 +19,8 @@ mod table;
 
 pub use error::FileError;
 pub use history::{
-    CallRecord, Counters, Event, Execution, History, Outcome, PortSamples, QueueSample, Setup, Stall,
-    longest_stall_ms, read_events,
+    CallRecord, Counters, Delivery, Event, Execution, History, Outcome, PortSamples, QueueSample, Setup,
+    Stall, Waits, longest_stall_ms, read_events,
 };
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;

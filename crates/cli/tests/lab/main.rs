@@ -9,5 +9,6 @@ mod exit;
 mod faults;
 mod kernel;
 mod processes;
+mod stalls;
 mod support;
 mod transports;

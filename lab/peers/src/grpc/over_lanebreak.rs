@@ -37,12 +37,10 @@ fn divide_express_seats(plan: &HostPlan) -> (HostPlan, HostPlan) {
 impl Transport for GrpcOverLanebreak {
     type Call = Call;
 
-    const REPORTS_STALLS: bool = true;
-
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
         let (for_tonic, for_lanebreak) = divide_express_seats(plan);
         let (lanes, mut builder) =
-            (Lanes::start(&for_tonic, Needs::GRPC)?, Lanebreak::builder(&for_lanebreak, server));
+            (Lanes::start(&for_tonic, Needs::GRPC)?, Lanebreak::builder(&for_lanebreak));
         for lane in Lane::ALL {
             let _in_runtime = lanes[lane].enter();
             builder = builder.handle(method(lane), lanebreak_grpc::Server::new(Handler(server)).handler());

@@ -1,8 +1,8 @@
 //! Joins the records of all hosts into one history.
 //!
 //! Each host's times are on its own clock. That is enough: a call is timed by its caller alone, executions are
-//! only counted, and a host's outages are on the same clock as its calls. Only a wave's goodput and the excuses
-//! for stalls compare two clocks, so the report says how far apart they were.
+//! only counted, and a host's outages are on the same clock as its calls. Only a wave's goodput
+//! compares two clocks, so the report says how far apart they were.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ pub fn merge(workload: &Workload, seed: u64, folders: &[PathBuf], cuts: &[Event]
         no_priorities: false,
         warnings: history.setup.warnings.iter().cloned().chain(outage_warning(&history.events)).collect(),
         notes: vec![
-            "No switch of the lab's took part, so its drops and queues are not known.".into(),
+            "No switch of the lab's took part, so its drops, queues and stalls are not known.".into(),
             format!("The hosts' clocks were at least {:.1} ms apart.", skew_ns(&history) as f64 / MS as f64),
         ],
     };

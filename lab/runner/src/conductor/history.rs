@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::{io, mem};
 
 use lanebreak_switch::{Counter, LaneLag, Statistics};
-use lanebreak_workload::{Counters, Event, History, PortSamples, QueueSample, Workload};
+use lanebreak_workload::{
+    Counters, Delivery, Event, History, Host, PortSamples, QueueSample, Waits, Workload,
+};
 
 use super::cluster::Cluster;
 use super::hosts::HostProcess;
@@ -34,11 +36,33 @@ pub fn gather(workload: &Workload, mut cluster: Cluster, events: Vec<Event>) -> 
     let mut history = ledger.history(workload, events);
     history.counters.peak_host_rss_bytes = peak_host_rss_bytes;
     history.counters.neighbour_gbps = neighbours.gbps(workload, &history, zero_ns);
-    match &mut cluster.rack {
-        Rack::Process { .. } => add_switches(&mut history, workload, &switches, zero_ns),
-        Rack::Kernel(rack) => rack.finish(&mut history, zero_ns)?,
-    }
+    let deliveries = match &mut cluster.rack {
+        Rack::Process { .. } => {
+            add_switches(&mut history, workload, &switches, zero_ns);
+            let all = switches.into_iter().map(|switch| switch.deliveries).collect::<Option<Vec<_>>>();
+            all.map(|all| all.concat())
+        }
+        Rack::Kernel(rack) => {
+            rack.finish(&mut history, zero_ns)?;
+            rack.deliveries()
+        }
+    };
+    let waits =
+        deliveries.map(|deliveries| Waits::observe(workload, &history, &from_zero(&deliveries, zero_ns)));
+    history.counters.longest_stall_ms = waits.map(|waits| waits.longest_stall_ms);
+    history.counters.longest_held_back_ms = waits.map(|waits| waits.longest_held_back_ms);
     Ok(history)
+}
+
+fn from_zero(deliveries: &[lanebreak_switch::Delivery], zero_ns: u64) -> Vec<Delivery> {
+    let convert = |&lanebreak_switch::Delivery { source, destination, at_ns }| {
+        Some(Delivery {
+            from: Host(source as u32),
+            to: Host(destination as u32),
+            at_ns: at_ns.checked_sub(zero_ns)?,
+        })
+    };
+    deliveries.iter().filter_map(convert).collect()
 }
 
 fn add_switches(history: &mut History, workload: &Workload, switches: &[Statistics], zero_ns: u64) {

@@ -18,7 +18,6 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
 use anyhow::Context;
@@ -87,7 +86,6 @@ impl HostPlan {
         let started = caller.start_transport::<T>(plan, server);
         let transport =
             &*Box::leak(Box::new(started.with_context(|| format!("host {} cannot start", plan.host))?));
-        page.status.reports_stalls.store(T::REPORTS_STALLS.into(), Relaxed);
         page.status.finished.raise(Stage::Start);
 
         ledger.notices.stage.wait_for(Stage::Warm);

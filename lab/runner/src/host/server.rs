@@ -2,10 +2,8 @@
 //! the comparing of the request to others, since it may be running in the express lane.
 
 use std::io;
-use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_workload::Host;
 use tokio::sync::oneshot;
 
 use super::checker::Checker;
@@ -60,11 +58,6 @@ impl Server {
         let (respond, response) = oneshot::channel();
         self.answer_in_time(row, request, |response| _ = respond.send(response));
         response.await.expect("every request is answered")
-    }
-
-    /// Notes that a message to or from `peer` has just moved again, after waiting for `length`.
-    pub fn note_stall(&self, peer: Host, length: Duration) {
-        self.page.log_stall(peer, self.ledger.clock().now_ns(), length.as_nanos() as u64);
     }
 
     fn record(&self, row: usize, request: Bytes) {

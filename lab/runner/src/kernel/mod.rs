@@ -4,11 +4,13 @@
 //! process and its hosts have ended, however they end. None of the lab's code touches a packet.
 //!
 //! - `wiring` has the commands for iproute2 that make the links, and `shaping` those that make the queues.
-//! - `classes` reads a queue's counters, `monitor` samples the depths, and `totals` adds up a finished run.
+//! - `classes` reads a queue's counters, `monitor` samples the depths, `tap` notes when bulk arrives, and
+//!   `totals` adds up a finished run.
 
 mod classes;
 mod monitor;
 mod shaping;
+mod tap;
 mod totals;
 mod wiring;
 
@@ -17,13 +19,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use lanebreak_switch::Namespace;
 use lanebreak_switch::model::Fabric;
+use lanebreak_switch::{Delivery, Namespace};
 use lanebreak_workload::{Action, FileError, History, Workload};
 use serde::{Deserialize, Serialize};
 
 use monitor::Monitor;
 use shaping::Sink;
+use tap::Taps;
 use wiring::Wiring;
 
 const NEEDS: &str = "the kernel rack needs root or `unshare -Ur`, iproute2, and a kernel with veth, HTB and the u32 \
@@ -56,10 +59,6 @@ impl KernelPlan {
     pub(crate) fn address(&self, host: usize) -> SocketAddr {
         (wiring::host_ip(host), HOST_PORT).into()
     }
-
-    pub(crate) fn host_at(&self, address: SocketAddr) -> Option<usize> {
-        wiring::host_at(address.ip()).filter(|&host| host < self.fabric.hosts())
-    }
 }
 
 /// The namespaces of a run. Dropping this frees them, once no host is left inside.
@@ -69,6 +68,7 @@ pub struct KernelRack {
     /// Each rack's switch, and then a spine for each path if there are several racks.
     routers: Vec<Namespace>,
     monitor: Option<Monitor>,
+    taps: Option<Taps>,
 }
 
 impl KernelRack {
@@ -100,7 +100,9 @@ impl KernelRack {
         let (hosts, routers) =
             connect(&wiring).map_err(|error| io::Error::new(error.kind(), format!("{NEEDS}.\n{error}")))?;
         let monitor = Some(Monitor::start(workload, &fabric, &routers)?);
-        Ok(Self { wiring, hosts, routers, monitor })
+        // A kernel without packet sockets still makes a rack, in which stalls are not measured.
+        let taps = Taps::start(workload, &hosts).ok();
+        Ok(Self { wiring, hosts, routers, monitor, taps })
     }
 
     pub fn plan(&self) -> KernelPlan {
@@ -124,6 +126,11 @@ impl KernelRack {
                 &shaping::divert(&wiring::port_to_host(host), sink, percent);
         }
         by_rack.iter().try_for_each(|(&rack, commands)| self.routers[rack].run("tc", commands))
+    }
+
+    /// When bulk reached which host, if that could be watched. The hosts must have ended.
+    pub fn deliveries(&mut self) -> Option<Vec<Delivery>> {
+        self.taps.take().map(Taps::finish)
     }
 
     /// Adds what the kernel counted to `history`. The hosts must have ended.

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lanebreak_workload::{
     Action, CallRecord, Counters, DEADLINE_NS, Event, History, MS, Outcome, Row, SECOND, US, Workload,
-    longest_stall_ms,
 };
 
 use super::{Integrity, Ledger, Page};
@@ -29,7 +28,7 @@ impl Ledger {
         let mut history = History {
             calls: calls(workload, self, &outages),
             executions: executions.collect(),
-            counters: counters(workload, self, &events),
+            counters: counters(self),
             events,
             ..History::default()
         };
@@ -106,22 +105,17 @@ fn issue_lag_p99_ns(workload: &Workload, calls: &[CallRecord], outages: &[Vec<Ev
     lags.get(lags.len() * 99 / 100).copied().unwrap_or(0)
 }
 
-fn counters(workload: &Workload, ledger: &Ledger, events: &[Event]) -> Counters {
+fn counters(ledger: &Ledger) -> Counters {
     let pages = || ledger.pages.iter();
-    let logged_ms = longest_stall_ms(&workload.topology, events, pages().flat_map(Page::stalls));
-    let unlogged_ms = pages().map(Page::longest_unlogged_stall_ns).max().unwrap_or(0) as f64 / MS as f64;
-    let reports_stalls = pages().any(|page| page.status.reports_stalls.load(Relaxed) != 0);
     let kernel_drops = pages().map(|page| page.status.kernel_drops.load(Relaxed)).sum::<u64>();
     let mut details = BTreeMap::from([
         ("host_kernel_drops".to_owned(), kernel_drops),
         ("messages_killed_before_compared".to_owned(), pages().map(uncompared_messages).sum()),
     ]);
     pages().flat_map(Page::counts).for_each(|(name, count)| *details.entry(name).or_default() += count);
-    let longest_stall_ms = reports_stalls.then_some(logged_ms.max(unlogged_ms));
     let seconds = |field: fn(&Page) -> u64| Some(pages().map(field).sum::<u64>() as f64 / SECOND as f64);
     Counters {
         kernel_drops,
-        longest_stall_ms,
         host_cpu_s: seconds(|page| page.status.cpu_ns.load(Relaxed)),
         quiet_host_cpu_s: seconds(|page| page.status.quiet_cpu_ns.load(Relaxed)),
         details,

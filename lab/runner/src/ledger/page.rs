@@ -4,16 +4,13 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use lanebreak_workload::{Host, Stall};
+use lanebreak_workload::Host;
 use zerocopy::FromBytes;
 
 use super::level::Level;
 use super::memory::{Memory, part_bytes};
-use super::records::{CallSlot, ExecutionSlot, Integrity, Parcel, RequestCopy, StallSlot};
+use super::records::{CallSlot, ExecutionSlot, Integrity, Parcel, RequestCopy};
 use super::script::Share;
-
-/// Sparse, so it costs only what is used.
-const STALL_ROOM: usize = 1 << 18;
 
 /// How far the lab and a host have got with each other.
 #[derive(FromBytes)]
@@ -34,10 +31,6 @@ pub struct Status {
     pub quiet_cpu_ns: AtomicU64,
     /// The last incarnation's other counts, as JSON, once it has stopped.
     counts: Parcel<1024>,
-    /// Not 0 if the transport tells of stalls at all.
-    pub reports_stalls: AtomicU64,
-    /// The longest of the stalls for which there was no room.
-    longest_unlogged_stall_ns: AtomicU64,
 }
 
 /// A count that changes often, on cache lines of its own.
@@ -50,7 +43,6 @@ struct Cursors {
     executions: Cursor,
     /// The executions below this need their copies no more.
     compared: Cursor,
-    stalls: Cursor,
 }
 
 pub struct Page {
@@ -65,7 +57,6 @@ pub struct Page {
     executions: &'static [ExecutionSlot],
     /// A ring: execution `n` uses copy `n % length`.
     copies: &'static [RequestCopy],
-    stalls: &'static [StallSlot],
     /// Where all but `rows` lie.
     memory: Memory,
 }
@@ -78,7 +69,6 @@ impl Page {
             + part_bytes::<Cursors>(1)
             + part_bytes::<ExecutionSlot>(share.execution_room())
             + part_bytes::<RequestCopy>(share.copy_room())
-            + part_bytes::<StallSlot>(STALL_ROOM)
     }
 
     pub fn take(memory: &mut Memory, host: Host, share: Share, rows: &'static [u32]) -> Self {
@@ -91,7 +81,6 @@ impl Page {
             cursors: &memory.take(1)[0],
             executions: memory.take(share.execution_room()),
             copies: memory.take(share.copy_room()),
-            stalls: memory.take(STALL_ROOM),
             memory: *memory,
         }
     }
@@ -148,22 +137,5 @@ impl Page {
     /// None from a host that was down at the end.
     pub fn counts(&self) -> Vec<(String, u64)> {
         serde_json::from_slice(&self.status.counts.read()).unwrap_or_default()
-    }
-
-    pub fn log_stall(&self, peer: Host, ended_ns: u64, length_ns: u64) {
-        match self.stalls.get(self.cursors.stalls.0.fetch_add(1, Relaxed) as usize) {
-            Some(slot) => slot.write(peer, ended_ns, length_ns),
-            None => _ = self.status.longest_unlogged_stall_ns.fetch_max(length_ns, Relaxed),
-        }
-    }
-
-    pub fn stalls(&self) -> impl Iterator<Item = Stall> {
-        let logged = self.cursors.stalls.0.load(Acquire) as usize;
-        self.stalls.iter().take(logged).map(|slot| slot.read(self.host))
-    }
-
-    /// No fault can excuse this one, since when it happened is not known.
-    pub fn longest_unlogged_stall_ns(&self) -> u64 {
-        self.status.longest_unlogged_stall_ns.load(Relaxed)
     }
 }

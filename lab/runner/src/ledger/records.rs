@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use lanebreak_workload::{CallRecord, Execution, Host, Outcome, Row, Stall};
+use lanebreak_workload::{CallRecord, Execution, Host, Outcome, Row};
 use zerocopy::FromBytes;
 
 /// What became of one call, at its caller.
@@ -155,27 +155,5 @@ impl<const WORDS: usize> Parcel<WORDS> {
             self.words[..length.div_ceil(8)].iter().flat_map(|word| word.load(Relaxed).to_ne_bytes()),
         );
         bytes.truncate(length);
-    }
-}
-
-/// A stretch in which a message got no new byte.
-#[derive(FromBytes)]
-pub struct StallSlot {
-    peer: AtomicU32,
-    ended_ns: AtomicU64,
-    /// 0 while absent.
-    length_ns: AtomicU64,
-}
-
-impl StallSlot {
-    pub fn write(&self, peer: Host, ended_ns: u64, length_ns: u64) {
-        self.peer.store(peer.0, Relaxed);
-        self.ended_ns.store(ended_ns, Relaxed);
-        self.length_ns.store(length_ns, Release);
-    }
-
-    pub fn read(&self, host: Host) -> Stall {
-        let length_ns = self.length_ns.load(Acquire);
-        Stall { host, peer: Host(self.peer.load(Relaxed)), ended_ns: self.ended_ns.load(Relaxed), length_ns }
     }
 }

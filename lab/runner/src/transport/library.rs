@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Stall, Tuning};
+use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Tuning};
 use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};
@@ -28,13 +28,10 @@ pub struct Library<const CLASSIC: bool>(Endpoint);
 
 impl<const CLASSIC: bool> Library<CLASSIC> {
     /// A host's endpoint, but for its handlers.
-    pub fn builder(plan: &HostPlan, server: &'static Server) -> Builder {
-        let network = plan.network.clone();
+    pub fn builder(plan: &HostPlan) -> Builder {
+        let aliases = plan.network.aliases(Host(plan.host));
         let mut builder =
-            plan.network.aliases(Host(plan.host)).into_iter().fold(Endpoint::builder(), Builder::alias);
-        builder = builder.keys(Key::from(plan.secret)).on_stall(move |Stall { peer, length }| {
-            server.note_stall(network.host_at(peer).expect("only hosts have the key"), length);
-        });
+            aliases.into_iter().fold(Endpoint::builder(), Builder::alias).keys(Key::from(plan.secret));
         // The library asks the interface, but loopback does not know the rack behind it.
         if let Some(fabric) = plan.network.fabric().filter(|fabric| fabric.mtu < ETHERNET_MTU) {
             builder = builder.mtu(fabric.mtu as usize);
@@ -49,10 +46,8 @@ impl<const CLASSIC: bool> Library<CLASSIC> {
 impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     type Call = LibraryCall;
 
-    const REPORTS_STALLS: bool = true;
-
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        Ok(Self(Self::builder(plan, server).handle_others(handler(plan, server)).bind(plan.address())?))
+        Ok(Self(Self::builder(plan).handle_others(handler(plan, server)).bind(plan.address())?))
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {

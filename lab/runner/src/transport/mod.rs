@@ -40,9 +40,6 @@ pub trait Transport: Sized + Sync + 'static {
     /// A call of this transport.
     type Call: Call;
 
-    /// Whether it calls [`Server::note_stall`].
-    const REPORTS_STALLS: bool = false;
-
     /// Binds the host's address, and gives every request to `server`. On a plain host this is called within the
     /// application's Tokio runtime. On a tuned one it seats the transport's threads.
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self>;

@@ -1,7 +1,7 @@
 //! A switch's front panel: a memory-mapped file with the fault settings going in and the statistics coming out.
 //!
 //! The file outlives the switch. So a killed switch loses no figures, and the next one finds the same faults in
-//! force and goes on counting. Every word has one writer.
+//! force and goes on counting. Every word but the count of deliveries has one writer.
 
 mod statistics;
 mod tally;
@@ -19,11 +19,14 @@ pub(crate) use tally::{Delay, Tally};
 use words::SharedWords;
 
 use crate::model::{FAULTY_PATH, Fabric, Fault, Faults, PRIORITIES};
-use crate::{Lane, Role, Threads};
+use crate::{Delivery, Lane, Role, Threads};
 
 /// A sample is its port, its time and its depths.
 const SAMPLE_WORDS: usize = 2 + PRIORITIES;
 const MAX_SAMPLES: usize = 1 << 20;
+/// A delivery is its two hosts and its time.
+const DELIVERY_WORDS: usize = 2;
+const MAX_DELIVERIES: usize = 1 << 24;
 
 /// The faults and statistics of one rack's switch, shared between processes.
 #[derive(Debug)]
@@ -45,6 +48,8 @@ struct Layout {
     peaks: Range<usize>,
     starts: usize,
     sample_count: usize,
+    delivery_count: usize,
+    deliveries: Range<usize>,
     samples: Range<usize>,
 }
 
@@ -66,6 +71,8 @@ impl Layout {
             peaks: part(PortId::all(fabric, 0).len()),
             starts: part(1).start,
             sample_count: part(1).start,
+            delivery_count: part(1).start,
+            deliveries: part(MAX_DELIVERIES * DELIVERY_WORDS),
             samples: part(MAX_SAMPLES * SAMPLE_WORDS),
         }
     }
@@ -142,6 +149,7 @@ impl Panel {
             counters: std::array::from_fn(|counter| tallies.iter().map(|tally| tally.count(counter)).sum()),
             peak_bytes: ports.iter().map(|&port| (port, self.peak_word(port).load(Relaxed))).collect(),
             queues: self.samples(&ports),
+            deliveries: self.deliveries(),
             express_lag: lag(Lane::Express),
             bulk_lag: lag(Lane::Bulk),
         }
@@ -193,6 +201,32 @@ impl Panel {
             [sample.port.index(&self.fabric) as u64, sample.at_ns].into_iter().chain(sample.depth_bytes);
         words.iter().zip(values).for_each(|(word, value)| word.store(value, Relaxed));
         count.fetch_add(1, Release);
+    }
+
+    /// For any thread. The time is written last, so a delivery cut short by a kill is never read.
+    pub(crate) fn note_delivery(&self, Delivery { source, destination, at_ns }: Delivery) {
+        let number = self.words[self.layout.delivery_count].fetch_add(1, Relaxed) as usize;
+        if let Some([hosts, time]) = self.delivery_words().get(number) {
+            hosts.store((source as u64) << 32 | destination as u64, Relaxed);
+            time.store(at_ns, Release);
+        }
+    }
+
+    fn deliveries(&self) -> Option<Vec<Delivery>> {
+        let count = self.words[self.layout.delivery_count].load(Relaxed) as usize;
+        let read = |[hosts, time]: &[AtomicU64; DELIVERY_WORDS]| {
+            let (at_ns, hosts) = (time.load(Acquire), hosts.load(Relaxed));
+            (at_ns > 0).then_some(Delivery {
+                source: (hosts >> 32) as usize,
+                destination: hosts as u32 as usize,
+                at_ns,
+            })
+        };
+        Some(self.delivery_words().get(..count)?.iter().filter_map(read).collect())
+    }
+
+    fn delivery_words(&self) -> &[[AtomicU64; DELIVERY_WORDS]] {
+        self.words[self.layout.deliveries.clone()].as_chunks().0
     }
 
     fn samples(&self, ports: &[PortId]) -> Vec<QueueSample> {

@@ -136,6 +136,8 @@ pub struct Statistics {
     pub peak_bytes: Vec<(PortId, u64)>,
     /// The queues over time, oldest first. Sampling stops at about a million.
     pub queues: Vec<QueueSample>,
+    /// When bulk reached the rack's hosts, in no order. `None` if there was no room for all of it.
+    pub deliveries: Option<Vec<crate::Delivery>>,
     /// How late the express threads ran.
     pub express_lag: LaneLag,
     /// How late the bulk threads ran.

@@ -24,10 +24,10 @@ use stage::Stage;
 use crate::capture::Capture;
 use crate::clock::now_ns;
 use crate::medium::{Arrival, Medium, Received, Run};
-use crate::model::{Departure, Dice, Packet, Priority};
+use crate::model::{Departure, Dice, Flow, Packet, Priority};
 use crate::panel::{Delay, Tally};
 use crate::switch::Rack;
-use crate::{Counter, Role, Waiting};
+use crate::{Counter, Delivery, DeliverySampler, Role, Waiting};
 
 /// How often a polling bulk thread looks at a busy port. It leaves the lock free nearly all the time.
 const BULK_STRIDE_NS: u64 = 4_000;
@@ -49,6 +49,7 @@ pub(crate) struct Relay<'a, M> {
     tally: Tally<'a>,
     medium: M,
     flights: Flights,
+    sampler: DeliverySampler,
     ingress: Stage<'a>,
     crossing: Crossing<'a>,
     egress: Stage<'a>,
@@ -82,6 +83,7 @@ impl<'a, M: Medium> Relay<'a, M> {
             } else {
                 EXPRESS_HOLD_NS
             })?,
+            sampler: DeliverySampler::default(),
             ingress: stage(stream),
             egress: stage(stream + 1),
             crossing: Crossing::new(rack, rack.panel.tally(role)),
@@ -176,6 +178,15 @@ impl<'a, M: Medium> Relay<'a, M> {
             }
             if self.medium.send(arrival, frame, run).is_err() {
                 self.tally.add(Counter::KernelDrops, 1);
+            }
+            let Flow { source, destination, .. } = arrival.flow;
+            let delivery = Delivery { source, destination, at_ns: due_by_ns };
+            if matches!(self.role, Role::Bulk(_))
+                && self.rack.holds(destination)
+                && arrival.payload_of(run.packets.clone()).len() >= Delivery::LEAST_PAYLOAD_BYTES
+                && self.sampler.keeps(delivery)
+            {
+                self.rack.panel.note_delivery(delivery);
             }
         })
     }

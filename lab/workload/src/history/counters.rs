@@ -36,8 +36,10 @@ pub struct Counters {
     pub kernel_drops: u64,
     /// The most that any port toward a host held.
     pub peak_port_buffer_bytes: u64,
-    /// See [`crate::longest_stall_ms`]. `None` where the transport cannot tell.
+    /// See [`crate::longest_stall_ms`]. `None` where nothing could tell.
     pub longest_stall_ms: Option<f64>,
+    /// See [`crate::Waits`].
+    pub longest_held_back_ms: Option<f64>,
     /// The most memory that any host used.
     pub peak_host_rss_bytes: u64,
     /// The processor time of all hosts together, from the trace's zero on.

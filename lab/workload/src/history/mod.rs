@@ -3,6 +3,7 @@
 mod counters;
 mod files;
 mod outages;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ pub use counters::{Counters, PortSamples, QueueSample, Setup};
 pub use files::read_events;
 pub(crate) use outages::Outages;
 pub use outages::{Stall, longest_stall_ms};
+pub use stalls::{Delivery, Waits};
 
 use crate::{Action, Host, Target};
 

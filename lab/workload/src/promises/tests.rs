@@ -98,6 +98,15 @@ fn a_stall_of_half_a_second_breaks_moves_unless_there_were_faults() {
 }
 
 #[test]
+fn a_rival_can_miss_moves_but_not_break_it() {
+    let stalled = |run: &mut Example| {
+        run.history.setup.transport = "tcp-careful".into();
+        run.history.counters.longest_stall_ms = Some(500.0);
+    };
+    assert_eq!(verdict("Moves", stalled), Missed);
+}
+
+#[test]
 fn an_error_is_judged_by_what_its_scenario_tolerates() {
     let failed_in = |built_in, victim, back_ms| {
         verdict("No errors", |run| {

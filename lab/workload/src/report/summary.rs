@@ -80,6 +80,9 @@ impl Report {
         if let Some(stall_ms) = counters.longest_stall_ms {
             write!(f, "; longest stall {stall_ms:.1} ms")?;
         }
+        if let Some(held_back_ms) = counters.longest_held_back_ms {
+            write!(f, "; longest held back {held_back_ms:.1} ms")?;
+        }
         if let Some(refusals) = self.figures.time_to_outcome.get("not_executed") {
             write!(f, "; slowest refusal {}", refusals.max_us)?;
         }
