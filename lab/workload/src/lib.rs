@@ -15,6 +15,7 @@ mod payloads;
 pub mod promises;
 mod report;
 pub mod scenarios;
+mod survey;
 mod table;
 
 pub use error::FileError;
@@ -25,6 +26,7 @@ pub use history::{
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;
 pub use report::{Comparison, Facts, Report, Standing, check, conclude};
+pub use survey::{Finding, Survey};
 
 /// A microsecond, in the nanoseconds that every time in this crate is counted in.
 pub const US: u64 = 1_000;

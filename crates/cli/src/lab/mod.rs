@@ -4,12 +4,14 @@ mod bench;
 mod check;
 mod child;
 mod figures;
+mod generate;
 mod host;
 mod interrupt;
 mod merge;
 mod run;
 mod scenario;
 mod sim;
+mod survey;
 mod swarm;
 mod transport;
 
@@ -24,6 +26,10 @@ pub enum Command {
     Lab(run::Arguments),
     /// Run a scenario in virtual time, check the promises, and report
     Sim(sim::Arguments),
+    /// Write a random workload that fits, for `lab` or `sim`
+    Generate(generate::Arguments),
+    /// Run many such workloads, and report the share with no error and what bulk cost their steps
+    Survey(survey::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
     /// Be one host of a scenario, on a real network
@@ -45,6 +51,8 @@ impl Command {
         let result = match self {
             Self::Lab(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),
+            Self::Generate(arguments) => arguments.run(),
+            Self::Survey(arguments) => arguments.run(),
             Self::Swarm(arguments) => arguments.run(),
             Self::Host(arguments) => arguments.run(),
             Self::Merge(arguments) => arguments.run(),

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use lanebreak_runner::{Machine, Options, RackKind};
+use lanebreak_workload::Topology;
 
 use super::interrupt;
 use super::scenario::{ScenarioArguments, conclude};
@@ -46,33 +47,44 @@ impl Arguments {
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
-        let (scenario, transport) = (&self.scenario, self.transport);
+        let usual = self.scenario.lab_options(self.transport, &workload.topology);
         let options = Options {
-            transport: transport.to_string(),
-            host_environment: transport.environment(),
-            seed: scenario.seed,
-            warm: scenario.warm,
-            no_priorities: scenario.no_priorities,
-            hosts: scenario.hosts.into(),
             rack: match self.rack {
                 RackName::Process => RackKind::Process,
                 RackName::Kernel => RackKind::Kernel,
             },
-            tun: transport.needs_tun() || self.tun,
-            small_batches: transport == TransportName::Quic,
-            separate_calls: matches!(
-                transport,
-                TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
-            ),
-            lane_threads: self
-                .lane_threads
-                .map_or_else(|| lane_threads_for(workload.topology.link_gbps), usize::from),
+            tun: usual.tun || self.tun,
+            lane_threads: self.lane_threads.map_or(usual.lane_threads, usize::from),
             pcap_folder: self.pcap.then(|| dir.clone()),
+            ..usual
         };
         let history =
             interrupt::catching(|asked| lanebreak_runner::run(&workload, &machine, &options, asked))?;
         drop(machine);
         conclude(&dir, &workload, &history)
+    }
+}
+
+impl ScenarioArguments {
+    /// How the lab runs this transport, unless it is told more.
+    pub fn lab_options(&self, transport: TransportName, topology: &Topology) -> Options {
+        Options {
+            transport: transport.to_string(),
+            host_environment: transport.environment(),
+            seed: self.seed,
+            warm: self.warm,
+            no_priorities: self.no_priorities,
+            hosts: self.hosts.into(),
+            rack: RackKind::Process,
+            tun: transport.needs_tun(),
+            small_batches: transport == TransportName::Quic,
+            separate_calls: matches!(
+                transport,
+                TransportName::Grpc | TransportName::GrpcLanebreak | TransportName::Quic
+            ),
+            lane_threads: lane_threads_for(topology.link_gbps),
+            pcap_folder: None,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::Context;
 use lanebreak_runner::Hosts;
 use lanebreak_workload::{FileError, History, Workload};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct ScenarioArguments {
     /// A built-in scenario, such as `incast` or `steps`, or a folder with topology.json, trace.csv and faults.csv
     pub scenario: String,

@@ -44,7 +44,7 @@ impl Arguments {
     }
 }
 
-fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
+pub fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
     let seeds = match text.split_once("..") {
         Some((from, to)) => from.parse().ok().zip(to.parse().ok()).map(|(from, to)| from..to),
         None => text.parse().ok().map(|seed: u64| seed..seed.saturating_add(1)),

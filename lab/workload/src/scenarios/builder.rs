@@ -119,12 +119,18 @@ impl Builder {
 
     /// A step of calls of 100 B to 2 KB each way, to hosts drawn from `servers`.
     pub fn step(&mut self, start_ns: u64, src: Host, fan_out: usize, servers: &Popularity) {
+        let step = Some(self.next_step());
         for _ in 0..fan_out {
             let dst = servers.draw_other_than(src, &mut self.rng);
             let [request, response] = [(); 2].map(|()| self.rng.u32(100..=Row::SHORT_BYTES));
-            self.add(Row { step: Some(self.steps), ..Row::new(start_ns, src, dst, request, response) });
+            self.add(Row { step, ..Row::new(start_ns, src, dst, request, response) });
         }
+    }
+
+    /// A number that no step has yet.
+    pub fn next_step(&mut self) -> i64 {
         self.steps += 1;
+        self.steps - 1
     }
 }
 

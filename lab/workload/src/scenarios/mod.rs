@@ -1,15 +1,17 @@
-//! The built-in scenarios. A name, a seed and a scale always give the same workload.
+//! The built-in scenarios, and random ones. A name, a seed and a scale always give the same workload.
 
 mod apart;
 mod builder;
 mod failures;
 mod fleet;
+mod generated;
 mod pressure;
 mod rounds;
 #[cfg(test)]
 mod tests;
 
 use builder::{Builder, Direction};
+pub use generated::{RESERVED_SEEDS, generate};
 
 use crate::Tolerance::{AnyErrors, ErrorsNearFaults, NoErrors};
 use crate::{MS, SECOND, Tolerance, Workload};

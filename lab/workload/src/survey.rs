@@ -1,0 +1,195 @@
+//! What many generated workloads came to: how many had no error, what the others' errors were, and what bulk cost steps.
+//!
+//! Seeds that are reserved for reporting are counted, and never named.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::promises::Status;
+use crate::scenarios::RESERVED_SEEDS;
+use crate::{History, MS, Report, Row, Workload};
+
+/// A load fits if TCP ends each of its calls within this time.
+const FITTING_NS: u64 = 1_200 * MS;
+/// The aim for stalls, and the rule.
+const STALLS_MS: [f64; 2] = [100.0, 500.0];
+const SEEDS_SHOWN: usize = 8;
+
+/// What one seed came to.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    seed: u64,
+    /// The faults that the workload has, in words.
+    conditions: String,
+    /// Each kind of thing that went wrong, with how many calls it hit.
+    troubles: BTreeMap<String, usize>,
+    has_errors: bool,
+    breaks_a_rule: bool,
+    /// From their issue: with bulk, and without.
+    step_p99_us: [f64; 2],
+    /// `None` unless TCP was asked.
+    did_fit: Option<bool>,
+}
+
+/// The findings of many seeds. Its `Display` is the report.
+#[derive(Clone, Debug, Default)]
+pub struct Survey(pub Vec<Finding>);
+
+impl Workload {
+    /// The same workload with only its short calls.
+    pub fn without_bulk(&self) -> Self {
+        Self {
+            trace: self.trace.iter().copied().filter(Row::is_short).collect(),
+            folder: None,
+            ..self.clone()
+        }
+    }
+}
+
+impl Finding {
+    /// Takes the runs of a seed's workload and of [`Workload::without_bulk`], and TCP's run of the first if there is one.
+    pub fn new(seed: u64, runs: [(&Workload, &History); 2], over_tcp: Option<&History>) -> Self {
+        let reports = runs.map(|(workload, history)| Report::new(workload, history));
+        let mut troubles = BTreeMap::new();
+        for ((run, report), prefix) in runs.iter().zip(&reports).zip(["", "without bulk: "]) {
+            let found = troubles_of(run.0, run.1, report);
+            troubles.extend(found.into_iter().map(|(kind, calls)| (format!("{prefix}{kind}"), calls)));
+        }
+        let (workload, _) = runs[0];
+        let mut conditions = Vec::from_iter(workload.faults.iter().map(|fault| fault.action.name()));
+        conditions.sort_unstable();
+        let step_p99_us =
+            |report: &Report| Some(report.figures.steps.as_ref()?.from_issue.flood.as_ref()?.p99_us.0);
+        Self {
+            seed,
+            conditions: if conditions.is_empty() { "no fault".into() } else { conditions.join(" + ") },
+            troubles,
+            has_errors: runs
+                .iter()
+                .flat_map(|(_, history)| &history.calls)
+                .any(|call| call.outcome.is_error()),
+            breaks_a_rule: reports.iter().any(|report| report.exit_code() != 0),
+            step_p99_us: reports.each_ref().map(|report| step_p99_us(report).unwrap_or(f64::INFINITY)),
+            did_fit: over_tcp.map(|history| did_fit(workload, history)),
+        }
+    }
+
+    /// Whether a rule was broken, or a call failed of a load that fits.
+    pub fn has_failed(&self) -> bool {
+        self.breaks_a_rule || self.has_errors && self.did_fit != Some(false)
+    }
+
+    /// Infinite if more than one step in a hundred failed.
+    fn step_ratio(&self) -> f64 {
+        let [with_bulk, without] = self.step_p99_us;
+        if with_bulk.is_finite() { with_bulk / without } else { with_bulk }
+    }
+}
+
+fn troubles_of(workload: &Workload, history: &History, report: &Report) -> BTreeMap<String, usize> {
+    let mut troubles = BTreeMap::new();
+    for (row, call) in workload.trace.iter().zip(&history.calls).filter(|(_, call)| call.outcome.is_error()) {
+        let kind = match row {
+            _ if row.is_short() => "short calls",
+            _ if row.receiver() == row.dst => "pushes",
+            _ => "pulls",
+        };
+        *troubles.entry(format!("{kind} ended {}", call.outcome.name())).or_default() += 1;
+    }
+    let stall_ms = history.counters.longest_stall_ms.unwrap_or(0.0);
+    let passed = STALLS_MS.into_iter().rfind(|&limit_ms| stall_ms >= limit_ms);
+    troubles.extend(passed.map(|limit_ms| (format!("a stall of {limit_ms} ms or more"), 0)));
+    let broken = report.verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
+    troubles.extend(broken.map(|verdict| (format!("the rule \"{}\" was broken", verdict.promise), 0)));
+    troubles
+}
+
+fn did_fit(workload: &Workload, history: &History) -> bool {
+    let mut calls = workload.trace.iter().zip(&history.calls);
+    calls.all(|(row, call)| crate::figures::latency_ns(row, call).is_some_and(|ns| ns <= FITTING_NS))
+}
+
+impl Survey {
+    /// The seeds whose loads count: all but those that TCP could not carry either.
+    fn fitting(&self) -> impl Iterator<Item = &Finding> {
+        self.0.iter().filter(|finding| finding.did_fit != Some(false))
+    }
+
+    fn write_shares(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut by_conditions = BTreeMap::from([("", Vec::from_iter(self.fitting()))]);
+        self.fitting()
+            .for_each(|finding| by_conditions.entry(&finding.conditions).or_default().push(finding));
+        writeln!(
+            f,
+            "| Conditions | Seeds | With no error | Step P99 over that without bulk: median | P90 | worst |"
+        )?;
+        writeln!(f, "|---|---|---|---|---|---|")?;
+        for (conditions, findings) in by_conditions.iter().filter(|(_, findings)| !findings.is_empty()) {
+            let (seeds, clean) =
+                (findings.len(), findings.iter().filter(|finding| !finding.has_errors).count());
+            let mut ratios = Vec::from_iter(findings.iter().map(|finding| finding.step_ratio()));
+            ratios.sort_by(f64::total_cmp);
+            let [median, p90, worst] =
+                [50, 90, 100].map(|percent| ratios[(seeds * percent).div_ceil(100) - 1]);
+            let (name, share) =
+                (if conditions.is_empty() { "**all**" } else { conditions }, 100 * clean / seeds);
+            writeln!(f, "| {name} | {seeds} | {clean} ({share}%) | {median:.2} | {p90:.2} | {worst:.2} |")?;
+        }
+        Ok(())
+    }
+
+    fn write_troubles(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut by_kind = BTreeMap::<_, (Vec<u64>, usize)>::new();
+        for finding in self.0.iter().filter(|finding| finding.has_failed() || finding.did_fit != Some(false))
+        {
+            for (kind, calls) in &finding.troubles {
+                let (seeds, total) = by_kind.entry((kind, &finding.conditions)).or_default();
+                seeds.push(finding.seed);
+                *total += calls;
+            }
+        }
+        if !by_kind.is_empty() {
+            writeln!(
+                f,
+                "\n| What went wrong | Conditions | Seeds | Calls | Such as |\n|---|---|---|---|---|"
+            )?;
+        }
+        by_kind.into_iter().try_for_each(|((kind, conditions), (seeds, calls))| {
+            let calls = if calls > 0 { calls.to_string() } else { String::new() };
+            writeln!(f, "| {kind} | {conditions} | {} | {calls} | {} |", seeds.len(), name(seeds))
+        })
+    }
+}
+
+/// The first few of these seeds that may be named.
+fn name(seeds: impl IntoIterator<Item = u64>) -> String {
+    let open = seeds.into_iter().filter(|seed| !RESERVED_SEEDS.contains(seed));
+    Vec::from_iter(open.take(SEEDS_SHOWN).map(|seed| seed.to_string())).join(" ")
+}
+
+impl fmt::Display for Survey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.write_shares(f)?;
+        self.write_troubles(f)?;
+        let mut by_ratio = Vec::from_iter(self.fitting());
+        by_ratio.sort_by(|a, b| b.step_ratio().total_cmp(&a.step_ratio()));
+        let slowest = name(by_ratio.iter().map(|finding| finding.seed));
+        if !slowest.is_empty() {
+            writeln!(f, "\nBulk cost steps most in seeds {slowest}")?;
+        }
+        if self.0.iter().any(|finding| finding.did_fit.is_some()) {
+            let unfit = Vec::from_iter(self.0.iter().filter(|finding| finding.did_fit == Some(false)));
+            let seeds = name(unfit.iter().map(|finding| finding.seed));
+            writeln!(
+                f,
+                "\nLeft out, since TCP did not end every call in 1.2 s: {} seeds. {seeds}",
+                unfit.len()
+            )?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+#[path = "survey_tests.rs"]
+mod tests;
