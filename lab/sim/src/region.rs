@@ -142,8 +142,7 @@ impl<'a> Region<'a> {
         let (faults, topology) = (&script.workload.faults, &script.workload.topology);
         let Fault { action, target, .. } = faults[index as usize];
         let own_hosts = self.first_host..self.first_host + self.machines.len();
-        let concerns_us =
-            |&number: &u32| action == Action::KillSwitch || own_hosts.contains(&(number as usize));
+        let concerns_us = |&number: &u32| action.hits_racks() || own_hosts.contains(&(number as usize));
         for number in target.numbers(action, topology).filter(concerns_us) {
             let active = self.active_faults.iter().map(|&index| &faults[index as usize]);
             let alike = active.filter(|fault| {
@@ -163,6 +162,7 @@ impl<'a> Region<'a> {
                 Action::Corrupt => network.set_fault(host, PortFault::Corrupt, value),
                 Action::Busy => self.machines[host.index() - self.first_host].set_busy(value),
                 Action::Jitter => network.set_jitter(host, (value * US as f64) as u64),
+                Action::PathLoss => network.set_path_loss(number, value),
                 Action::Neighbour => network.set_neighbours(host, value as usize, agenda),
             }
         }

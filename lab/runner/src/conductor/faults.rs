@@ -121,6 +121,7 @@ impl<'a> Faults<'a> {
         match action {
             Action::Busy => cluster.busy.set(&values),
             Action::Neighbour => cluster.neighbours.set(&values),
+            Action::PathLoss => cluster.rack.set_path_loss(&values)?,
             _ => cluster.rack.set_ports(action, &values)?,
         }
         Ok(())

@@ -91,6 +91,17 @@ impl Rack {
             Self::Kernel(rack) => rack.set_loss(action, values),
         }
     }
+
+    /// Has one path of each of these racks lose so many percent of its packets, each way. 0 ends it.
+    pub fn set_path_loss(&self, percents: &[(usize, f64)]) -> io::Result<()> {
+        for &(rack, percent) in percents {
+            match self {
+                Self::Process { switches, .. } => switches[rack].panel.set_path_loss(percent),
+                Self::Kernel(kernel) => kernel.set_path_loss(rack, percent)?,
+            }
+        }
+        Ok(())
+    }
 }
 
 fn set_port(panel: &Panel, host: usize, action: Action, value: f64) {
@@ -112,7 +123,7 @@ fn fabric(topology: &Topology, priorities: bool) -> Fabric {
         hosts_per_rack: topology.hosts_per_rack as usize,
         link_bits_per_second: (topology.link_gbps * 1e9).round() as u64,
         uplink_bits_per_second: (topology.uplink_gbps * 1e9).round() as u64,
-        paths: 1,
+        paths: topology.paths as usize,
         switch_packets_per_second: topology.switch_packets_per_s.map(|rate| rate.round() as u64),
         port_buffer_bytes: topology.port_buffer_bytes,
         uplink_buffer_bytes: topology.uplink_buffer_bytes,

@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use lanebreak_switch::model::Fabric;
+use lanebreak_switch::model::{FAULTY_PATH, Fabric};
 use lanebreak_switch::{Delivery, Namespace};
 use lanebreak_workload::{Action, FileError, History, Workload};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ impl KernelRack {
 
     /// Makes the namespaces, their links and their queues, and starts to watch the ports.
     pub fn build(workload: &Workload, fabric: Fabric) -> io::Result<Self> {
-        let drops = |action| matches!(action, Action::Isolate | Action::Loss);
+        let drops = |action| matches!(action, Action::Isolate | Action::Loss | Action::PathLoss);
         let has_sinks = workload.faults.iter().any(|fault| drops(fault.action));
         let wiring = Wiring { fabric, has_sinks };
         let (hosts, routers) =
@@ -126,6 +126,12 @@ impl KernelRack {
                 &shaping::divert(&wiring::port_to_host(host), sink, percent);
         }
         by_rack.iter().try_for_each(|(&rack, commands)| self.routers[rack].run("tc", commands))
+    }
+
+    /// Has one path of `rack`'s uplink lose so many percent of its packets, each way.
+    pub fn set_path_loss(&self, rack: usize, percent: f64) -> io::Result<()> {
+        self.routers[rack]
+            .run("tc", &shaping::divert(&wiring::uplink(rack, FAULTY_PATH), Sink::Lost, percent))
     }
 
     /// When bulk reached which host, if that could be watched. The hosts must have ended.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanebreak_proto::{Transmit, bulk_address};
-use lanebreak_switch::model::{self, BitFlip, Ecn, Priority};
+use lanebreak_switch::model::{self, BitFlip, Ecn, Flow, Priority};
 use lanebreak_workload::Host;
 
 use super::StreamId;
@@ -66,6 +66,13 @@ impl Datagram {
 
     pub fn source(&self) -> SocketAddr {
         self.lane.address_at(self.from)
+    }
+
+    /// What chooses this packet's path.
+    pub fn flow(&self) -> Flow {
+        let [source_port, destination_port] =
+            [self.source(), self.lane.address_at(self.to)].map(|address| address.port() - EXPRESS_PORT);
+        Flow { source: self.from.index(), destination: self.to.index(), source_port, destination_port }
     }
 
     pub fn bytes(&self) -> &[u8] {

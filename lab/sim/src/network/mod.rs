@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
-use lanebreak_switch::model::{Dice, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Port};
+use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Port};
 use lanebreak_workload::{Counters, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
@@ -38,7 +38,7 @@ enum Hop {
     ToHost,
 }
 
-/// A port: its kind, and the number of its host or rack.
+/// A port: its kind, and the number of its host or path. Paths are numbered rack by rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PortId(Hop, u32);
 
@@ -63,14 +63,15 @@ pub(crate) struct Network<'a> {
     pub outbound: Vec<(u64, Packet)>,
     script: &'a Script<'a>,
     fabric: Fabric,
-    /// By hop: the number of its first host or rack.
+    /// By hop: the number of its first host or path.
     firsts: [u32; 4],
-    /// By hop, then by host or rack.
+    /// By hop, then by host or path.
     lines: [Vec<Line>; 4],
     faults: Vec<Faults>,
     /// By host: from it, and to it.
     jitters: Vec<[Jitter; 2]>,
-    /// These two are by rack.
+    /// These three are by rack.
+    path_faults: Vec<Faults>,
     switch_is_dead: Vec<bool>,
     forwarders: Vec<Option<Forwarder>>,
     neighbours: Neighbours,
@@ -85,6 +86,7 @@ impl<'a> Network<'a> {
         let fabric = fabric(script);
         let (first_host, hosts) =
             (racks.start * fabric.hosts_per_rack as u32, racks.len() * fabric.hosts_per_rack);
+        let (first_path, paths) = (racks.start * fabric.paths as u32, racks.len() * fabric.paths);
         let seed = script.options.seed ^ u64::from(racks.start) << 32;
         let depths = Depths::new(script.workload.span_ns());
         let lines = |count, config| {
@@ -94,15 +96,16 @@ impl<'a> Network<'a> {
             zero_ns: None,
             outbound: Vec::new(),
             script,
-            firsts: [first_host, racks.start, racks.start, first_host],
+            firsts: [first_host, first_path, first_path, first_host],
             lines: [
                 lines(hosts, fabric.host_link()),
-                lines(racks.len(), fabric.uplink()),
-                lines(racks.len(), fabric.uplink()),
+                lines(paths, fabric.uplink()),
+                lines(paths, fabric.uplink()),
                 lines(hosts, fabric.downlink()),
             ],
             faults: vec![Faults::default(); hosts],
             jitters: vec![Default::default(); hosts],
+            path_faults: vec![Faults::default(); fabric.racks],
             forwarders: vec![fabric.forwarder(); fabric.racks],
             neighbours: Neighbours::new(fabric),
             switch_is_dead: vec![false; fabric.racks],
@@ -120,6 +123,10 @@ impl<'a> Network<'a> {
 
     pub fn set_jitter(&mut self, host: Host, most_ns: u64) {
         self.jitters[(host.0 - self.firsts[0]) as usize].iter_mut().for_each(|jitter| jitter.set(most_ns));
+    }
+
+    pub fn set_path_loss(&mut self, rack: u32, percent: f64) {
+        self.path_faults[rack as usize].set(Fault::Loss, percent);
     }
 
     pub fn set_neighbours(&mut self, host: Host, streams: usize, agenda: &mut Agenda) {
@@ -167,6 +174,7 @@ impl<'a> Network<'a> {
         }
         let packet = match port.0 {
             Hop::FromHost | Hop::ToHost => self.impair(port, packet, agenda)?,
+            Hop::OutOfRack | Hop::IntoRack if self.loses(port) => return None,
             Hop::OutOfRack if self.script.is_split() => {
                 self.outbound.push((agenda.now_ns() + self.fabric.delay_ns, packet));
                 return None;
@@ -176,9 +184,21 @@ impl<'a> Network<'a> {
         self.forward(port, packet, agenda)
     }
 
+    /// Whether a `path_loss` fault takes the packet that has just left this port of an uplink.
+    fn loses(&mut self, PortId(_, number): PortId) -> bool {
+        let (rack, path) = (number as usize / self.fabric.paths, number as usize % self.fabric.paths);
+        path == FAULTY_PATH && self.path_faults[rack].judge(&mut self.dice) == Fate::Lost
+    }
+
+    /// The port on `packet`'s path, out of `rack` or into it.
+    fn uplink(&self, hop: Hop, rack: u32, packet: &Packet) -> PortId {
+        PortId(hop, rack * self.fabric.paths as u32 + self.fabric.path_of(packet.cargo.flow()) as u32)
+    }
+
     /// Takes a packet that another region has sent here.
     pub fn expect(&mut self, at_ns: u64, packet: Packet, agenda: &mut Agenda) {
-        let port = PortId(Hop::OutOfRack, self.script.workload.topology.rack_of(packet.cargo.from));
+        let port =
+            self.uplink(Hop::OutOfRack, self.script.workload.topology.rack_of(packet.cargo.from), &packet);
         self.hold(port, packet, at_ns - agenda.now_ns(), agenda);
     }
 
@@ -232,8 +252,8 @@ impl<'a> Network<'a> {
         let [near, far] = [from, to].map(|host| self.script.workload.topology.rack_of(host));
         let (switch, next) = match hop {
             Hop::FromHost if near == far => (near, Some(PortId(Hop::ToHost, to.0))),
-            Hop::FromHost => (near, Some(PortId(Hop::OutOfRack, near))),
-            Hop::OutOfRack => (near, Some(PortId(Hop::IntoRack, far))),
+            Hop::FromHost => (near, Some(self.uplink(Hop::OutOfRack, near, &packet))),
+            Hop::OutOfRack => (near, Some(self.uplink(Hop::IntoRack, far, &packet))),
             Hop::IntoRack => (far, Some(PortId(Hop::ToHost, to.0))),
             Hop::ToHost => (far, None),
         };
@@ -302,13 +322,21 @@ impl<'a> Network<'a> {
             *most = bytes.max(*most);
         }
 
-        let [host, rack, ..] = self.firsts;
-        let kinds =
-            [("to host", host, to_host), ("out of rack", rack, out_of_rack), ("into rack", rack, into_rack)];
-        let ports = kinds.into_iter().flat_map(|(kind, first, lines)| {
+        let ([first_host, first_path, ..], paths) = (self.firsts, self.fabric.paths as u32);
+        let name = |PortId(hop, number)| match hop {
+            Hop::OutOfRack => format!("uplink {} out of rack {}", number % paths, number / paths),
+            Hop::IntoRack => format!("uplink {} into rack {}", number % paths, number / paths),
+            Hop::FromHost | Hop::ToHost => format!("to host {number}"),
+        };
+        let kinds = [
+            (Hop::ToHost, first_host, to_host),
+            (Hop::OutOfRack, first_path, out_of_rack),
+            (Hop::IntoRack, first_path, into_rack),
+        ];
+        let ports = kinds.into_iter().flat_map(|(hop, first, lines)| {
             (first..)
                 .zip(lines)
-                .map(move |(number, line)| line.depths.into_samples(format!("{kind} {number}")))
+                .map(move |(number, line)| line.depths.into_samples(name(PortId(hop, number))))
         });
         ports.collect()
     }
@@ -321,7 +349,7 @@ fn fabric(script: &Script) -> Fabric {
         hosts_per_rack: topology.hosts_per_rack as usize,
         link_bits_per_second: (topology.link_gbps * 1e9) as u64,
         uplink_bits_per_second: (topology.uplink_gbps * 1e9) as u64,
-        paths: 1,
+        paths: topology.paths as usize,
         switch_packets_per_second: topology.switch_packets_per_s.map(|rate| rate.round() as u64),
         port_buffer_bytes: topology.port_buffer_bytes,
         uplink_buffer_bytes: topology.uplink_buffer_bytes,

@@ -88,7 +88,7 @@ fn is_easy(row: &Row, universe: &Universe) -> bool {
         match fault.action {
             Action::Kill => return false,
             Action::Pause | Action::Isolate | Action::KillSwitch => silent_ns += fault.duration_ns,
-            Action::Loss | Action::Corrupt => harmed_percent += fault.value,
+            Action::Loss | Action::Corrupt | Action::PathLoss => harmed_percent += fault.value,
             Action::Duplicate | Action::Reorder | Action::Busy | Action::Jitter | Action::Neighbour => {}
         }
     }

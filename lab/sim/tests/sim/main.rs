@@ -3,6 +3,7 @@
 mod conditions;
 mod model;
 mod overload;
+mod paths;
 mod scenarios;
 mod stalls;
 mod swarm;

@@ -39,11 +39,13 @@ pub enum Action {
     Jitter,
     /// `value` endless CUBIC streams from other hosts fill the host's port, at DSCP 0.
     Neighbour,
+    /// One path of the rack's uplink loses some packets, each way.
+    PathLoss,
 }
 
 impl Action {
     /// Every action.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Kill,
         Self::Pause,
         Self::Isolate,
@@ -55,6 +57,7 @@ impl Action {
         Self::Busy,
         Self::Jitter,
         Self::Neighbour,
+        Self::PathLoss,
     ];
 
     /// How it is written in files.
@@ -71,6 +74,7 @@ impl Action {
             Self::Busy => "busy",
             Self::Jitter => "jitter",
             Self::Neighbour => "neighbour",
+            Self::PathLoss => "path_loss",
         }
     }
 
@@ -79,12 +83,17 @@ impl Action {
         matches!(self, Self::Kill | Self::Pause | Self::Isolate | Self::KillSwitch)
     }
 
+    /// Whether its targets are racks, rather than hosts.
+    pub fn hits_racks(self) -> bool {
+        matches!(self, Self::KillSwitch | Self::PathLoss)
+    }
+
     fn possible_targets(self, topology: &Topology) -> u32 {
-        if self == Self::KillSwitch { topology.racks } else { topology.hosts() }
+        if self.hits_racks() { topology.racks } else { topology.hosts() }
     }
 }
 
-/// Whom a fault hits: racks for [`Action::KillSwitch`], and hosts otherwise.
+/// Whom a fault hits: hosts, unless [`Action::hits_racks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     /// Every one.
@@ -102,10 +111,10 @@ impl Target {
         }
     }
 
-    /// The hosts that suffer from `action`: for a switch, those of its rack.
+    /// The hosts that suffer from `action`: for a switch or a path, those of its rack.
     pub fn hosts(self, action: Action, topology: &Topology) -> impl Iterator<Item = Host> + use<> {
         let numbers = self.numbers(action, topology);
-        let each = if action == Action::KillSwitch { topology.hosts_per_rack } else { 1 };
+        let each = if action.hits_racks() { topology.hosts_per_rack } else { 1 };
         (numbers.start * each..numbers.end * each).map(Host)
     }
 
@@ -179,6 +188,7 @@ fn parse_value(field: Field, action: Action, topology: &Topology) -> Result<f64,
         Action::Jitter => up_to(1e6, "microseconds from 0 to 1000000"),
         Action::Neighbour if topology.hosts() == 1 => Err("a neighbour's streams need a second host".into()),
         Action::Neighbour => field.between(0, MAX_STREAMS).map(f64::from),
+        Action::PathLoss if topology.racks == 1 => Err("an uplink needs a second rack".into()),
         _ => up_to(100.0, "a percentage from 0 to 100"),
     }
 }

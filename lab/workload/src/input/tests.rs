@@ -62,6 +62,7 @@ fn a_bad_fault_or_phase_is_named_by_file_and_line() {
         ("0,busy,0,1,101", "percentage"),
         ("0,jitter,0,1,-1", "microseconds"),
         ("0,neighbour,0,1,1.5", "value"),
+        ("0,path_loss,2,1,100", "target"),
     ] {
         assert_refused("faults.csv", &format!("{FAULTS}{fault}\n"), 2, words);
     }
@@ -74,6 +75,7 @@ fn a_bad_topology_is_named_by_file_and_line() {
     let on_lines = TOPOLOGY.replace(", ", ",\n");
     assert_refused("topology.json", &on_lines.replace("0.5", "0"), 3, "link_gbps");
     assert_refused("topology.json", &on_lines.replace("9000", "-1"), 4, "-1");
+    assert_refused("topology.json", &on_lines.replacen("{", "{\"paths\": 0, ", 1), 1, "paths");
     assert_refused("topology.json", "{}", 1, "racks");
 }
 

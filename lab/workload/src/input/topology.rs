@@ -57,6 +57,9 @@ pub struct Topology {
     /// The buffer of an uplink port.
     #[serde(default = "default::<4_000_000>")]
     pub uplink_buffer_bytes: u64,
+    /// The equal links that make up a rack's uplink, among which a hash of addresses and ports chooses.
+    #[serde(default = "default::<1>")]
+    pub paths: u64,
     /// Beyond this a switch queues up to 20 ms of packets and then drops, whatever their priority, as a cloud's
     /// virtual switch does. A packet counts once at each switch that it crosses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -122,6 +125,7 @@ impl Topology {
             (self.port_buffer_bytes >= self.mtu, "port_buffer_bytes", buffer),
             (self.host_queue_bytes >= self.mtu, "host_queue_bytes", buffer),
             (self.uplink_buffer_bytes >= self.mtu, "uplink_buffer_bytes", buffer),
+            ((1..=64).contains(&self.paths), "paths", "from 1 to 64"),
             (self.socket_buffer_bytes >= self.mtu, "socket_buffer_bytes", buffer),
             (self.switch_packets_per_s.is_none_or(|rate| rate >= 1.0), "switch_packets_per_s", "1 or more"),
             (self.delay_ns.unwrap_or(0) <= crate::SECOND, "delay_ns", "at most a second"),
