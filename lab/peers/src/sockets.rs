@@ -1,6 +1,7 @@
 //! The TCP sockets of the peers over TCP.
 
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
@@ -39,17 +40,28 @@ pub struct TcpSettings {
     pub congestion_controls: &'static [&'static str],
     /// `None` lets the kernel size it.
     pub receive_buffer_bytes: Option<usize>,
+    most_bytes_per_second: Option<u64>,
 }
 
 impl TcpSettings {
-    /// No priority, and Linux's usual congestion control.
-    pub const PLAIN: Self = Self { dscp: 0, congestion_controls: &["cubic"], receive_buffer_bytes: None };
+    /// No priority, and Linux's usual congestion control. A tuned host is told its link's rate, as Lanebreak is, and
+    /// paces bulk to that.
+    pub fn unprioritised(plan: &HostPlan, lane: Lane) -> Self {
+        let link = plan.network.fabric().filter(|_| plan.tuned.is_some() && lane == Lane::Bulk);
+        Self {
+            dscp: 0,
+            congestion_controls: &["cubic"],
+            receive_buffer_bytes: None,
+            most_bytes_per_second: link.map(|fabric| fabric.link_bits_per_second / 8),
+        }
+    }
 
-    /// Short calls in the top priority, and bulk under DCTCP where the kernel has it.
-    pub fn prioritised(_plan: &HostPlan, lane: Lane) -> Self {
+    /// The same, with short calls in the top priority, and bulk under DCTCP where the kernel has it.
+    pub fn prioritised(plan: &HostPlan, lane: Lane) -> Self {
+        let usual = Self::unprioritised(plan, lane);
         match lane {
-            Lane::Express => Self { dscp: lane.dscp(), ..Self::PLAIN },
-            Lane::Bulk => Self { congestion_controls: &["dctcp", "cubic"], ..Self::PLAIN },
+            Lane::Express => Self { dscp: lane.dscp(), ..usual },
+            Lane::Bulk => Self { congestion_controls: &["dctcp", "cubic"], ..usual },
         }
     }
 
@@ -74,8 +86,19 @@ impl TcpSettings {
         options.set_tcp_nodelay(true)?;
         options.set_tos_v4(u32::from(self.dscp) << 2)?;
         self.receive_buffer_bytes.iter().try_for_each(|&bytes| options.set_recv_buffer_size(bytes))?;
+        self.most_bytes_per_second.iter().try_for_each(|&rate| limit_pacing(&socket, rate))?;
         let _ =
             self.congestion_controls.iter().find(|name| options.set_tcp_congestion(name.as_bytes()).is_ok());
         Ok(socket)
     }
+}
+
+#[allow(unsafe_code)]
+fn limit_pacing(socket: &TcpSocket, bytes_per_second: u64) -> io::Result<()> {
+    let (rate, length) = ((&raw const bytes_per_second).cast(), size_of::<u64>() as u32);
+    // SAFETY: `rate` points at so many bytes, which outlive the call.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

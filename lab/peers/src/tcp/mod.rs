@@ -1,6 +1,7 @@
 //! Framed calls over kernel TCP, pipelined on one connection for short calls and one for bulk to each peer.
 //!
-//! Whoever makes a short call writes it to the socket, and the calls of a step that go to one peer share a write.
+//! Whoever makes a lone short call writes it to the socket. The calls of a step that go to one peer share a write, and
+//! the writes to different peers are spread over the runtime's threads.
 
 mod buffers;
 mod frames;
@@ -64,8 +65,8 @@ impl Connection {
 /// See [`Tcp`], [`TcpDscp`] and [`TcpCareful`].
 pub struct FramedTcp<const PRIORITIES: bool, const CAREFUL: bool> {
     lanes: Lanes,
-    /// Whether several threads poll for short calls. They then write a step between them, sooner than its issuer could.
-    has_several_pollers: bool,
+    /// Whether short calls have several threads. They then write a step between them, sooner than its issuer could.
+    has_several_threads: bool,
     own_ip: IpAddr,
     settings: [TcpSettings; 2],
     connections: Mutex<FxHashMap<SocketAddr, Arc<Connection>>>,
@@ -75,7 +76,11 @@ pub struct FramedTcp<const PRIORITIES: bool, const CAREFUL: bool> {
 
 impl<const PRIORITIES: bool, const CAREFUL: bool> FramedTcp<PRIORITIES, CAREFUL> {
     fn settings(plan: &HostPlan, lane: Lane) -> TcpSettings {
-        let mut settings = if PRIORITIES { TcpSettings::prioritised(plan, lane) } else { TcpSettings::PLAIN };
+        let mut settings = if PRIORITIES {
+            TcpSettings::prioritised(plan, lane)
+        } else {
+            TcpSettings::unprioritised(plan, lane)
+        };
         settings.receive_buffer_bytes =
             (CAREFUL && lane == Lane::Bulk).then_some(CAREFUL_RECEIVE_BUFFER_BYTES);
         settings
@@ -145,7 +150,11 @@ impl<const PRIORITIES: bool, const CAREFUL: bool> Transport for FramedTcp<PRIORI
         }
         Ok(Self {
             lanes,
-            has_several_pollers: plan.tuned.as_ref().is_some_and(|tuned| tuned.express.len() > 1),
+            has_several_threads: plan
+                .tuned
+                .as_ref()
+                .map_or(plan.pool.cores.len(), |tuned| tuned.express.len())
+                > 1,
             own_ip: plan.address().ip(),
             settings,
             connections: Mutex::default(),
@@ -172,7 +181,7 @@ impl<const PRIORITIES: bool, const CAREFUL: bool> Transport for FramedTcp<PRIORI
     fn step(&self, requests: Vec<Request>) -> Vec<Call> {
         let (connections, calls): (Vec<_>, _) =
             requests.into_iter().map(|request| self.queue(request)).unzip();
-        let send = if self.has_several_pollers { Outbox::hand_over } else { Outbox::flush };
+        let send = if self.has_several_threads { Outbox::hand_over } else { Outbox::flush };
         connections.iter().for_each(|connection| send(&connection.outbox));
         calls
     }
