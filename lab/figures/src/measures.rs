@@ -52,7 +52,7 @@ impl Measure {
             Self::QuietP99 => ("quiet P99", "us"),
             Self::FloodP50 => ("flood P50", "us"),
             Self::FloodP99 => ("flood P99", "us"),
-            Self::LateP99 => ("issued late by, P99", "us"),
+            Self::LateP99 => ("issuing lag P99", "us"),
             Self::StepCpu => ("CPU a step", "us"),
             Self::Gbps => ("goodput", "Gbit/s"),
             Self::NeighbourGbps => ("the neighbours' goodput", "Gbit/s"),

@@ -15,14 +15,16 @@ fn latencies_ns(history: &History) -> Vec<u64> {
 }
 
 #[test]
-fn udp_and_tcp_cross_it_and_each_packet_of_a_batch_is_counted() {
+fn udp_and_tcp_cross_it_and_either_rack_counts_each_packet_of_a_batch() {
     if !has_namespaces() {
         return;
     }
     let workload = workload(mixed_calls());
     let bytes: u32 = workload.trace.iter().map(|row| row.request_bytes + row.response_bytes).sum();
-    for transport in ["lanebreak", "tcp-dscp", "quic"] {
-        let history = run(&workload, &["--rack", "kernel", "--transport", transport]);
+    for (rack, transport) in
+        [("kernel", "lanebreak"), ("kernel", "tcp-dscp"), ("kernel", "quic"), ("process", "tcp-dscp")]
+    {
+        let history = run(&workload, &["--rack", rack, "--transport", transport]);
         assert_all_ok(&history);
         assert!(history.counters.details["packets_sent"] > u64::from(bytes) / 1500, "{transport}");
         assert_eq!(history.counters.switch_drops, 0, "{transport}");

@@ -86,6 +86,8 @@ fn add_counters(counters: &mut Counters, switches: &[Statistics]) {
     counters.peak_port_buffer_bytes =
         switches.iter().map(Statistics::peak_port_buffer_bytes).max().unwrap_or(0);
     counters.details.extend(DETAILS.map(|(name, counter)| (name.to_owned(), total(counter))));
+    // A transport's own count is better, since it includes what was sent to a dead switch.
+    counters.details.entry("packets_sent".into()).or_insert_with(|| total(Counter::FromHosts));
 }
 
 fn ports(switches: &[Statistics], zero_ns: u64) -> Vec<PortSamples> {

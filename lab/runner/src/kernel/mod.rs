@@ -11,6 +11,8 @@ mod classes;
 mod monitor;
 mod shaping;
 mod tap;
+#[cfg(test)]
+mod tests;
 mod totals;
 mod wiring;
 

@@ -8,6 +8,8 @@ use crate::model::{Fabric, PRIORITIES};
 /// Something that a switch counts. All count packets, unless they say otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Counter {
+    /// Taken from the rack's own hosts.
+    FromHosts,
     /// Passed on to a host or to another switch.
     Forwarded,
     /// The batches that those were sent in.

@@ -125,6 +125,9 @@ impl<'a, M: Medium> Relay<'a, M> {
         let Some(ingress) = self.rack.ingress(arrival.flow) else {
             return self.tally.add(Counter::Strays, 1);
         };
+        if self.rack.holds(arrival.flow.source) {
+            self.tally.add(Counter::FromHosts, arrival.packets() as u64);
+        }
         let ip_bytes =
             |packet: usize| (arrival.header_bytes + arrival.payload_of(packet..packet + 1).len()) as u32;
         if ip_bytes(0) > self.rack.fabric.mtu {
