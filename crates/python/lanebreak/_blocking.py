@@ -58,7 +58,7 @@ class Endpoint(BaseEndpoint[Handler]):
     def step_into(
         self, calls: Iterable[tuple[str, Method, Buffer, Buffer]], *, timeout: float | None = None
     ) -> list[int | CallError]:
-        """A step of `call_into`s."""
+        """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
         return self._native.step_into(list(calls), timeout).result()
 
     def send(self, peer: str, method: Method, message: Buffer, *, timeout: float | None = None) -> None:

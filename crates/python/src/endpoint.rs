@@ -104,7 +104,9 @@ impl Endpoint {
         let (endpoint, mut loans) = (self.within(timeout)?, Loans::default());
         let buffers =
             calls.iter().map(|(.., request, into)| Ok((loans.message(request)?, loans.room(into)?)));
-        let step: Step<_> = (calls.iter().zip(buffers.collect::<PyResult<Vec<_>>>()?))
+        let buffers = buffers.collect::<PyResult<Vec<_>>>()?;
+        buffers.iter().try_for_each(|(request, room)| loans.check_request(request, room))?;
+        let step: Step<_> = (calls.iter().zip(buffers))
             .map(|((peer, method, ..), (request, room))| {
                 endpoint.call_into(&*peer.0, method.0, request, room)
             })

@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, reason = "the buffer protocol hands out raw memory")]
 
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,7 +16,7 @@ use std::task::{Context, Poll};
 use atomic_waker::AtomicWaker;
 use crossbeam_channel::{Receiver, Sender};
 use lanebreak::Bytes;
-use pyo3::exceptions::PyTypeError;
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::{ffi, intern};
 
@@ -80,7 +81,11 @@ impl Export {
 
 /// The buffers that one operation has lent.
 #[derive(Default)]
-pub struct Loans(Option<Arc<Ledger>>);
+pub struct Loans {
+    ledger: Option<Arc<Ledger>>,
+    /// Where each buffer to fill starts and ends. They never overlap, since two lanes may write at once.
+    rooms: BTreeMap<usize, usize>,
+}
 
 struct Ledger {
     exports: Mutex<Vec<Export>>,
@@ -104,26 +109,55 @@ impl Loans {
 
     /// A buffer to fill.
     pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
-        Ok(Room(self.lend(Export::begin(object, true)?)))
+        let export = Export::begin(object, true)?;
+        let memory = export.memory();
+        if self.rooms_in(memory).next().is_some() {
+            export.end(object.py());
+            return Err(PyValueError::new_err("two buffers to fill overlap: give each its own memory"));
+        }
+        if !memory.is_empty() {
+            self.rooms.insert(memory.addr(), memory.addr() + memory.len());
+        }
+        Ok(Room(self.lend(export)))
+    }
+
+    /// Fails if any response but its own would overwrite `request`. Its own begins only once it has arrived.
+    pub fn check_request(&self, request: &[u8], own: &Room) -> PyResult<()> {
+        let is_own = |start| !own.0.memory.is_empty() && start == own.0.memory.addr();
+        if self.rooms_in(request).all(is_own) {
+            return Ok(());
+        }
+        Err(PyValueError::new_err(
+            "a request and another call's buffer to fill overlap: give each its own memory",
+        ))
+    }
+
+    /// Where each of the buffers to fill that overlap `memory` starts.
+    fn rooms_in(&self, memory: *const [u8]) -> impl Iterator<Item = usize> {
+        let (start, end) = (memory.addr(), memory.addr() + memory.len());
+        let earlier = self.rooms.range(..end).rev();
+        earlier
+            .take_while(move |&(_, &room_end)| start < room_end.min(end))
+            .map(|(&room_start, _)| room_start)
     }
 
     /// Ready once the lanes have let go of every buffer.
     pub fn poll_returned(&self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(ledger) = &self.0 else { return Poll::Ready(()) };
+        let Some(ledger) = &self.ledger else { return Poll::Ready(()) };
         ledger.waker.register(context.waker());
         if ledger.outstanding.load(SeqCst) == 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Ends the exports now if they have been returned, else leaves that to the janitor.
     pub fn settle(self, py: Python<'_>) {
-        if let Some(ledger) = self.0.filter(|ledger| ledger.outstanding.load(SeqCst) == 0) {
+        if let Some(ledger) = self.ledger.filter(|ledger| ledger.outstanding.load(SeqCst) == 0) {
             let exports = std::mem::take(&mut *lock(&ledger.exports));
             exports.into_iter().for_each(|export| export.end(py));
         }
     }
 
     fn lend(&mut self, export: Export) -> Loan {
-        let ledger = self.0.get_or_insert_with(|| {
+        let ledger = self.ledger.get_or_insert_with(|| {
             Arc::new(Ledger {
                 exports: Mutex::default(),
                 outstanding: AtomicUsize::new(0),

@@ -71,6 +71,28 @@ def test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied(client)
         client.call_into(client.address, "echo", b"", bytes(10))
 
 
+def test_no_call_of_a_step_may_write_what_another_uses(client, peer):
+    memory = bytearray(pattern(60_000))
+    with memoryview(memory) as view:
+        for first, second in [
+            ((b"", slice(0, 100)), (b"", slice(0, 100))),
+            ((b"", slice(99, 200)), (b"", slice(0, 100))),
+            ((b"", slice(0, 20_000)), (slice(19_999, 40_000), slice(40_000, 60_000))),
+            ((slice(0, 30_000), slice(20_000, 40_000)), (b"", slice(0, 10))),
+        ]:
+            calls = [
+                (peer.address, "echo", request and view[request], view[into])
+                for request, into in (first, second)
+            ]
+            with pytest.raises(ValueError, match="overlap"):
+                client.step_into(calls)
+        in_place = [
+            (peer.address, "echo", part, part) for part in (view[:30_000], view[30_000:], view[:0], view[:0])
+        ]
+        assert client.step_into(in_place) == [30_000, 30_000, 0, 0]
+    assert memory == pattern(60_000)
+
+
 def test_a_large_message_takes_no_memory_beyond_its_own_buffer(peer):
     program = """
         import re, sys, lanebreak
