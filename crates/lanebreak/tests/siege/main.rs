@@ -1,6 +1,7 @@
 //! Real endpoints under floods and churn. A program of its own, because these weigh the whole process.
 
 mod flood;
+mod member;
 mod soak;
 
 use std::alloc::System;
