@@ -41,9 +41,12 @@ impl Config {
         }
     }
 
-    /// Every relaying thread: its lane, and its number there.
-    pub(crate) fn relays(&self) -> impl Iterator<Item = (Lane, usize)> {
-        Lane::ALL.into_iter().flat_map(|lane| (0..self.threads(lane).count).map(move |thread| (lane, thread)))
+    /// The partitions of `lane`. Express threads that poll have several each, so that they can help one another.
+    pub(crate) fn partitions(&self, lane: Lane) -> impl ExactSizeIterator<Item = Partition> + use<> {
+        let Threads { count, waiting } = self.threads(lane);
+        let can_help = lane == Lane::Express && waiting == Waiting::Poll && count > 1;
+        let each = if can_help { Partition::A_HELPING_THREAD } else { 1 };
+        (0..count * each).map(move |number| Partition { lane, number })
     }
 
     pub(crate) fn validate(&self) -> io::Result<()> {
@@ -66,7 +69,7 @@ impl Config {
 /// The threads of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Threads {
-    /// How many: from 1 to [`Threads::MAX`]. The packets from one host to another all go through one.
+    /// How many: from 1 to [`Threads::MAX`]. The packets of one flow go through one at a time.
     pub count: usize,
     /// What each does when it has no work.
     pub waiting: Waiting,
@@ -131,16 +134,22 @@ pub enum Role {
     Monitor,
 }
 
-impl Role {
-    /// The most threads in a switch.
-    pub(crate) const MAX: usize = 2 * Threads::MAX + 1;
+/// A share of one lane's flows, with sockets, buffers and counters of its own. One thread at a time relays it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Partition {
+    pub(crate) lane: Lane,
+    pub(crate) number: usize,
+}
 
-    /// A number below [`Role::MAX`] that no other thread of the switch has.
+impl Partition {
+    /// More make every poll slower: see `journal/a-rack-for-everyone-to-everyone.md`.
+    const A_HELPING_THREAD: usize = 2;
+    pub(crate) const MAX_IN_LANE: usize = Self::A_HELPING_THREAD * Threads::MAX;
+    /// The most partitions in a switch.
+    pub(crate) const MAX: usize = Lane::ALL.len() * Self::MAX_IN_LANE;
+
+    /// A number below [`Partition::MAX`] that no other partition of the switch has.
     pub(crate) fn index(self) -> usize {
-        match self {
-            Self::Express(thread) => thread,
-            Self::Bulk(thread) => Threads::MAX + thread,
-            Self::Monitor => 2 * Threads::MAX,
-        }
+        self.lane as usize * Self::MAX_IN_LANE + self.number
     }
 }

@@ -16,8 +16,8 @@ use crate::capture::Capture;
 use crate::clock::now_ns;
 use crate::medium::{DropCount, Loopback, Medium, Tun};
 use crate::model::{Fabric, Flow, Forwarder};
-use crate::relay::{Relay, SharedPort};
-use crate::{Config, Counter, Panel, PortId, QueueSample, Role};
+use crate::relay::{Relay, SharedPort, SharedRelay, Worker};
+use crate::{Config, Counter, Lane, Panel, PortId, QueueSample, Role};
 
 /// Is the switch of `config.rack` until the process ends. Returns only an error.
 ///
@@ -35,7 +35,7 @@ pub fn run_until(
     stop: &AtomicBool,
 ) -> io::Result<()> {
     config.validate()?;
-    // Every thread has a socket for each of its ports, or a queue for each host.
+    // Every partition has a socket for each of its ports, or a queue for each host.
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let rack = Rack::new(config)?;
@@ -111,28 +111,36 @@ fn serve<M: Medium>(
     on_thread_start: &(impl Fn(Role) + Sync),
     stop: &AtomicBool,
 ) -> io::Result<()> {
-    let (mut relays, mut drop_counts) = (Vec::new(), Vec::new());
-    for ((lane, thread), mut medium) in config.relays().zip(M::open(config)?) {
-        drop_counts.push(medium.kernel_drops());
-        let role = lane.role(thread);
-        relays.push((role, Relay::new(rack, role, config.threads(lane).waiting, medium, config.seed)?));
+    let mut media = M::open(config)?;
+    let drop_counts = media.iter_mut().map(M::kernel_drops).collect();
+    let mut media = media.into_iter();
+    let [express, bulk] = Lane::ALL.map(|lane| {
+        let relay = |(partition, medium)| Relay::new(rack, config, partition, medium).map(SharedRelay::new);
+        config.partitions(lane).zip(&mut media).map(relay).collect::<io::Result<Vec<_>>>()
+    });
+    let (express, bulk, mut workers) = (express?, bulk?, Vec::new());
+    for (lane, relays) in Lane::ALL.into_iter().zip([&express, &bulk]) {
+        let threads = config.threads(lane);
+        workers.extend(
+            (0..threads.count).map(|thread| (lane.role(thread), Worker::new(relays, threads, thread))),
+        );
     }
-    let doorbells = relays.iter().map(|_| Doorbell::new()).collect::<io::Result<Vec<_>>>()?;
-    let (halt, starting) = (AtomicBool::new(false), AtomicUsize::new(relays.len()));
-    let relay = |role, mut relay: Relay<M>, doorbell| {
+    let doorbells = workers.iter().map(|_| Doorbell::new()).collect::<io::Result<Vec<_>>>()?;
+    let (halt, starting) = (AtomicBool::new(false), AtomicUsize::new(workers.len()));
+    let relay = |role, worker: Worker<M>, doorbell| {
         on_thread_start(role);
         lanebreak_udp::tighten_timers();
         if starting.fetch_sub(1, Relaxed) == 1 {
             rack.panel.announce_start();
         }
-        relay.run(&halt, doorbell)
+        worker.run(&halt, doorbell)
     };
     thread::scope(|scope| {
         let spawn = |((role, state), doorbell)| {
             let named = thread::Builder::new().name(format!("sw-{role:?}").to_lowercase());
             named.spawn_scoped(scope, move || relay(role, state, doorbell)).expect("a thread can be started")
         };
-        let threads: Vec<_> = relays.into_iter().zip(&doorbells).map(spawn).collect();
+        let threads: Vec<_> = workers.into_iter().zip(&doorbells).map(spawn).collect();
         on_thread_start(Role::Monitor);
         let should_stop = || stop.load(Relaxed) || threads.iter().any(|thread| thread.is_finished());
         let monitored = monitor(rack, drop_counts, should_stop);
@@ -153,7 +161,7 @@ fn monitor(rack: &Rack, mut drop_counts: Vec<DropCount>, should_stop: impl Fn() 
         let is_last = should_stop();
         rack.sample_queues();
         let drops = drop_counts.iter_mut().map(|count| count()).sum::<u64>().max(reported_drops);
-        rack.panel.tally(Role::Monitor).add(Counter::KernelDrops, drops - reported_drops);
+        rack.panel.monitor_tally().add(Counter::KernelDrops, drops - reported_drops);
         reported_drops = drops;
         rack.capture.as_ref().map_or(Ok(()), Capture::flush)?;
         if is_last {

@@ -31,7 +31,7 @@ impl Medium for Loopback {
     fn receive(&mut self, frame: &mut [u8]) -> io::Result<Received> {
         if self.others.is_round_over() {
             self.others.begin_round()?;
-            match self.sockets.receive(self.sockets.lane.first_port(), frame)? {
+            match self.sockets.receive(self.sockets.first_own_port(), frame)? {
                 Received::Nothing => {}
                 something => return Ok(something),
             }
@@ -42,7 +42,7 @@ impl Medium for Loopback {
     }
 
     fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>) {
-        let first = self.sockets.at(self.sockets.lane.first_port());
+        let first = self.sockets.at(self.sockets.first_own_port());
         lanebreak_udp::wait(&self.others, Some(first), doorbell, false, timeout);
     }
 

@@ -24,9 +24,9 @@ pub(crate) const MAX_FRAME_BYTES: usize = (1 << 16) + 64;
 /// Says how many batches the kernel has dropped so far on their way to a medium.
 pub(crate) type DropCount = Box<dyn FnMut() -> u64>;
 
-/// One thread's share of one lane.
+/// How one partition reads and sends.
 pub(crate) trait Medium: Send + Sized {
-    /// One for each of [`Config::relays`], in order.
+    /// One for each of [`Config::partitions`], lane by lane.
     fn open(config: &Config) -> io::Result<Vec<Self>>;
 
     /// Reads one batch into `frame`, without blocking.

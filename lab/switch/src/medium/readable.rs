@@ -1,4 +1,4 @@
-//! Which of a thread's descriptors to read next. Each that has something gets one turn in each round.
+//! Which of a partition's descriptors to read next. Each that has something gets one turn in each round.
 
 use std::io;
 use std::ops::Range;

@@ -13,6 +13,7 @@ use lanebreak_udp::{Batch, Envelope, Options, Socket};
 
 use super::{Arrival, DropCount, Received};
 use crate::addresses::{FIRST_LOOPBACK_HOST, HOST_PORTS, nth_ip};
+use crate::config::Partition;
 use crate::model::{Ecn, Flow, IPV4_UDP_HEADER_BYTES};
 use crate::{AddressPlan, Config, Lane};
 
@@ -25,43 +26,44 @@ const BIND_PATIENCE: Duration = Duration::from_millis(500);
 /// How long to wait for the kernel to stamp arrivals. A switch works without, but cannot make up for a late read.
 const STAMP_PATIENCE: Duration = Duration::from_secs(2);
 
-/// One thread's use of the sockets. It alone reads those of its lane that have its number.
+/// One partition's use of the sockets. It alone reads those of its lane that have its number.
 pub(super) struct Sockets {
-    /// By port, then by thread of the port's lane.
+    /// By port, then by partition of the port's lane.
     groups: Arc<[Vec<Socket>]>,
     plan: AddressPlan,
     rack: usize,
-    pub(super) lane: Lane,
-    pub(super) thread: usize,
+    pub(super) partition: Partition,
 }
 
 impl Sockets {
-    /// Binds the switch's first `ports` ports. Returns a share for each thread, lane by lane.
+    /// Binds the switch's first `ports` ports. Returns a share for each partition, lane by lane.
     pub(super) fn open(config: &Config, ports: u16) -> io::Result<Vec<Self>> {
         let first_port = config.plan.switch_port(config.rack);
-        let group = |port| bind_group(first_port + port, config.threads(Lane::of_port(port)).count);
+        let group = |port| bind_group(first_port + port, config.partitions(Lane::of_port(port)).len());
         let groups = (0..ports).map(group).collect::<io::Result<Arc<[_]>>>()?;
         await_stamps()?;
-        let share = |(lane, thread)| Self {
+        let share = |partition| Self {
             groups: groups.clone(),
             plan: config.plan.clone(),
             rack: config.rack,
-            lane,
-            thread,
+            partition,
         };
-        Ok(config.relays().map(share).collect())
+        Ok(Lane::ALL.into_iter().flat_map(|lane| config.partitions(lane)).map(share).collect())
     }
 
-    /// The ports that this thread reads.
+    /// The ports that this partition reads.
     pub(super) fn own_ports(&self) -> impl Iterator<Item = u16> + use<> {
-        let lane = self.lane;
-        (0..self.groups.len() as u16).filter(move |&port| Lane::of_port(port) == lane)
+        (self.first_own_port()..self.groups.len() as u16).step_by(Lane::ALL.len())
     }
 
-    /// This thread's socket at `port`. For a port of the other lane, which it only sends from, it borrows one.
+    pub(super) fn first_own_port(&self) -> u16 {
+        self.partition.lane.first_port()
+    }
+
+    /// This partition's socket at `port`. For a port of the other lane, which it only sends from, it borrows one.
     pub(super) fn at(&self, port: u16) -> &Socket {
         let group = &self.groups[usize::from(port)];
-        &group[self.thread % group.len()]
+        &group[self.partition.number % group.len()]
     }
 
     /// Reads one batch that came to `port`.
@@ -92,8 +94,9 @@ impl Sockets {
     }
 
     pub(super) fn kernel_drops(&self) -> DropCount {
-        let (groups, ports, thread) = (self.groups.clone(), Vec::from_iter(self.own_ports()), self.thread);
-        Box::new(move || ports.iter().map(|&port| groups[usize::from(port)][thread].kernel_drops()).sum())
+        let (groups, ports, number) =
+            (self.groups.clone(), Vec::from_iter(self.own_ports()), self.partition.number);
+        Box::new(move || ports.iter().map(|&port| groups[usize::from(port)][number].kernel_drops()).sum())
     }
 
     /// The first of the ports at which this switch meets `host`: the host's own, or those of the host's switch.
@@ -118,9 +121,9 @@ impl Sockets {
     }
 }
 
-/// A socket on `port` for each of `threads`. The kernel picks among them by a hash of both hosts' addresses, which
+/// A socket on `port` for each of `partitions`. The kernel picks among them by a hash of both hosts' addresses, which
 /// spreads a fan-out and a fan-in alike, and keeps each flow's packets in order.
-fn bind_group(port: u16, threads: usize) -> io::Result<Vec<Socket>> {
+fn bind_group(port: u16, partitions: usize) -> io::Result<Vec<Socket>> {
     let options = Options {
         receive_buffer_bytes: SOCKET_BUFFER_BYTES,
         local_addresses: true,
@@ -129,9 +132,9 @@ fn bind_group(port: u16, threads: usize) -> io::Result<Vec<Socket>> {
     };
     // Sharing the port with a switch that still runs would split the rack in two.
     bind(port, &Options::default())?;
-    let group = (0..threads).map(|_| bind(port, &options)).collect::<io::Result<Vec<_>>>()?;
+    let group = (0..partitions).map(|_| bind(port, &options)).collect::<io::Result<Vec<_>>>()?;
     group.iter().try_for_each(Socket::stamp_arrivals)?;
-    group[0].steer_by_both_ends(threads)?;
+    group[0].steer_by_both_ends(partitions)?;
     Ok(group)
 }
 

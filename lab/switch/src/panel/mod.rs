@@ -18,8 +18,9 @@ pub use statistics::{Counter, Lag, LaneLag, PortId, QueueSample, Statistics};
 pub(crate) use tally::{Delay, Tally};
 use words::SharedWords;
 
+use crate::config::Partition;
 use crate::model::{FAULTY_PATH, Fabric, Fault, Faults, PRIORITIES};
-use crate::{Delivery, Lane, Role, Threads};
+use crate::{Delivery, Lane};
 
 /// A sample is its port, its time and its depths.
 const SAMPLE_WORDS: usize = 2 + PRIORITIES;
@@ -63,7 +64,7 @@ impl Layout {
             start..end
         };
         Self {
-            tallies: part(Role::MAX * Tally::WORDS),
+            tallies: part((Partition::MAX + 1) * Tally::WORDS),
             faults: part(fabric.hosts_per_rack * Fault::ALL.len()),
             jitters: part(fabric.hosts_per_rack),
             path_loss: part(1).start,
@@ -138,7 +139,7 @@ impl Panel {
     pub fn statistics(&self) -> Statistics {
         let tallies: Vec<_> = self.tallies().collect();
         let lag = |lane: Lane| {
-            let tallies = &tallies[lane.role(0).index()..][..Threads::MAX];
+            let tallies = &tallies[Partition { lane, number: 0 }.index()..][..Partition::MAX_IN_LANE];
             LaneLag {
                 reading: Tally::lag(tallies, Delay::Reading),
                 sending: Tally::lag(tallies, Delay::Sending),
@@ -185,8 +186,12 @@ impl Panel {
         }
     }
 
-    pub(crate) fn tally(&self, role: Role) -> Tally<'_> {
-        self.tallies().nth(role.index()).expect("a lane has at most Threads::MAX threads")
+    pub(crate) fn tally(&self, partition: Partition) -> Tally<'_> {
+        self.tallies().nth(partition.index()).expect("every partition has a tally")
+    }
+
+    pub(crate) fn monitor_tally(&self) -> Tally<'_> {
+        self.tallies().nth(Partition::MAX).expect("the last tally is the monitor's")
     }
 
     pub(crate) fn raise_peak(&self, port: PortId, bytes: u64) {

@@ -1,4 +1,4 @@
-//! One thread's counters and histograms. Only that thread writes them, so counting takes no lock.
+//! One partition's counters and histograms, or the monitor's. One thread at a time writes them, so counting takes no lock.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

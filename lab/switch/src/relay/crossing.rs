@@ -1,7 +1,7 @@
-//! One thread's packets between the port that they came in by and the port that they leave by.
+//! One partition's packets between the port that they came in by and the port that they leave by.
 //!
-//! Only a switch with a limit on packets a second holds them here. Its threads share one
-//! [`Forwarder`](crate::model::Forwarder), whose turns never go backward, so each thread's queue stays in order.
+//! Only a switch with a limit on packets a second holds them here. Its partitions share one
+//! [`Forwarder`](crate::model::Forwarder), whose turns never go backward, so each partition's queue stays in order.
 
 use std::collections::VecDeque;
 

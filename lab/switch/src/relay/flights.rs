@@ -1,4 +1,4 @@
-//! The batches that one thread has read and not yet finished sending.
+//! The batches that one partition has read and not yet finished sending.
 //!
 //! A batch stays where the kernel put it while a ticket for each of its packets crosses the model. Tickets
 //! that come out are gathered back into runs, as a NIC's receive offload would, so that what arrived in one
@@ -26,7 +26,7 @@ type FlightId = u16;
 /// Stands for one packet inside the model.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ticket {
-    /// The thread whose flight this is.
+    /// The partition whose flight this is.
     pub(super) owner: u8,
     pub(super) flight: FlightId,
     pub(super) packet: u16,

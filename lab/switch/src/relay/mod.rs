@@ -1,7 +1,7 @@
-//! One thread of a switch: it reads batches, walks their packets through the model, and sends what comes out.
+//! One partition of a switch: it reads batches, walks their packets through the model, and sends what comes out.
 //!
-//! The thread that reads a batch is the one that sends it. Threads meet only inside a [`SharedPort`], and in the
-//! switch's forwarder if it has one.
+//! The partition that reads a batch is the one that sends it. Partitions meet only inside a [`SharedPort`], and in
+//! the switch's forwarder if it has one. A [`Worker`] is a thread that drives them.
 
 mod cable;
 mod crossing;
@@ -9,10 +9,9 @@ mod flights;
 mod shared_port;
 mod spin;
 mod stage;
+mod worker;
 
 use std::io;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossing::Crossing;
@@ -20,14 +19,16 @@ use flights::{Flights, Outgoing, Ticket};
 use lanebreak_udp::Doorbell;
 pub(crate) use shared_port::SharedPort;
 use stage::Stage;
+pub(crate) use worker::{SharedRelay, Worker};
 
 use crate::capture::Capture;
 use crate::clock::now_ns;
+use crate::config::Partition;
 use crate::medium::{Arrival, Medium, Received, Run};
 use crate::model::{Departure, Dice, Flow, Packet, Priority};
 use crate::panel::{Delay, Tally};
 use crate::switch::Rack;
-use crate::{Counter, Delivery, DeliverySampler, Role, Waiting};
+use crate::{Config, Counter, Delivery, DeliverySampler, Lane, Waiting};
 
 /// How often a polling bulk thread looks at a busy port. It leaves the lock free nearly all the time.
 const BULK_STRIDE_NS: u64 = 4_000;
@@ -42,12 +43,15 @@ const EXPRESS_HOLD_NS: u64 = 25_000;
 /// An express thread keeps its core for a packet that is due this soon. Getting it back would take longer.
 const IMMINENT_NS: u64 = 5_000;
 
+/// A partition that has found a batch waiting so many times in a row, for 100 us or so, can use another thread.
+const READS_WHEN_BEHIND: u32 = 16;
+
 pub(crate) struct Relay<'a, M> {
     rack: &'a Rack,
-    role: Role,
-    waiting: Waiting,
+    partition: Partition,
     tally: Tally<'a>,
     medium: M,
+    reads_in_a_row: u32,
     flights: Flights,
     sampler: DeliverySampler,
     ingress: Stage<'a>,
@@ -58,56 +62,42 @@ pub(crate) struct Relay<'a, M> {
 }
 
 impl<'a, M: Medium> Relay<'a, M> {
-    pub(crate) fn new(
-        rack: &'a Rack,
-        role: Role,
-        waiting: Waiting,
-        medium: M,
-        seed: u64,
-    ) -> io::Result<Self> {
-        let stride_ns = match (role, waiting) {
-            (Role::Bulk(_), Waiting::Sleep) => SLEEPING_BULK_STRIDE_NS,
-            (Role::Bulk(_), _) => BULK_STRIDE_NS,
-            _ => 0,
+    pub(crate) fn new(rack: &'a Rack, config: &Config, partition: Partition, medium: M) -> io::Result<Self> {
+        let (stride_ns, hold_ns) = match (partition.lane, config.threads(partition.lane).waiting) {
+            (Lane::Bulk, Waiting::Sleep) => (SLEEPING_BULK_STRIDE_NS, BULK_HOLD_NS),
+            (Lane::Bulk, _) => (BULK_STRIDE_NS, BULK_HOLD_NS),
+            (Lane::Express, _) => (0, EXPRESS_HOLD_NS),
         };
-        let stream = 2 * (rack.number * Role::MAX + role.index()) as u64;
-        let stage = |stream: u64| Stage::new(rack, role, stride_ns, Dice::new(seed ^ stream.reverse_bits()));
+        let stream = 2 * (rack.number * Partition::MAX + partition.index()) as u64;
+        let dice = |stream: u64| Dice::new(config.seed ^ stream.reverse_bits());
+        let tally = rack.panel.tally(partition);
         Ok(Self {
             rack,
-            role,
-            waiting,
-            tally: rack.panel.tally(role),
+            partition,
+            tally,
             medium,
-            flights: Flights::new(if matches!(role, Role::Bulk(_)) {
-                BULK_HOLD_NS
-            } else {
-                EXPRESS_HOLD_NS
-            })?,
+            reads_in_a_row: 0,
+            flights: Flights::new(hold_ns)?,
+            ingress: Stage::new(rack, partition, stride_ns, dice(stream)),
+            crossing: Crossing::new(rack, tally),
+            egress: Stage::new(rack, partition, stride_ns, dice(stream + 1)),
             sampler: DeliverySampler::default(),
-            ingress: stage(stream),
-            egress: stage(stream + 1),
-            crossing: Crossing::new(rack, rack.panel.tally(role)),
             crossed: vec![],
         })
     }
 
-    /// Relays until `stop` is set. Whoever sets it must ring `doorbell`.
-    ///
-    /// A turn reads one batch and sends one run at most. So the model is never left for long, and an express
-    /// thread that comes to a port finds little of the bulk threads' arithmetic undone.
-    pub(crate) fn run(&mut self, stop: &AtomicBool, doorbell: &Doorbell) -> io::Result<()> {
-        if self.waiting == Waiting::Poll {
-            self.flights.touch();
-        }
-        while !stop.load(Relaxed) {
-            let read = self.read()?;
-            let now_ns = now_ns();
-            self.advance(now_ns);
-            if !self.send(now_ns) && !read {
-                self.idle(doorbell, now_ns);
-            }
-        }
-        Ok(())
+    /// Reads one batch and sends one run at most, and says whether there was either. So the model is never left for
+    /// long, and an express thread that comes to a port finds little of the bulk threads' arithmetic undone.
+    fn turn(&mut self) -> io::Result<bool> {
+        let read = self.read()?;
+        self.reads_in_a_row = if read { self.reads_in_a_row.saturating_add(1) } else { 0 };
+        let now_ns = now_ns();
+        self.advance(now_ns);
+        Ok(self.send(now_ns) || read)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.reads_in_a_row >= READS_WHEN_BEHIND
     }
 
     fn read(&mut self) -> io::Result<bool> {
@@ -139,7 +129,7 @@ impl<'a, M: Medium> Relay<'a, M> {
             self.tally.record(Delay::Reading, age_ns);
         }
         let at_ns = now_ns.saturating_sub(age_ns.unwrap_or(0));
-        let (owner, flight) = (self.role.index() as u8, self.flights.begin(arrival.clone()));
+        let (owner, flight) = (self.partition.index() as u8, self.flights.begin(arrival.clone()));
         let egress = self.rack.egress(arrival.flow).index(&self.rack.fabric) as u32;
         let packets = (0..arrival.packets()).map(|index| {
             let cargo = Ticket { owner, flight, packet: index as u16, egress, flip: None };
@@ -184,7 +174,7 @@ impl<'a, M: Medium> Relay<'a, M> {
             }
             let Flow { source, destination, .. } = arrival.flow;
             let delivery = Delivery { source, destination, at_ns: due_by_ns };
-            if matches!(self.role, Role::Bulk(_))
+            if self.partition.lane == Lane::Bulk
                 && self.rack.holds(destination)
                 && arrival.payload_of(run.packets.clone()).len() >= Delivery::LEAST_PAYLOAD_BYTES
                 && self.sampler.keeps(delivery)
@@ -194,10 +184,9 @@ impl<'a, M: Medium> Relay<'a, M> {
         })
     }
 
-    fn idle(&self, doorbell: &Doorbell, now_ns: u64) {
-        if self.waiting == Waiting::Poll {
-            return;
-        }
+    /// Gives up the core until there may be work, for a thread that does not poll.
+    fn idle(&self, waiting: Waiting, doorbell: &Doorbell) {
+        let now_ns = now_ns();
         let due_ns = [
             self.ingress.next_due(),
             self.crossing.next_due(),
@@ -205,8 +194,8 @@ impl<'a, M: Medium> Relay<'a, M> {
             self.flights.next_due(),
         ];
         let left_ns = due_ns.into_iter().flatten().min().map(|due_ns| due_ns.saturating_sub(now_ns));
-        match (self.waiting, left_ns) {
-            (_, Some(..IMMINENT_NS)) if matches!(self.role, Role::Express(_)) => {}
+        match (waiting, left_ns) {
+            (_, Some(..IMMINENT_NS)) if self.partition.lane == Lane::Express => {}
             (Waiting::Sleep, _) => self.medium.wait(doorbell, left_ns.map(Duration::from_nanos)),
             _ => std::thread::yield_now(),
         }

@@ -12,8 +12,9 @@ use crossbeam_utils::CachePadded;
 
 use super::flights::Ticket;
 use super::spin;
+use crate::config::Partition;
 use crate::model::{Departure, Dice, Fabric, Jitter, PRIORITIES, Packet, Port};
-use crate::{Panel, PortId, Role};
+use crate::{Panel, PortId};
 
 /// A queue under this, a short call or two, is not worth a sample.
 const SHALLOW_BYTES: u64 = 5_000;
@@ -29,8 +30,8 @@ pub(crate) struct SharedPort {
 struct State {
     port: Port<Ticket>,
     jitter: Jitter,
-    /// For each thread, its packets that left while another thread was looking.
-    set_aside: [Vec<Departure<Ticket>>; Role::MAX],
+    /// For each partition, its packets that left while another was looking.
+    set_aside: [Vec<Departure<Ticket>>; Partition::MAX],
 }
 
 impl SharedPort {

@@ -1,4 +1,4 @@
-//! One thread's tickets in one rank of ports, and on the cables behind them.
+//! One partition's tickets in one rank of ports, and on the cables behind them.
 //!
 //! Every packet crosses two stages of a switch: a host link or the uplink in, then a downlink or the uplink
 //! out. Times are the model's throughout, so a thread that comes late delays only the real sending.
@@ -6,10 +6,11 @@
 use super::cable::Cable;
 use super::flights::{Flights, Ticket};
 use super::shared_port::SharedPort;
+use crate::config::Partition;
 use crate::model::{Departure, Dice, Fate, Packet};
 use crate::panel::Tally;
 use crate::switch::Rack;
-use crate::{Counter, PortId, Role};
+use crate::{Counter, PortId};
 
 pub(super) struct Stage<'a> {
     rack: &'a Rack,
@@ -25,7 +26,7 @@ pub(super) struct Stage<'a> {
     departed: Vec<Departure<Ticket>>,
 }
 
-/// A port that holds tickets of this thread.
+/// A port that holds tickets of this partition.
 struct Visit<'a> {
     port: &'a SharedPort,
     tickets: usize,
@@ -33,11 +34,11 @@ struct Visit<'a> {
 }
 
 impl<'a> Stage<'a> {
-    pub(super) fn new(rack: &'a Rack, role: Role, stride_ns: u64, dice: Dice) -> Self {
+    pub(super) fn new(rack: &'a Rack, partition: Partition, stride_ns: u64, dice: Dice) -> Self {
         Self {
             rack,
-            tally: rack.panel.tally(role),
-            owner: role.index() as u8,
+            tally: rack.panel.tally(partition),
+            owner: partition.index() as u8,
             stride_ns,
             dice,
             visits: vec![],

@@ -210,3 +210,16 @@ fn lag_is_measured_only_from_the_moment_asked_for() {
         assert_eq!([lag.reading.max_ns > 0, lag.sending.max_ns > 0], [is_measured; 2]);
     }
 }
+
+#[test]
+fn threads_that_share_out_a_backlog_keep_each_flow_in_order() {
+    let plan = AddressPlan::reserve(Fabric { racks: 1, hosts_per_rack: 9, ..fast_fabric() }).unwrap();
+    let network =
+        Network::start_with(plan, |config| config.express = Threads { count: 3, waiting: Waiting::Poll });
+    let receiver = network.host(0, Express);
+    // One sender at a time, so that its partition is behind while the other threads are idle.
+    for sender in (1..9).map(|host| network.host(host, Express)) {
+        (0..100).for_each(|number| sender.send(0, 7, number..number + 1));
+        assert_eq!(receiver.receive_numbers(100), Vec::from_iter(0..100));
+    }
+}

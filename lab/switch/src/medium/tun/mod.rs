@@ -26,27 +26,27 @@ const DROP_COUNT_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Tun {
     plan: AddressPlan,
     first_host: usize,
-    /// This thread's queue on the device of each host in the rack. The kernel picks one for each connection.
+    /// This partition's queue on the device of each host in the rack. The kernel picks one for each connection.
     queues: Vec<File>,
     trunk: Sockets,
     /// Gives the index of a readable queue, or one past them for the trunk.
     readable: Readable,
-    /// Held by one thread of the lane, since its threads share the devices.
+    /// Held by one partition of the lane, since all of them share the devices.
     drop_counters: Vec<DropCounter>,
 }
 
 impl Tun {
     fn new(config: &Config, trunk: Sockets) -> io::Result<Self> {
         let (hosts, readable) = (config.plan.fabric().hosts_in(config.rack), Readable::new()?);
-        readable.add(trunk.at(trunk.lane.first_port()), hosts.len())?;
+        readable.add(trunk.at(trunk.first_own_port()), hosts.len())?;
         let plan = config.plan.clone();
         Ok(Self { plan, first_host: hosts.start, queues: vec![], trunk, readable, drop_counters: vec![] })
     }
 
     /// Takes a queue of this lane's device in the calling thread's namespace.
     fn attach(&mut self) -> io::Result<()> {
-        let name = namespaces::device_name(self.trunk.lane);
-        if self.trunk.thread == 0 {
+        let name = namespaces::device_name(self.trunk.partition.lane);
+        if self.trunk.partition.number == 0 {
             self.drop_counters.push(DropCounter::open(name)?);
         }
         let queue = device::attach(name)?;
@@ -56,7 +56,7 @@ impl Tun {
     }
 
     fn receive_from_trunk(&mut self, frame: &mut [u8]) -> io::Result<Received> {
-        Ok(match self.trunk.receive(self.trunk.lane.first_port(), frame)? {
+        Ok(match self.trunk.receive(self.trunk.first_own_port(), frame)? {
             Received::Batch(Arrival { payload, stamp, .. }) => {
                 frame::parse(&frame[payload], &self.plan).map(|arrival| Arrival { stamp, ..arrival }).into()
             }
@@ -74,7 +74,7 @@ impl Tun {
             let mut send = |packets| self.send_to_trunk(arrival, frame, &Run { packets, ..*run });
             return send(packets.start..middle).and_then(|()| send(middle..packets.end));
         }
-        let port = self.trunk.lane.first_port();
+        let port = self.trunk.first_own_port();
         let flow = Flow { source_port: port, destination_port: port, ..arrival.flow };
         frame::with_run(arrival, frame, run, |part| {
             self.trunk.send(flow, part.len(), (arrival.dscp, Ecn::NotEct), part)
