@@ -22,6 +22,9 @@ pub struct Config {
     pub express: Threads,
     /// The threads that relay [`Lane::Bulk`].
     pub bulk: Threads,
+    /// Whether express threads that poll help one another with a backlog. They then carry more, but take longer
+    /// over a lone packet.
+    pub helping: bool,
     /// A folder in which to write `rack-R-start-N.pcap`: the first 256 bytes of each packet that this switch
     /// delivers to a host, as it was before any corruption.
     pub pcap_folder: Option<PathBuf>,
@@ -31,7 +34,16 @@ impl Config {
     /// A switch with one sleeping thread for each lane.
     pub fn new(plan: AddressPlan, rack: usize, panel: PathBuf) -> Self {
         let threads = Threads { count: 1, waiting: Waiting::Sleep };
-        Self { plan, rack, panel, seed: 0, express: threads, bulk: threads, pcap_folder: None }
+        Self {
+            plan,
+            rack,
+            panel,
+            seed: 0,
+            express: threads,
+            bulk: threads,
+            helping: false,
+            pcap_folder: None,
+        }
     }
 
     pub(crate) fn threads(&self, lane: Lane) -> Threads {
@@ -41,10 +53,10 @@ impl Config {
         }
     }
 
-    /// The partitions of `lane`. Express threads that poll have several each, so that they can help one another.
+    /// The partitions of `lane`. Threads that help one another have several each.
     pub(crate) fn partitions(&self, lane: Lane) -> impl ExactSizeIterator<Item = Partition> + use<> {
         let Threads { count, waiting } = self.threads(lane);
-        let can_help = lane == Lane::Express && waiting == Waiting::Poll && count > 1;
+        let can_help = self.helping && lane == Lane::Express && waiting == Waiting::Poll && count > 1;
         let each = if can_help { Partition::A_HELPING_THREAD } else { 1 };
         (0..count * each).map(move |number| Partition { lane, number })
     }

@@ -40,6 +40,7 @@ impl Switch {
             pcap_folder: options.pcap_folder.clone(),
             express: threads(&express),
             bulk: threads(&bulk),
+            helping: load.is_switch_pressed(rack),
             ..Config::new(addresses.clone(), rack, path_of(&io::stdin()))
         };
         let plan = SwitchPlan { config, express, bulk, pool: placement.pool().clone() };

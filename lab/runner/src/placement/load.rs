@@ -162,6 +162,12 @@ impl Load {
         self.switch_threads(rack, wanted, self.switch_limits[0], |traffic| traffic.calls)
     }
 
+    /// Whether this rack's switch has under half the express threads that its calls deserve.
+    pub fn is_switch_pressed(&self, rack: usize) -> bool {
+        let wanted = self.per_second(self.tally.racks[rack].calls) / CALLS_A_SWITCH_THREAD;
+        wanted > 2.0 * self.switch_express_threads(rack) as f64
+    }
+
     /// How many bulk threads this rack's switch should have.
     pub fn switch_bulk_threads(&self, rack: usize) -> usize {
         let wanted = self.gbps(&self.tally.racks[rack]) / self.gbps_a_switch_thread;

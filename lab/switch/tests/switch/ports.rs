@@ -214,8 +214,9 @@ fn lag_is_measured_only_from_the_moment_asked_for() {
 #[test]
 fn threads_that_share_out_a_backlog_keep_each_flow_in_order() {
     let plan = AddressPlan::reserve(Fabric { racks: 1, hosts_per_rack: 9, ..fast_fabric() }).unwrap();
-    let network =
-        Network::start_with(plan, |config| config.express = Threads { count: 3, waiting: Waiting::Poll });
+    let network = Network::start_with(plan, |config| {
+        (config.express, config.helping) = (Threads { count: 3, waiting: Waiting::Poll }, true)
+    });
     let receiver = network.host(0, Express);
     // One sender at a time, so that its partition is behind while the other threads are idle.
     for sender in (1..9).map(|host| network.host(host, Express)) {
