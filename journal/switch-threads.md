@@ -72,6 +72,8 @@ Reading one batch and sending one run in each turn is simpler, and was faster:
 
 ## Limits
 
+Later changes, to the threads and the ports, are in [a rack for everyone to everyone](a-rack-for-everyone-to-everyone.md).
+
 - The packets from one host to another go through one thread, so a single pair gets about 22 Gbit/s at best.
 - Small batches cost more. With batches of 8 packets, one bulk thread managed 10.6 Gbit/s of a 25 Gbit/s link (under `perf`).
 - Grants share the bulk threads, since they share the hosts' bulk port. They overtake in every port, but can wait
