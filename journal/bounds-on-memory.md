@@ -51,3 +51,10 @@ in a thousand frames it fails as it should.
 ## What is not shared fairly
 
 A member with many ports is many peers. Nothing shares the table of sessions, the workers or the queue for them. That needs an identity for each host, and fair queueing of handlers.
+
+## A failure that stands
+
+Of the seeds from 0 to 43, the last fails. Its member announces requests of 4 MB and sends no chunk of them, and the bulk lane's admission then refuses another caller's 200 KB as
+overload. Admission refuses newcomers whatever their size:
+
+    LANEBREAK_SEEDS=43..44 cargo test -p lanebreak --test siege many_more -- --ignored
