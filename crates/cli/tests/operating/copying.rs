@@ -76,6 +76,23 @@ fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
 }
 
 #[test]
+fn a_push_that_was_frozen_over_a_restart_does_not_replace_a_later_one() {
+    let site = Site::new();
+    let (server, peer) = site.serve(&own_address().to_string(), "");
+    let (_, later) = (site.write_random("earlier", LENGTH), site.write_random("later", 1_000));
+    let mut earlier = site.start(&format!("cp earlier {peer}/file {SLOW}"));
+    wait_for_draft(&site, "served");
+    earlier.signal(Signal::STOP);
+    site.run(&format!("cp later {peer}/file"), 0);
+    drop(server);
+    let _server = site.serve(&peer.to_string(), "");
+    earlier.signal(Signal::CONT);
+    assert_says(&earlier.wait_for("lanebreak: "), "replaced after this push began");
+    assert_eq!(earlier.wait().code(), Some(1));
+    assert!(fs::read(site.path("served/file")).unwrap() == later);
+}
+
+#[test]
 fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
     let site = Site::new();
     let ((server, peer), sent) = (site.serve("127.0.0.1:0", SLOW), site.write_random("served/file", LENGTH));
