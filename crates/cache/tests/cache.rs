@@ -63,6 +63,15 @@ async fn batches_of_any_shape_are_stored_found_loaded_and_deleted() {
 }
 
 #[tokio::test]
+async fn one_client_can_load_a_whole_cache_at_once_though_it_has_one_lane_thread() {
+    let server = lanebreak_cache::server(builder(), 100 * MB, Some(1)).bind("127.0.0.1:0").unwrap();
+    let options = Options { patience: Duration::from_secs(1), streams: Some(1) };
+    let (client, keys) = (Client::new(&[server.address().to_string()], options, builder).unwrap(), keys(23));
+    store(&client, &keys, 4 * MB).await;
+    assert_eq!(load(&client, &keys, 4 * MB).await, vec![Ok(true); keys.len()]);
+}
+
+#[tokio::test]
 async fn the_least_recently_used_value_goes_first() {
     let (server, keys) = (server("127.0.0.1:0", 10 * MB), keys(4));
     let client = client(&[&server]);

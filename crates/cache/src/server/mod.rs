@@ -20,8 +20,8 @@ use self::store::{Entry, Store};
 use self::tickets::Tickets;
 use crate::wire;
 
-/// The least memory that an endpoint accepts for arriving messages.
-const MIN_ARRIVING_BYTES: usize = 1 << 20;
+/// The least memory that an endpoint accepts for messages in flight.
+const MIN_MOVING_BYTES: usize = 1 << 20;
 
 type Reply = Result<Bytes, HandlerError>;
 
@@ -39,9 +39,11 @@ pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>
         move |request| method(&cache, request)
     };
     let lane_threads = lane_threads.unwrap_or_else(crate::parallelism);
+    // An endpoint lets one caller have half of its memory, and one client may ask for all that there is.
+    let moving_bytes = lane_threads.max(2) * memory_bytes.clamp(MIN_MOVING_BYTES, MAX_MESSAGE_BYTES);
     builder
         .lane_threads(lane_threads)
-        .memory_bytes(lane_threads * memory_bytes.clamp(MIN_ARRIVING_BYTES, MAX_MESSAGE_BYTES))
+        .memory_bytes(moving_bytes)
         .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
         .handle(wire::GET, Handler::inline(serve(Cache::get)))
         .handle(wire::OFFER, Handler::inline(serve(Cache::offer)))

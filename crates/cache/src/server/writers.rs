@@ -1,7 +1,7 @@
 //! The few threads that change the store.
 //!
-//! A request that waits for one counts against the endpoint's memory. With a thread for each request, those
-//! that waited for the store's lock would count against nothing.
+//! They copy values, and `malloc` keeps freed memory for each thread that has used it. With a thread for each
+//! request, that could be many times the cache's capacity.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, mpsc};
