@@ -1,7 +1,7 @@
 //! Which cores each thread of a run may use, and how it waits. Decided from the trace alone, once for the
 //! whole run, so that lone, quiet and flood phases are measured on the same cores.
 //!
-//! The cores fall into three sets that never overlap:
+//! Plain hosts get only a set of cores each (`plain`). For tuned ones the cores fall into three sets that never overlap:
 //! - *bulk cores*, one for each switch or host that moves much of the bulk, and some that the other switches share;
 //! - *express cores*, for the threads that carry short calls: a busy one polls alone, and light ones take
 //!   turns by yielding. Nothing that works for long at a time runs here;
