@@ -27,7 +27,7 @@ pub enum Lane {
 /// What a lane's thread does when it has nothing to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Polling {
-    /// Polls for a fraction of a millisecond if more work is likely, then sleeps. An idle endpoint costs
+    /// Sleeps. Only a thread that waits for a reply polls, for a fraction of a millisecond. An idle endpoint costs
     /// nothing.
     #[default]
     Briefly,
@@ -57,6 +57,8 @@ pub(crate) struct Settings {
     pub dscp: [u8; Priority::COUNT],
     pub express_polling: Polling,
     pub bulk_polling: Polling,
+    /// How many cores the process may use, a container's quota included.
+    pub cores: usize,
     pub express_threads: usize,
     pub bulk_threads: usize,
     pub offloads: bool,
@@ -85,6 +87,7 @@ impl Builder {
             dscp: std::array::from_fn(|level| (level as u8) << 3),
             express_polling: Polling::default(),
             bulk_polling: Polling::default(),
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
             express_threads: 1,
             bulk_threads: 1,
             offloads: true,
@@ -166,10 +169,7 @@ impl Builder {
         self.threads(Lane::Express, threads).threads(Lane::Bulk, threads)
     }
 
-    /// How many threads one lane has. The express lane's must be a multiple of the bulk lane's.
-    ///
-    /// A step is sent by all the express threads at once, so more of them shorten it long before one would be
-    /// busy.
+    /// How many threads one lane has. An express lane that sleeps finds its own number, and ignores this.
     pub fn threads(mut self, lane: Lane, threads: usize) -> Self {
         match lane {
             Lane::Express => self.settings.express_threads = threads,
@@ -268,10 +268,6 @@ impl Builder {
             .find(|threads| !(1..=MAX_LANE_THREADS).contains(*threads))
         {
             format!("a lane cannot have {threads} threads: use 1 to {MAX_LANE_THREADS}")
-        } else if !express_threads.is_multiple_of(*bulk_threads) {
-            format!(
-                "{express_threads} express threads cannot share {bulk_threads} bulk threads: use a multiple"
-            )
         } else if *reserve_bytes > config.memory_bytes {
             format!(
                 "a reserve of {reserve_bytes} bytes is more than the endpoint may use: raise `memory_bytes`"

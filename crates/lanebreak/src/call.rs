@@ -1,50 +1,58 @@
-//! A call that has been started.
+//! A call that has been started, and how each kind of waiter waits for it.
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use lanebreak_proto::Time;
+use tokio::runtime::Handle;
 use tracing::Span;
 
-use crate::CallError;
-use crate::lane::Lanes;
+use crate::express::{Command, Partition, Polls, Summons};
 use crate::names::Name;
-use crate::slot::{Slot, Taken};
-use crate::{spans, wait};
+use crate::slot::Slot;
+use crate::{CallError, spans, wait};
 
 /// A call under way. It is a future, on any executor, and can also be waited for without one.
 ///
 /// It goes on whether or not it is polled. Dropping it cancels it.
 pub struct Call<T = Bytes> {
-    slot: Taken,
-    lanes: Arc<Lanes>,
+    slot: Arc<Slot>,
+    partition: Partition,
     /// The peer's name, if it was called by one. It is told of a failure, so that it is looked up again.
     name: Option<Arc<Name>>,
     /// Makes the result from the response, or from the caller's own buffer in the slot.
     output: fn(Bytes, &Slot) -> T,
+    span: Span,
+    polls: Polls,
+    /// Held while the waiter cannot read the reply itself.
+    summons: Option<Summons>,
+    deadline_is_watched: bool,
     cancel_on_drop: bool,
     result_taken: bool,
-    span: Span,
 }
 
 impl<T> Call<T> {
     pub(crate) fn new(
         slot: Arc<Slot>,
-        lanes: Arc<Lanes>,
+        partition: Partition,
         name: Option<Arc<Name>>,
         output: fn(Bytes, &Slot) -> T,
     ) -> Self {
         Self {
-            slot: Taken::new(slot),
-            lanes,
+            slot,
+            partition,
             name,
             output,
+            span: Span::none(),
+            polls: Polls::default(),
+            summons: None,
+            deadline_is_watched: false,
             cancel_on_drop: true,
             result_taken: false,
-            span: Span::none(),
         }
     }
 
@@ -53,26 +61,24 @@ impl<T> Call<T> {
         self
     }
 
-    /// Blocks this thread until the call ends. Never do so in an inline handler: the call needs that thread.
+    /// Blocks this thread until the call ends. Never do so in a handler that must not block.
     ///
     /// # Panics
     ///
     /// If the result has been taken already.
-    pub fn wait(mut self) -> Result<T, CallError> {
-        wait::block_on(self.lanes.settings.express_polling, |context| self.poll_result(context))
+    pub fn wait(self) -> Result<T, CallError> {
+        wait::block_on(self)
     }
 
-    /// The result, once, if the call has ended. Until then this costs one atomic load.
+    /// The result, once, if the call has ended. It never blocks.
     ///
     /// Once it has given the result, waiting for the call panics, whether by `wait`, by `await` or in a step.
     pub fn try_result(&mut self) -> Option<Result<T, CallError>> {
-        let result = self.slot.take_result()?;
-        self.result_taken = true;
-        spans::end_call(&mut self.span, &result);
-        if let (Err(error), Some(name)) = (&result, &self.name) {
-            name.report(error);
+        if self.has_ended() {
+            return (!self.result_taken).then(|| self.take_result());
         }
-        Some(result.map(|response| (self.output)(response, &self.slot)))
+        self.summon();
+        None
     }
 
     /// The address that the call went to, or `None` while its peer's name is unresolved. A name may move, so
@@ -85,7 +91,8 @@ impl<T> Call<T> {
     /// ran.
     pub fn cancel(&self) {
         if !self.slot.has_ended() {
-            self.lanes.cancel(&self.slot);
+            self.slot.cancel();
+            self.partition.submit(Command::Cancel(self.slot.clone()));
         }
     }
 
@@ -95,25 +102,62 @@ impl<T> Call<T> {
         self
     }
 
-    /// Like [`Future::poll`], but with no context it asks for no wake-up.
-    pub(crate) fn poll_result(&mut self, context: Option<&mut Context<'_>>) -> Poll<Result<T, CallError>> {
-        assert!(!self.result_taken, "a call gives its result only once");
-        if let Some(context) = context {
-            ready!(self.poll_ended(context));
-        }
-        self.try_result().map_or(Poll::Pending, Poll::Ready)
+    pub(crate) fn partition(&self) -> &Partition {
+        &self.partition
     }
 
-    pub(crate) fn poll_ended(&self, context: &mut Context<'_>) -> Poll<()> {
-        if self.slot.has_ended() || self.slot.watch(context.waker()) {
-            Poll::Ready(())
+    /// For a call that has ended.
+    pub(crate) fn take_result(&mut self) -> Result<T, CallError> {
+        let result = self.slot.take_result().expect("a call gives its result only once");
+        (self.result_taken, self.summons) = (true, None);
+        spans::end_call(&mut self.span, &result);
+        if let (Err(error), Some(name)) = (&result, &self.name) {
+            name.report(error);
+        }
+        result.map(|response| (self.output)(response, &self.slot))
+    }
+
+    /// Sees to it that somebody reads the reply, and that the waiter is woken. `polls` are the waiter's.
+    pub(crate) fn poll_ended(&mut self, context: &mut Context<'_>, polls: &mut Polls) -> Poll<()> {
+        if self.has_ended() {
+            return Poll::Ready(());
+        }
+        let will_read = if wait::is_blocking() {
+            while !self.slot.has_ended() && self.partition.poll_socket(polls) {}
+            self.slot.has_ended() || wait::read_while_blocked(&self.partition)
+        } else if let Ok(runtime) = Handle::try_current()
+            && !self.partition.lanes().express.polls()
+        {
+            if self.partition.poll_socket(polls) {
+                // Between two reads, the runtime's other tasks have their turn.
+                return if self.slot.has_ended() {
+                    Poll::Ready(())
+                } else {
+                    pin!(tokio::task::yield_now()).poll(context)
+                };
+            }
+            self.partition.read_on(&runtime)
         } else {
-            Poll::Pending
+            false
+        };
+        if self.slot.watch(context.waker()) {
+            return Poll::Ready(());
         }
+        if !will_read {
+            self.summon();
+        }
+        if !std::mem::replace(&mut self.deadline_is_watched, true) && self.slot.overdue_at() != Time::NEVER {
+            self.partition.watch_deadline(&self.slot);
+        }
+        Poll::Pending
     }
 
-    pub(crate) fn lanes(&self) -> &Lanes {
-        &self.lanes
+    fn has_ended(&self) -> bool {
+        self.slot.has_ended() || self.slot.end_if_overdue(self.partition.lanes().clock.now())
+    }
+
+    fn summon(&mut self) {
+        self.summons.get_or_insert_with(|| self.partition.summon());
     }
 }
 
@@ -121,17 +165,20 @@ impl<T> Future for Call<T> {
     type Output = Result<T, CallError>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.get_mut().poll_result(Some(context))
+        let call = self.get_mut();
+        let mut polls = call.polls;
+        let ended = call.poll_ended(context, &mut polls);
+        call.polls = polls;
+        ready!(ended);
+        call.partition.end_polls(&mut call.polls);
+        Poll::Ready(call.take_result())
     }
 }
 
 impl<T> Drop for Call<T> {
     fn drop(&mut self) {
-        if !self.result_taken {
-            if self.cancel_on_drop {
-                self.cancel();
-            }
-            self.slot.abandon();
+        if self.cancel_on_drop {
+            self.cancel();
         }
     }
 }

@@ -1,17 +1,17 @@
 //! The endpoint: one address that both calls and serves.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall};
+use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
 use tracing::Span;
 
 use crate::builder::Settings;
-use crate::lane::{self, Command, Lanes, StepMail, Threads};
-use crate::loans::lend;
+use crate::express::Command;
+use crate::lanes::Lanes;
 use crate::memory::Lent;
 use crate::names::Names;
 use crate::serve::Routes;
@@ -31,7 +31,12 @@ pub struct Endpoint {
 struct Inner {
     lanes: Arc<Lanes>,
     names: Names,
-    threads: Threads,
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.lanes.close();
+    }
 }
 
 impl Endpoint {
@@ -46,23 +51,14 @@ impl Endpoint {
         keys: &Keys,
         routes: &Routes,
     ) -> Result<Self, BindError> {
-        let (lanes, threads) = lane::start(address, settings, keys, routes)?;
-        let inner = Inner { names: Names::new(lanes.clone()), lanes, threads };
+        let lanes = Lanes::start(address, settings, keys, routes)?;
+        let inner = Inner { names: Names::new(lanes.clone()), lanes };
         Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT })
     }
 
     /// The address that peers call.
     pub fn address(&self) -> SocketAddr {
         self.inner.lanes.address
-    }
-
-    /// Which of a peer's [`lane_threads`](Builder::lane_threads) serves this endpoint, if the peer sees it at
-    /// `ip`. Endpoints that differ in this do not wait for each other there.
-    pub fn thread_at_peer(&self, ip: IpAddr, lane_threads: usize) -> usize {
-        lanebreak_udp::shard_of(
-            SocketAddr::new(ip.to_canonical(), self.address().port()),
-            lane_threads.max(1),
-        )
     }
 
     /// The link's rate, if it was given or the interface reports one.
@@ -80,7 +76,7 @@ impl Endpoint {
     #[must_use = "dropping a call cancels it"]
     pub fn call(&self, peer: impl ToPeer, method: impl Into<Method>, request: impl Into<Bytes>) -> Call {
         let call = self.new_call(method.into(), request.into());
-        self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
+        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |response, _| response)
     }
 
     /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put
@@ -94,7 +90,7 @@ impl Endpoint {
         body: impl Into<Bytes>,
     ) -> Call {
         let call = NewCall { preface: preface.into(), ..self.new_call(method.into(), body.into()) };
-        self.submit(peer.to_peer(), Slot::take(), Some(call), |response, _| response)
+        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |response, _| response)
     }
 
     /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with
@@ -108,9 +104,9 @@ impl Endpoint {
         request: impl Into<Bytes>,
         buffer: B,
     ) -> Call<(B, usize)> {
-        let slot = Slot::take();
-        let into = Lent::new(buffer, slot.clone(), self.inner.lanes.workers.clone());
-        let call = NewCall { into: Some(Box::new(into)), ..self.new_call(method.into(), request.into()) };
+        let mut call = self.new_call(method.into(), request.into());
+        let slot = Slot::new(call.issued);
+        call.into = Some(Box::new(Lent::new(buffer, slot.clone(), self.inner.lanes.workers.clone())));
         self.submit(peer.to_peer(), slot, Some(call), |_, slot| Lent::reclaim(slot))
     }
 
@@ -120,12 +116,11 @@ impl Endpoint {
         &self,
         calls: impl IntoIterator<Item = (P, M, B)>,
     ) -> Step {
-        let lanes = &self.inner.lanes;
-        let calls = calls.into_iter();
-        let mut mail = StepMail::new(lanes, calls.size_hint().0);
+        let (lanes, calls) = (&self.inner.lanes, calls.into_iter());
+        let (partition, mut together) = (lanes.caller(), Vec::with_capacity(calls.size_hint().0));
         let start = |(peer, method, request): (P, M, B)| {
-            let (peer, call, slot) =
-                (peer.to_peer(), self.new_call(method.into(), request.into()), Slot::take());
+            let (peer, call) = (peer.to_peer(), self.new_call(method.into(), request.into()));
+            let slot = Slot::new(call.issued);
             let (name, address) = match peer {
                 Peer::Address(address) => (None, address),
                 Peer::Name(text) => match self.inner.names.resolved(text) {
@@ -135,11 +130,14 @@ impl Endpoint {
                 },
             };
             let span = spans::call(peer, &call);
-            mail.add(address, call, Ending::new(slot.clone()));
-            Call::new(slot, lanes.clone(), name, |response, _| response).within(span)
+            let addressed = lanes.address_call(address, Ending::new(slot.clone()));
+            together.extend(addressed.map(|(peer, ending)| (NewCall { peer, ..call }, ending)));
+            Call::new(slot, partition.clone(), name, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
-        mail.post();
+        let fan_out = together.len().try_into().unwrap_or(u16::MAX);
+        together.iter_mut().for_each(|(call, _)| call.fan_out = fan_out);
+        partition.start(Command::Step(together));
         step
     }
 
@@ -147,12 +145,12 @@ impl Endpoint {
     /// which tells that the handler has started.
     pub fn send(&self, peer: impl ToPeer, method: impl Into<Method>, message: impl Into<Bytes>) -> Call<()> {
         let call = NewCall { one_way: true, ..self.new_call(method.into(), message.into()) };
-        self.submit(peer.to_peer(), Slot::take(), Some(call), |_, _| ()).detached()
+        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |_, _| ()).detached()
     }
 
     /// Opens the session with `peer` now, so that the first call does not pay a round trip for it.
     pub fn connect(&self, peer: impl ToPeer) -> Call<()> {
-        self.submit(peer.to_peer(), Slot::take(), None, |_, _| ()).detached()
+        self.submit(peer.to_peer(), Slot::new(self.inner.lanes.clock.now()), None, |_, _| ()).detached()
     }
 
     /// Every address behind a name, such as a Kubernetes headless service. It blocks while it looks them up,
@@ -165,23 +163,25 @@ impl Endpoint {
     /// Serves `method` from now on. Handlers that the first callers need belong in the [`Builder`].
     pub fn handle(&self, method: impl Into<Method>, handler: Handler) {
         let method = method.into();
-        self.inner.lanes.command_all(|| Command::Route(method, handler.clone()));
+        self.inner.lanes.servers().for_each(|server| server.submit(Command::Route(method, handler.clone())));
+        self.inner.lanes.read_for(&handler);
     }
 
     /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the
     /// next: add the new key, make it the first, remove the old.
     pub fn set_keys(&self, keys: impl Into<Keys>) {
         let keys = keys.into();
-        self.inner.lanes.command_all(|| Command::SetKeys(Box::new(keys.clone())));
+        self.inner.lanes.partitions().for_each(|each| each.submit(Command::SetKeys(Box::new(keys.clone()))));
     }
 
     /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
     /// begun, in case that answer is lost and asked for again. It does not wait for this endpoint's own calls.
     pub fn drain(&self) -> Step<()> {
-        let drains = (0..self.inner.lanes.express.len()).map(|shard| {
-            let slot = Slot::take();
-            self.inner.lanes.command(shard, Command::Drain(Ending::new(slot.clone())));
-            Call::new(slot, self.inner.lanes.clone(), None, |_, _| ()).detached()
+        let drains = self.inner.lanes.servers().map(|server| {
+            let slot = Slot::new(Time::NEVER);
+            server.submit(Command::Drain(Ending::new(slot.clone())));
+            // Waiting for it must not make the waiter read requests.
+            Call::new(slot, self.inner.lanes.caller(), None, |_, _| ()).detached()
         });
         drains.collect()
     }
@@ -189,7 +189,7 @@ impl Endpoint {
     /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,
     /// [`drain`](Self::drain) first.
     pub fn close(&self) {
-        self.inner.threads.stop();
+        self.inner.lanes.close();
     }
 
     /// What the lanes have done, up to a millisecond ago.
@@ -213,7 +213,7 @@ impl Endpoint {
             peer: lanes.address,
             method,
             preface: Box::default(),
-            body: lend(body),
+            body,
             issued: lanes.clock.now(),
             timeout: self.timeout,
             one_way: false,
@@ -231,15 +231,15 @@ impl Endpoint {
         output: fn(Bytes, &Slot) -> T,
     ) -> Call<T> {
         let span = call.as_ref().map_or_else(Span::none, |call| spans::call(peer, call));
-        let ending = Ending::new(slot.clone());
+        let (partition, ending) = (self.inner.lanes.caller(), Ending::new(slot.clone()));
         let name = match peer {
             Peer::Address(address) => {
-                self.inner.lanes.submit(address, call, ending);
+                partition.call(address, call, ending);
                 None
             }
-            Peer::Name(name) => Some(self.inner.names.submit(name, call, ending)),
+            Peer::Name(name) => Some(self.inner.names.submit(name, &partition, call, ending)),
         };
-        Call::new(slot, self.inner.lanes.clone(), name, output).within(span)
+        Call::new(slot, partition, name, output).within(span)
     }
 }
 

@@ -28,14 +28,13 @@ mod clock;
 pub mod diagnosis;
 mod endpoint;
 mod error;
-mod lane;
+mod express;
+mod lanes;
 mod link;
-mod loans;
 mod memory;
 mod metrics;
 mod names;
 mod peer;
-mod recycler;
 mod serve;
 mod slot;
 mod spans;
@@ -63,6 +62,7 @@ pub use self::peer::{Peer, ToPeer};
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;
 pub use self::step::Step;
+pub use self::wait::block_for;
 
 /// Runs the README's program as a test.
 #[cfg(doctest)]

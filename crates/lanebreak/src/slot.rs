@@ -1,38 +1,34 @@
-//! The cell that a call's result passes through, from the express lane to whoever waits for it.
+//! The cell that a call's result passes through, from whoever ends the call to whoever waits for it.
 //!
-//! The lane's side is an [`Ending`], which fills the slot even if it is only dropped. So no call can hang.
+//! The lane's side is an [`Ending`], which fills the slot even if it is only dropped. So no call can hang. The first
+//! result that is put in a slot is the call's.
 
 use std::any::Any;
-use std::cell::RefCell;
 use std::net::SocketAddr;
-use std::ops::Deref;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::Waker;
+use std::time::Duration;
 
-use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use lanebreak_proto::{Doubt, Failure, Refusal};
+use lanebreak_proto::{CallHandle, Doubt, Failure, MAX_TIMEOUT, Refusal, Time};
 
 use crate::CallError;
-use crate::recycler::Recycler;
 
-/// The fields that a lane writes come first, so that ending a call moves few cache lines between cores.
-#[derive(Default)]
-#[repr(C)]
+/// A call that the protocol has not ended this long after the latest deadline is ended without it. That leaves the
+/// waiter as long again to wake within the two seconds.
+const GRACE: Duration = Duration::from_millis(50);
+
 pub(crate) struct Slot {
-    /// Until this is set only the lanes touch `contents`, and after it only the waiter.
     ended: AtomicBool,
-    /// Nobody will take the contents.
-    abandoned: AtomicBool,
     cancelled: AtomicBool,
-    /// Whether there has been a waker to wake.
-    watched: AtomicBool,
     contents: Mutex<Contents>,
-    waker: AtomicWaker,
+    issued: Time,
     /// Set once the peer's name, if any, is resolved.
     pub peer: OnceLock<SocketAddr>,
+    /// Set once the protocol has the call.
+    pub handle: OnceLock<CallHandle>,
 }
 
 #[derive(Default)]
@@ -40,14 +36,14 @@ struct Contents {
     result: Option<Result<Bytes, Box<Failure>>>,
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
+    waker: Option<Waker>,
 }
 
-thread_local!(static SLOTS: RefCell<Recycler<Slot>> = const { RefCell::new(Recycler::new()) });
-
 impl Slot {
-    /// An empty slot, from this thread's stock if it has one.
-    pub fn take() -> Arc<Self> {
-        SLOTS.try_with(|slots| slots.borrow_mut().take()).unwrap_or_default()
+    /// For a call that is made at `issued`, or with [`Time::NEVER`] for something that has no deadline.
+    pub fn new(issued: Time) -> Arc<Self> {
+        let (ended, cancelled, contents, peer, handle) = Default::default();
+        Arc::new(Self { ended, cancelled, contents, issued, peer, handle })
     }
 
     /// Tells this slot from every other that is in use.
@@ -57,13 +53,27 @@ impl Slot {
 
     /// Has `waker` woken when the call ends. Returns whether it has already.
     pub fn watch(&self, waker: &Waker) -> bool {
-        self.waker.register(waker);
-        self.watched.store(true, SeqCst);
-        self.ended.load(SeqCst)
+        let mut contents = self.contents();
+        if !contents.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
+            contents.waker = Some(waker.clone());
+        }
+        self.has_ended()
     }
 
     pub fn has_ended(&self) -> bool {
         self.ended.load(Acquire)
+    }
+
+    pub fn overdue_at(&self) -> Time {
+        Time(self.issued.0.saturating_add((MAX_TIMEOUT + GRACE).as_nanos() as u64))
+    }
+
+    /// Returns whether the call has ended, by this or otherwise.
+    pub fn end_if_overdue(&self, now: Time) -> bool {
+        if now >= self.overdue_at() {
+            self.fill(Err(Failure::Unknown(Doubt::TimedOut)));
+        }
+        self.has_ended()
     }
 
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {
@@ -74,8 +84,7 @@ impl Slot {
     /// Keeps the caller's filled buffer for it, or drops the buffer if the call has failed meanwhile.
     pub fn put_buffer(&self, buffer: Box<dyn Any + Send>) {
         let mut contents = self.contents();
-        // The result is stored a moment before `ended` is set, and may be taken out at any time after.
-        if contents.result.is_none() && !self.has_ended() {
+        if !self.has_ended() {
             contents.buffer = Some(buffer);
         }
     }
@@ -84,59 +93,30 @@ impl Slot {
         self.contents().buffer.take()
     }
 
-    /// Notes that the call should stop. Returns its peer, unless that is yet to be resolved.
-    pub fn cancel(&self) -> Option<SocketAddr> {
+    /// Notes that the call should stop, for whoever has yet to start it.
+    pub fn cancel(&self) {
         self.cancelled.store(true, SeqCst);
-        // Either this sees the address, or the lookup that sets the address then sees the flag.
-        std::sync::atomic::fence(SeqCst);
-        self.peer.get().copied()
     }
 
     pub fn is_cancelled(&self) -> bool {
         self.cancelled.load(SeqCst)
     }
 
-    /// The waiter has gone. Whichever of it and the lane is last empties the slot, since a large response
-    /// could otherwise stay in it for as long as the slot lies unused.
-    pub fn abandon(&self) {
-        self.abandoned.store(true, SeqCst);
-        self.waker.take();
-        if self.ended.load(SeqCst) {
-            self.empty();
+    fn fill(&self, result: Result<Bytes, Failure>) {
+        let mut contents = self.contents();
+        if self.has_ended() {
+            return;
         }
-    }
-
-    fn empty(&self) {
-        let contents = std::mem::take(&mut *self.contents());
+        contents.buffer.take_if(|_| result.is_err());
+        contents.result = Some(result.map_err(Box::new));
+        self.ended.store(true, Release);
+        let waker = contents.waker.take();
         drop(contents);
+        waker.into_iter().for_each(Waker::wake);
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// The waiter's hold on a slot, which goes back to the thread's stock when this is dropped.
-pub(crate) struct Taken(Option<Arc<Slot>>);
-
-impl Taken {
-    pub fn new(slot: Arc<Slot>) -> Self {
-        Self(Some(slot))
-    }
-}
-
-impl Deref for Taken {
-    type Target = Arc<Slot>;
-
-    fn deref(&self) -> &Arc<Slot> {
-        self.0.as_ref().expect("it is held until this is dropped")
-    }
-}
-
-impl Drop for Taken {
-    fn drop(&mut self) {
-        // While the thread ends there is nowhere to keep it.
-        let _ = SLOTS.try_with(|slots| self.0.take().map(|slot| slots.borrow_mut().give_back(slot)));
     }
 }
 
@@ -161,34 +141,15 @@ impl Ending {
         &self.slot
     }
 
-    pub fn addressed_to(self, peer: SocketAddr) -> Self {
-        let _ = self.slot.peer.set(peer);
-        self
-    }
-
     pub fn end(self, result: Result<Bytes, Failure>) {
-        self.fill(result);
-    }
-
-    fn fill(&self, result: Result<Bytes, Failure>) {
-        let mut contents = self.slot.contents();
-        contents.buffer.take_if(|_| result.is_err());
-        contents.result = Some(result.map_err(Box::new));
-        drop(contents);
-        self.slot.ended.store(true, SeqCst);
-        if self.slot.abandoned.load(SeqCst) {
-            self.slot.empty();
-        }
-        if self.slot.watched.load(SeqCst) {
-            self.slot.waker.wake();
-        }
+        self.slot.fill(result);
     }
 }
 
 impl Drop for Ending {
     fn drop(&mut self) {
         if !self.slot.has_ended() {
-            self.fill(Err(match self.started {
+            self.slot.fill(Err(match self.started {
                 true => Failure::Unknown(Doubt::Closed),
                 false => Failure::NotExecuted(Refusal::Closed),
             }));

@@ -2,9 +2,19 @@ use super::*;
 
 #[test]
 fn a_buffer_that_is_filled_just_as_its_call_fails_is_not_kept() {
-    let (slot, owners) = (Slot::default(), Arc::new(()));
-    // The express lane has stored the failure and let go of the lock, but has yet to set `ended`.
-    slot.contents().result = Some(Err(Box::new(Failure::Unknown(Doubt::TimedOut))));
+    let (slot, owners) = (Slot::new(Time(0)), Arc::new(()));
+    slot.fill(Err(Failure::Unknown(Doubt::TimedOut)));
     slot.put_buffer(Box::new(owners.clone()));
     assert_eq!(Arc::strong_count(&owners), 1);
+}
+
+#[test]
+fn a_response_that_comes_after_its_call_was_given_up_changes_nothing() {
+    let slot = Slot::new(Time(0));
+    let ending = Ending::new(slot.clone());
+    assert!(
+        !slot.end_if_overdue(Time(0) + MAX_TIMEOUT) && slot.end_if_overdue(Time(0) + MAX_TIMEOUT + GRACE)
+    );
+    ending.end(Ok(Bytes::new()));
+    assert_eq!(slot.take_result().unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
 }

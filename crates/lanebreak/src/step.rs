@@ -5,7 +5,8 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 
-use crate::{Call, CallError, Polling, wait};
+use crate::express::Polls;
+use crate::{Call, CallError, wait};
 
 /// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the
 /// others.
@@ -14,42 +15,27 @@ use crate::{Call, CallError, Polling, wait};
 #[derive(Debug)]
 pub struct Step<T = Bytes> {
     calls: Vec<Call<T>>,
-    /// The results gathered so far, which are those of the first calls.
-    results: Vec<Result<T, CallError>>,
+    /// The calls from here on are known to have ended.
+    ended_from: usize,
+    polls: Polls,
 }
 
 impl<T> Step<T> {
     /// Blocks this thread until every call has ended.
-    pub fn wait(mut self) -> Vec<Result<T, CallError>> {
-        let polling =
-            self.calls.first().map_or(Polling::Briefly, |call| call.lanes().settings.express_polling);
-        wait::block_on(polling, |context| self.poll_results(context))
+    pub fn wait(self) -> Vec<Result<T, CallError>> {
+        wait::block_on(self)
     }
 
-    /// The calls whose results have not been gathered yet, to wait for one by one.
-    pub fn into_calls(mut self) -> Vec<Call<T>> {
-        self.calls.drain(..self.results.len());
+    /// The calls, to wait for one by one.
+    pub fn into_calls(self) -> Vec<Call<T>> {
         self.calls
-    }
-
-    fn poll_results(&mut self, mut context: Option<&mut Context<'_>>) -> Poll<Vec<Result<T, CallError>>> {
-        // The last call made is likely the last to end. Sleeping on it first saves waking for each of the
-        // others.
-        if let (Some(context), Some(last)) = (context.as_deref_mut(), self.calls.last()) {
-            ready!(last.poll_ended(context));
-        }
-        while let Some(call) = self.calls.get_mut(self.results.len()) {
-            self.results.push(ready!(call.poll_result(context.as_deref_mut())));
-        }
-        self.calls.clear();
-        Poll::Ready(std::mem::take(&mut self.results))
     }
 }
 
 impl<T> FromIterator<Call<T>> for Step<T> {
     fn from_iter<I: IntoIterator<Item = Call<T>>>(calls: I) -> Self {
         let calls: Vec<_> = calls.into_iter().collect();
-        Self { results: Vec::with_capacity(calls.len()), calls }
+        Self { ended_from: calls.len(), calls, polls: Polls::default() }
     }
 }
 
@@ -59,6 +45,13 @@ impl<T> Future for Step<T> {
     type Output = Vec<Result<T, CallError>>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.get_mut().poll_results(Some(context))
+        let Self { calls, ended_from, polls } = self.get_mut();
+        // The last call made is likely the last to end. Waiting for it first saves waking for each of the others.
+        while let Some(call) = calls[..*ended_from].last_mut() {
+            ready!(call.poll_ended(context, polls));
+            *ended_from -= 1;
+        }
+        calls.first().inspect(|call| call.partition().end_polls(polls));
+        Poll::Ready(calls.drain(..).map(|mut call| call.take_result()).collect())
     }
 }

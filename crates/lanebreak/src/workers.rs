@@ -1,7 +1,7 @@
 //! Threads for whatever must not run in a lane: blocking handlers, name lookups, large buffers.
 //!
-//! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job starts
-//! the next idle one itself, so a lane never waits for a thread to be made.
+//! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job first starts
+//! one for each job that is waiting, and the next idle one, so a lane never waits for a thread to be made.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -60,10 +60,13 @@ impl Crew {
         loop {
             match self.jobs.recv_timeout(IDLE_AFTER) {
                 Ok(job) => {
-                    if self.idle.fetch_sub(1, SeqCst) == 1 && self.threads.load(SeqCst) < MAX_THREADS {
-                        // If the system has no more threads to give, jobs wait for those that there are.
-                        let _ = self.clone().hire();
-                    }
+                    self.idle.fetch_sub(1, SeqCst);
+                    // On a busy core a new thread waits milliseconds for its first turn, so it cannot start the next.
+                    // If the system has no more threads to give, jobs wait for those that there are.
+                    while self.idle.load(SeqCst) <= self.jobs.len()
+                        && self.threads.load(SeqCst) < MAX_THREADS
+                        && self.clone().hire().is_ok()
+                    {}
                     let _ = catch_unwind(AssertUnwindSafe(job));
                     self.idle.fetch_add(1, SeqCst);
                 }

@@ -18,7 +18,7 @@ fn cpu_time() -> Duration {
 }
 
 #[test]
-fn steady_short_calls_allocate_nothing_and_an_idle_endpoint_sleeps() {
+fn a_short_call_allocates_once_at_each_end_and_an_idle_endpoint_sleeps() {
     let builder = || Endpoint::builder().keys(Key::from([7; 32]));
     let server = builder()
         .handle("inline", Handler::inline(|request| Ok(request.into_body())))
@@ -29,7 +29,7 @@ fn steady_short_calls_allocate_nothing_and_an_idle_endpoint_sleeps() {
         .bind("127.0.0.1:0")
         .unwrap();
     let client = builder().bind("127.0.0.1:0").unwrap();
-    // Measuring latencies must not allocate either.
+    // Measuring latencies must not allocate.
     let _metrics = (server.metrics(), client.metrics());
     let calls = |count| {
         for i in 0..count {
@@ -40,9 +40,9 @@ fn steady_short_calls_allocate_nothing_and_an_idle_endpoint_sleeps() {
     calls(2_000);
     let region = Region::new(ALLOCATOR);
     calls(10_000);
-    // A hiccup may still grow a queue or a pool now and then. One allocation a call would make 10,000.
+    // The call's slot and the request's cancellation, and now and then a block of a queue.
     let allocations = region.change().allocations + region.change().reallocations;
-    assert!(allocations < 50, "{allocations}");
+    assert!(allocations < 22_000, "{allocations}");
 
     let before = cpu_time();
     std::thread::sleep(Duration::from_secs(1));

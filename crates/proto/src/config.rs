@@ -21,6 +21,10 @@ const MIN_PREFIX_BYTES: usize = 64;
 pub struct Config {
     /// The addresses at which callers reach this endpoint through a relay (rule S7).
     pub aliases: Vec<SocketAddr>,
+    /// Which of the endpoint's express partitions of one kind this is: under 16.
+    pub partition: u8,
+    /// How many there are. Each has that part of the endpoint's limits.
+    pub partitions: usize,
     /// The largest IP packet. A session uses the smaller of its two ends'.
     pub mtu: usize,
     /// The link's rate, if known. Senders pace to it, and receivers start from it.
@@ -37,6 +41,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             aliases: Vec::new(),
+            partition: 0,
+            partitions: 1,
             mtu: 1_500,
             link: None,
             socket_bytes: 1 << 30,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use crate::bulk::Buffer;
 use crate::crypto::Secret;
+use crate::express::{Destination, Route};
 use crate::parts::Parts;
 use crate::units::{Seq, SessionId, Time};
 
@@ -35,6 +36,19 @@ pub struct ToExpress {
     pub peer: SocketAddr,
     pub(crate) id: MessageId,
     pub(crate) report: Report,
+}
+
+impl ToExpress {
+    /// The caller sends requests and receives responses. The other two cases are the server's.
+    pub fn destination(&self) -> Destination {
+        let we_sent_it = matches!(self.report, Report::Sent | Report::Withdrawn { .. });
+        let side = if we_sent_it == (self.id.leg == Leg::Request) {
+            Destination::Caller
+        } else {
+            Destination::Server
+        };
+        side(Route::of(self.id.session))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -39,13 +39,14 @@ pub use bulk::{Buffer, Bulk, Heap, Load, Memory};
 pub use config::{Config, ConfigError, Tuning};
 pub use counters::Counters;
 pub use crypto::{Key, Keys, ParseKeyError};
-pub use express::{Answer, CallHandle, Event, Express, NewCall, Request, RequestId};
+pub use express::{
+    Answer, CallHandle, Destination, Event, Express, NewCall, Read, Request, RequestId, Route, Sends, Sink,
+};
 pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
 pub use handoff::{ToBulk, ToExpress};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};
-pub use wire::handshake::HELLO_BYTE;
 pub use wire::{Transmit, VERSION};
 
 use std::net::SocketAddr;

@@ -8,7 +8,8 @@ use std::time::Duration;
 pub struct Time(pub u64);
 
 impl Time {
-    pub(crate) const NEVER: Self = Self(u64::MAX);
+    /// Later than every other.
+    pub const NEVER: Self = Self(u64::MAX);
 }
 
 impl Add<Duration> for Time {

@@ -5,12 +5,12 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX,
-    BPF_MISC, BPF_MOD, BPF_MSH, BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_TXA, BPF_W, BPF_X,
-    sock_filter,
+    BPF_MISC, BPF_MOD, BPF_MSH, BPF_MUL, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX, BPF_W, BPF_X, sock_filter,
 };
 
 use crate::sys::check;
@@ -31,6 +31,39 @@ pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
     (hash >> 16) as usize % n
 }
 
+/// Sorts datagrams among some sockets of a group, by one byte of their payload.
+#[derive(Clone, Debug)]
+pub struct Sorting {
+    /// It applies only to datagrams that begin with this, or to all.
+    pub first_byte: Option<u8>,
+    /// Where the byte is.
+    pub offset: usize,
+    /// How many of its low bits to leave out. The rest count round `sockets`.
+    pub shift: u32,
+    /// By their places in the group.
+    pub sockets: Range<usize>,
+}
+
+impl Sorting {
+    /// In classic BPF.
+    fn program(&self) -> Vec<sock_filter> {
+        let sort = [
+            op(BPF_LD | BPF_B | BPF_ABS, self.offset as u32),
+            op(BPF_ALU | BPF_RSH, self.shift),
+            op(BPF_ALU | BPF_MOD, self.sockets.len() as u32),
+            op(BPF_ALU | BPF_ADD, self.sockets.start as u32),
+            op(BPF_RET | libc::BPF_A, 0),
+        ];
+        let test = |byte: u8| {
+            [
+                op(BPF_LD | BPF_B | BPF_ABS, 0),
+                sock_filter { jf: sort.len() as u8, ..op(BPF_JMP | BPF_JEQ, byte.into()) },
+            ]
+        };
+        self.first_byte.into_iter().flat_map(test).chain(sort).collect()
+    }
+}
+
 impl Socket {
     /// Opens `n` sockets on one port, or fails with `AddrInUse` if anyone else holds it.
     ///
@@ -45,27 +78,13 @@ impl Socket {
         Self::bind_steered(address, options, n, steering_program(n as u32, port_offset))
     }
 
-    /// Like [`Self::bind_group`] with no offset, but each shard has a second socket, for the datagrams that begin
-    /// with `first_byte`. What GRO has joined to another datagram may arrive on either.
-    pub fn bind_sorting_group(
-        address: SocketAddr,
-        options: &Options,
-        n: usize,
-        first_byte: u8,
-    ) -> io::Result<Vec<(Self, Self)>> {
-        let sorting = [
-            op(BPF_MISC | BPF_TAX, 0),
-            op(BPF_LD | BPF_B | BPF_ABS, 0),
-            sock_filter { jf: 3, ..op(BPF_JMP | BPF_JEQ, first_byte.into()) },
-            op(BPF_MISC | BPF_TXA, 0),
-            op(BPF_ALU | BPF_ADD, n as u32),
-            op(BPF_RET | libc::BPF_A, 0),
-            op(BPF_MISC | BPF_TXA, 0),
-        ];
-        let program = [&steering_program(n as u32, 0)[..], &sorting].concat();
-        let mut firsts = Self::bind_steered(address, options, 2 * n, program)?;
-        let seconds = firsts.split_off(n);
-        Ok(firsts.into_iter().zip(seconds).collect())
+    /// Opens as many sockets on one port as `rules` name, or fails with `AddrInUse` if anyone else holds it.
+    ///
+    /// A datagram goes where the first rule that matches it says, and to socket 0 if it is too short for that rule.
+    /// What GRO has joined to another datagram goes with the first.
+    pub fn bind_sorted(address: SocketAddr, options: &Options, rules: &[Sorting]) -> io::Result<Vec<Self>> {
+        let n = rules.iter().map(|rule| rule.sockets.end).max().unwrap_or(1);
+        Self::bind_steered(address, options, n, rules.iter().flat_map(Sorting::program).collect())
     }
 
     /// `program` leaves a socket's index in A.

@@ -26,6 +26,7 @@ pub struct Inbox {
     /// How many batches the last receive brought, and how many it asked for.
     filled: usize,
     asked: usize,
+    is_eager: bool,
 }
 
 struct Slot {
@@ -97,7 +98,19 @@ impl Inbox {
             slots: (0..slots).map(|_| Slot::new()).collect(),
             filled: 0,
             asked: 1,
+            is_eager: false,
         }
+    }
+
+    /// Like [`Self::new`], for a reader that sleeps between receives. It always asks for as many batches as it has
+    /// room for, so one system call also tells it that the socket is empty.
+    pub fn eager(slots: usize) -> Self {
+        Self { is_eager: true, ..Self::new(slots) }
+    }
+
+    /// How many batches the last receive brought.
+    pub fn len(&self) -> usize {
+        self.filled
     }
 
     /// Takes the page faults now, rather than when the slots first fill.
@@ -129,7 +142,8 @@ impl Socket {
     pub fn receive(&self, inbox: &mut Inbox) -> io::Result<usize> {
         // After a poll that found nothing, the next batch is most likely alone, so only one is asked for. Asking for
         // more would delay it while the kernel looked for a second, and would make every empty poll build the headers.
-        inbox.asked = if std::mem::take(&mut inbox.filled) == 0 { 1 } else { inbox.slots.len() };
+        inbox.asked =
+            if std::mem::take(&mut inbox.filled) == 0 && !inbox.is_eager { 1 } else { inbox.slots.len() };
         if inbox.asked == 1 {
             inbox.filled = self.receive_one(&mut inbox.slots[0], &mut inbox.bytes[..SLOT_BYTES])?.into();
             return Ok(inbox.filled);

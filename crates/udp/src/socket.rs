@@ -74,6 +74,15 @@ impl Socket {
         set_option(&self.inner, SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
     }
 
+    /// Frees the socket's port now, though others may still hold the socket. Its descriptor stays valid, and from then on
+    /// receives nothing and fails to send.
+    pub fn release(&self) {
+        if let Ok(inert) = socket2::Socket::new(Domain::UNIX, Type::DGRAM.nonblocking(), None) {
+            // SAFETY: both descriptors are open, and ours stays so. It only comes to stand for another socket.
+            unsafe { libc::dup3(inert.as_raw_fd(), self.inner.as_raw_fd(), libc::O_CLOEXEC) };
+        }
+    }
+
     /// The address that the socket is bound to.
     pub fn local_addr(&self) -> SocketAddr {
         self.local

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, FromRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd};
 use std::time::Duration;
 
 use crate::Socket;
@@ -52,6 +52,44 @@ pub fn wait(
             revents: 0,
         },
     ];
+    poll(&mut watched, timeout);
+    if watched[1].revents != 0 {
+        doorbell.clear();
+    }
+}
+
+/// Sleeps until one of at most 31 `sockets` has something to read, `doorbell` rings, or `timeout` passes. Clears the
+/// doorbell. May return early, as on a signal. Bit n of the result is set if the nth socket has something.
+pub fn wait_to_read<'a>(
+    sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+    doorbell: &Doorbell,
+    timeout: Option<Duration>,
+) -> u32 {
+    let mut watched = [libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 }; 32];
+    let count =
+        watched[1..].iter_mut().zip(sockets).map(|(entry, socket)| entry.fd = socket.as_raw_fd()).count();
+    poll(&mut watched[..=count], timeout);
+    if watched[0].revents != 0 {
+        doorbell.clear();
+    }
+    watched[1..=count].iter().rev().fold(0, |bits, entry| bits << 1 | u32::from(entry.revents != 0))
+}
+
+#[cfg(feature = "tokio")]
+impl Socket {
+    /// Has the current Tokio runtime watch for something to read. The socket stays open until the result is dropped.
+    ///
+    /// # Panics
+    ///
+    /// Outside a runtime with an I/O driver.
+    pub fn watch_with_tokio(&self) -> io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
+        let copy = self.as_fd().try_clone_to_owned()?;
+        // SAFETY: it owns `copy`, which so stays open and stands for the same socket.
+        Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(copy, tokio::io::Interest::READABLE) }?)
+    }
+}
+
+fn poll(watched: &mut [libc::pollfd], timeout: Option<Duration>) {
     let timeout = timeout.map(|timeout| libc::timespec {
         tv_sec: timeout.as_secs().min(i32::MAX as u64) as _,
         tv_nsec: timeout.subsec_nanos() as _,
@@ -59,7 +97,4 @@ pub fn wait(
     let timeout = timeout.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
     // SAFETY: `watched` has the stated length, and `timeout` is null or points at a live value.
     unsafe { libc::ppoll(watched.as_mut_ptr(), watched.len() as _, timeout, std::ptr::null()) };
-    if watched[1].revents != 0 {
-        doorbell.clear();
-    }
 }

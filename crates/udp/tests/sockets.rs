@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant, SystemTime};
 
-use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, link_toward, shard_of, wait};
+use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, Sorting, link_toward, shard_of, wait};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -146,17 +146,25 @@ fn what_arrives_while_a_group_is_being_bound_is_not_left_at_the_wrong_socket() {
 }
 
 #[test]
-fn a_sorting_group_gives_each_shard_a_second_socket_for_one_first_byte() {
-    let group =
-        Socket::bind_sorting_group("127.0.0.1:0".parse().unwrap(), &Options::default(), 3, b'h').unwrap();
-    for _ in 0..30 {
+fn a_sorted_group_steers_by_the_first_rule_that_matches() {
+    let rules = [
+        Sorting { first_byte: Some(b'h'), offset: 1, shift: 4, sockets: 3..5 },
+        Sorting { first_byte: None, offset: 2, shift: 0, sockets: 0..3 },
+    ];
+    let group = Socket::bind_sorted("127.0.0.1:0".parse().unwrap(), &Options::default(), &rules).unwrap();
+    for (packet, socket) in [(&b"h\x20"[..], 3), (b"h\x3f", 4), (b"..\x05", 2), (b"..\x04", 1), (b".", 0)] {
         let peer = bind("127.0.0.1:0", &Options::default());
-        let (first, second) = &group[shard_of(peer.local_addr(), 3)];
-        for (socket, word) in [(first, b"other"), (second, b"hello")] {
-            peer.send(&envelope(first.local_addr()), word).unwrap();
-            assert_eq!(receive(socket, 1)[0].from, peer.local_addr());
-        }
+        peer.send(&envelope(group[0].local_addr()), packet).unwrap();
+        assert_eq!(receive(&group[socket], 1)[0].from, peer.local_addr());
     }
+}
+
+#[test]
+fn a_released_socket_leaves_its_port_free() {
+    let socket = Socket::bind(address::own_address(), &Options::default()).unwrap();
+    socket.release();
+    Socket::bind(socket.local_addr(), &Options::default()).unwrap();
+    assert_eq!(socket.receive(&mut Inbox::new(1)).unwrap(), 0);
 }
 
 #[test]

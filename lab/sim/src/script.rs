@@ -74,6 +74,8 @@ impl<'a> Script<'a> {
         options.stand_ins |= topology.hosts() > Options::STAND_INS_ABOVE_HOSTS;
         options.no_link_rate |= options.hosts == Hosts::Plain;
         let config = Config {
+            partition: 0,
+            partitions: 1,
             aliases: Vec::new(),
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),

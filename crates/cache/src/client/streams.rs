@@ -1,21 +1,18 @@
 //! The client's endpoints. One pair of endpoints moves bulk on one thread at each end, so a link that is faster than
 //! a thread needs several. They divide the link's rate, and so together grant no more than one endpoint would.
 
-use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanebreak::{BindError, Builder, Endpoint};
+use lanebreak::{Builder, Endpoint};
 
 use super::Options;
 use crate::SetupError;
 
 /// About what one bulk thread can move.
 const STREAM_GBPS: f64 = 25.0;
-/// How many ports to try for each stream, in search of a server thread that no other stream has.
-const TRIES_PER_STREAM: usize = 12;
 
 pub(super) struct Streams {
     pub patience: Duration,
@@ -44,8 +41,7 @@ impl Streams {
             Some(gbps) => builder().link_gbps(gbps / count as f64).bind(local),
             None => builder().bind(local),
         };
-        let seen_as = addresses.iter().flatten().find_map(|&server| source_toward(local, server));
-        let endpoints = bind_apart(count, seen_as.unwrap_or(local.ip()), bind)?;
+        let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
         let impatient = endpoints[0].with_timeout(options.patience);
         Ok(Self { patience: options.patience, impatient, endpoints, turn: AtomicUsize::new(0) })
     }
@@ -58,22 +54,6 @@ impl Streams {
     pub fn close(&self) {
         self.endpoints.iter().for_each(Endpoint::close);
     }
-}
-
-/// Endpoints that a server gives to different threads, if it has a power of two of them, and enough.
-fn bind_apart(
-    count: usize,
-    seen_as: IpAddr,
-    bind: impl Fn() -> Result<Endpoint, BindError>,
-) -> Result<Vec<Endpoint>, BindError> {
-    let mut apart = HashMap::new();
-    for _ in 0..count * TRIES_PER_STREAM {
-        if apart.len() < count {
-            let endpoint = bind()?;
-            apart.entry(endpoint.thread_at_peer(seen_as, count.next_power_of_two())).or_insert(endpoint);
-        }
-    }
-    apart.into_values().map(Ok).chain(std::iter::repeat_with(bind)).take(count).collect()
 }
 
 /// `None` for a name that does not resolve, since it may do so later.
@@ -99,10 +79,4 @@ fn local_address(servers: &[Option<SocketAddr>]) -> SocketAddr {
     } else {
         (Ipv4Addr::UNSPECIFIED, 0).into()
     }
-}
-
-/// The address that our packets to `server` come from. Connecting a UDP socket sends nothing.
-fn source_toward(local: SocketAddr, server: SocketAddr) -> Option<IpAddr> {
-    let socket = UdpSocket::bind(local).ok()?;
-    socket.connect(server).and_then(|()| socket.local_addr()).ok().map(|source| source.ip())
 }

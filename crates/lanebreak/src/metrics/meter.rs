@@ -1,7 +1,7 @@
 //! How long calls take. Until somebody asks for metrics, it costs a lane one load for each call and each
 //! request.
 //!
-//! Each express thread has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and
+//! Each partition has a [`Meter`], which alone writes its [`Latencies`]. So counting needs no lock, and
 //! no instruction that other cores must wait for.
 
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub(super) struct Histogram {
 /// By size, then by whether it had a response.
 pub(super) type Table = [[Histogram; 2]; SIZES.len()];
 
-/// What one express thread has measured.
+/// What one partition has measured.
 #[derive(Default)]
 pub(crate) struct Latencies {
     pub(super) wanted: AtomicBool,

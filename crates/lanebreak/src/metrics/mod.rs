@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use self::meter::{BUCKETS, Histogram, SIZES, Table, bucket_limit};
 pub(crate) use self::meter::{Latencies, Meter};
 use crate::Stats;
-use crate::lane::Lanes;
+use crate::lanes::Lanes;
 
 /// Counters whose names begin alike become one metric: the beginning, then the metric's name, label and help.
 const FAMILIES: [(&str, &str, &str, &str); 2] = [
@@ -31,7 +31,7 @@ pub struct Metrics(Arc<Lanes>);
 
 impl Metrics {
     pub(crate) fn start(lanes: Arc<Lanes>) -> Self {
-        lanes.express.iter().for_each(|shard| shard.latencies.wanted.store(true, Relaxed));
+        lanes.express.latencies().for_each(|latencies| latencies.wanted.store(true, Relaxed));
         Self(lanes)
     }
 
@@ -45,7 +45,7 @@ impl Metrics {
         for (size, (_, size_label)) in SIZES.iter().enumerate() {
             for (result, result_label) in ["error", "ok"].iter().enumerate() {
                 let parts: Vec<_> =
-                    self.0.express.iter().map(|shard| &table(&shard.latencies)[size][result]).collect();
+                    self.0.express.latencies().map(|latencies| &table(latencies)[size][result]).collect();
                 let (buckets, seconds) = add_up(&parts);
                 let count = buckets.iter().map(|(_, count)| count).sum();
                 if count > 0 {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lanebreak_proto::{Failure, MAX_TIMEOUT};
 
 use super::{Name, look_up, too_slow, unresolved};
-use crate::lane::Lanes;
+use crate::lanes::Lanes;
 use crate::workers::Workers;
 
 /// How often calls that wait for a lookup are checked for their deadlines.

@@ -15,7 +15,8 @@ use lanebreak_proto::{Failure, MAX_TIMEOUT, NewCall, Outcome, Refusal, Time};
 
 use self::lookups::Lookups;
 use crate::CallError;
-use crate::lane::Lanes;
+use crate::express::Partition;
+use crate::lanes::Lanes;
 use crate::slot::Ending;
 
 /// An address that works is looked up again in the background after this long.
@@ -45,6 +46,7 @@ struct State {
 }
 
 struct Waiting {
+    partition: Partition,
     call: Option<NewCall>,
     ending: Ending,
     deadline: Time,
@@ -57,19 +59,25 @@ impl Names {
 
     /// Hands a call to its lane, now or once the name is resolved. Returns the name, to be told if the call
     /// fails.
-    pub fn submit(&self, text: &str, call: Option<NewCall>, ending: Ending) -> Arc<Name> {
+    pub fn submit(
+        &self,
+        text: &str,
+        partition: &Partition,
+        call: Option<NewCall>,
+        ending: Ending,
+    ) -> Arc<Name> {
         let name = self.name(text);
         let now = self.lanes.clock.now();
         let mut state = name.state();
         let needs_lookup = state.fresh_address(now).is_none() && !std::mem::replace(&mut state.looking, true);
-        match state.address {
-            Some((address, _)) => self.lanes.submit(address, call, ending),
-            None => {
-                let deadline = now + call.as_ref().map_or(MAX_TIMEOUT, |call| call.timeout);
-                state.waiting.push(Waiting { call, ending, deadline });
-            }
+        if let Some((address, _)) = state.address {
+            drop(state);
+            partition.call(address, call, ending);
+        } else {
+            let deadline = now + call.as_ref().map_or(MAX_TIMEOUT, |call| call.timeout);
+            state.waiting.push(Waiting { partition: partition.clone(), call, ending, deadline });
+            drop(state);
         }
-        drop(state);
         if needs_lookup {
             self.lookups.start(&name);
         }
@@ -129,16 +137,9 @@ impl Name {
         (state.address, state.looking) = (kept.map(|address| (address, lanes.clock.now())), false);
         let waiting = std::mem::take(&mut state.waiting);
         drop(state);
-        for Waiting { call, ending, .. } in waiting {
+        for Waiting { partition, call, ending, .. } in waiting {
             match &chosen {
-                Ok(address) => {
-                    let slot = ending.slot().clone();
-                    lanes.submit(*address, call, ending);
-                    // A call that was cancelled while it had no address could not tell its lane so.
-                    if slot.is_cancelled() {
-                        lanes.cancel(&slot);
-                    }
-                }
+                Ok(address) => partition.call(*address, call, ending),
                 Err(failure) => ending.end(Err(failure.clone())),
             }
         }

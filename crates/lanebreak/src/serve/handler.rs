@@ -1,33 +1,32 @@
 //! The ways to serve a method. They differ only in where the code runs.
 
 use std::fmt;
-use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::task::TokioHandler;
 use super::{Job, Request, Responder};
 use crate::HandlerError;
 
 pub(super) type Reply = Result<Bytes, HandlerError>;
-pub(super) type Task = Pin<Box<dyn Future<Output = Reply> + Send>>;
 
 /// Code that serves a method. If it panics, only its own call fails.
 #[derive(Clone)]
 pub struct Handler(pub(super) Kind);
 
 #[derive(Clone)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     Inline(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
     Deferred(Arc<dyn Fn(Request, Responder) + Send + Sync>),
     Queued(Arc<dyn Fn(Job) + Send + Sync>),
     Blocking(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
-    Tokio(tokio::runtime::Handle, Arc<dyn Fn(Request) -> Task + Send + Sync>),
+    Tokio(Arc<TokioHandler>),
 }
 
 impl Handler {
-    /// Runs as a task of the current Tokio runtime. The task is dropped if its call is cancelled or runs out
-    /// of time.
+    /// Runs on the current Tokio runtime, whose workers then read the requests too. The future is dropped if its call
+    /// is cancelled or runs out of time. One that is usually done at its first poll is not given a task of its own.
     ///
     /// # Panics
     ///
@@ -36,10 +35,7 @@ impl Handler {
     where
         F: Future<Output = Reply> + Send + 'static,
     {
-        Self(Kind::Tokio(
-            tokio::runtime::Handle::current(),
-            Arc::new(move |request| Box::pin(handler(request))),
-        ))
+        Self(Kind::Tokio(Arc::new(TokioHandler::new(handler))))
     }
 
     /// Runs on a worker thread, where it may block.
@@ -47,8 +43,8 @@ impl Handler {
         Self(Kind::Blocking(Arc::new(handler)))
     }
 
-    /// Runs in the express lane: the fastest, for work of a few microseconds that never blocks.
-    /// Every other short call waits for it. A long request goes to a worker instead.
+    /// Runs on the thread that read the request: the fastest, for work of a few microseconds that never blocks.
+    /// Other short calls wait for it. A long request goes to a worker instead.
     pub fn inline(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
         Self(Kind::Inline(Arc::new(handler)))
     }
@@ -59,10 +55,14 @@ impl Handler {
         Self(Kind::Deferred(Arc::new(handler)))
     }
 
-    /// Gives each request, in the express lane, to a queue, event loop or executor of your own, which
+    /// Gives each request, from the thread that read it, to a queue, event loop or executor of your own, which
     /// [starts](Job::start) it when it has room. `enqueue` must never block.
     pub fn queued(enqueue: impl Fn(Job) + Send + Sync + 'static) -> Self {
         Self(Kind::Queued(Arc::new(enqueue)))
+    }
+
+    pub(crate) fn runtime(&self) -> Option<&tokio::runtime::Handle> {
+        if let Kind::Tokio(handler) = &self.0 { Some(&handler.runtime) } else { None }
     }
 }
 

@@ -2,19 +2,16 @@
 //!
 //! [`Job::start`] is the one moment at which "not executed" stops being true of it.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
 use std::time::Instant;
 
 use bytes::Bytes;
 use lanebreak_proto::{Answer, Verdict};
-use tracing::Instrument;
 
 use super::dispatch::OVERLOADED;
-use super::handler::{Kind, Task};
+use super::handler::Kind;
 use super::request::{Request, Responder};
 use crate::spans;
 
@@ -59,7 +56,7 @@ pub struct Job {
     pub(super) request: Request,
     pub(super) responder: Responder,
     pub(super) one_way: bool,
-    /// `None` for a job that starts at once, in the express lane.
+    /// `None` for a job that starts at once, on the thread that read it.
     pub(super) place: Option<Place>,
 }
 
@@ -93,20 +90,6 @@ impl Job {
             }
             (Kind::Deferred(handler), Some((request, responder))) => handler(request, responder),
             _ => {}
-        }
-    }
-
-    /// Runs an async handler, and drops it if the call is cancelled.
-    pub(super) async fn run_as_task(self, handler: Arc<dyn Fn(Request) -> Task + Send + Sync>) {
-        let Some((request, mut responder)) = self.start() else { return };
-        let span = spans::handler(&request);
-        let mut task = span.in_scope(|| handler(request));
-        let reply = poll_fn(|context| match task.as_mut().poll(context) {
-            Poll::Ready(reply) => Poll::Ready(Some(reply)),
-            Poll::Pending => responder.poll_cancelled(context).map(|()| None),
-        });
-        if let Some(reply) = reply.instrument(span).await {
-            responder.respond(reply);
         }
     }
 }

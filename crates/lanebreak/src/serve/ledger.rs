@@ -46,7 +46,7 @@ pub(super) struct Charge {
     bytes: usize,
 }
 
-/// The accounts of one express thread's peers.
+/// The accounts of one partition's peers.
 pub(super) struct Accounts {
     ledger: Arc<Ledger>,
     by_peer: HashMap<SocketAddr, Arc<Account>>,
@@ -86,11 +86,6 @@ impl Accounts {
         prune(&mut self.by_peer, |account| Arc::strong_count(account) > 1);
         let open = || Arc::new(Account { ledger: self.ledger.clone(), held: 0.into() });
         Charge::new(self.by_peer.entry(peer).or_insert_with(open), bytes + REQUEST_OVERHEAD_BYTES)
-    }
-
-    /// [`Charge::settle`] for a request that was answered too soon to be charged.
-    pub fn settle(&mut self, peer: SocketAddr, answer: Answer) -> Answer {
-        if self.ledger.counts(&answer) { self.charge_request(peer, 0).settle(answer) } else { answer }
     }
 }
 

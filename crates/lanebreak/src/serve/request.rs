@@ -14,12 +14,11 @@ use lanebreak_proto::{Answer, Method, RequestId, Verdict};
 
 use super::handler::Reply;
 use super::ledger::Charge;
-use crate::lane::{Command, Mailbox};
-use crate::loans::lend;
+use crate::express::{Command, Partition};
 
 /// Set when the caller no longer wants the answer.
 #[derive(Debug, Default)]
-pub(super) struct Cancellation {
+pub(crate) struct Cancellation {
     cancelled: AtomicBool,
     waker: AtomicWaker,
 }
@@ -42,9 +41,7 @@ pub struct Request {
     pub(super) peer: SocketAddr,
     pub(super) body: Bytes,
     pub(super) deadline: Instant,
-    /// `None` for a handler that runs in the express lane, which cannot hear of a cancellation until it
-    /// returns.
-    pub(super) cancellation: Option<Arc<Cancellation>>,
+    pub(super) cancellation: Arc<Cancellation>,
 }
 
 impl Request {
@@ -76,15 +73,14 @@ impl Request {
     /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and
     /// then.
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.as_ref().is_some_and(|cancellation| cancellation.is_set())
-            || Instant::now() >= self.deadline
+        self.cancellation.is_set() || Instant::now() >= self.deadline
     }
 }
 
 /// The duty to answer one request. Dropping it fails the call as a panic would.
 pub struct Responder {
     pub(super) id: RequestId,
-    pub(super) lane: Arc<Mailbox<Command>>,
+    pub(super) partition: Partition,
     pub(super) cancellation: Arc<Cancellation>,
     /// The request counts for as long as its handler has this.
     pub(super) charge: Charge,
@@ -95,7 +91,7 @@ pub struct Responder {
 impl Responder {
     /// Gives the response, or the handler's error.
     pub fn respond(mut self, reply: Reply) {
-        self.answer(to_answer(reply.map(lend)));
+        self.answer(reply.map_or_else(|error| Answer::Error(error.to_string()), Answer::Response));
     }
 
     /// Whether the caller has cancelled or given up.
@@ -111,7 +107,7 @@ impl Responder {
 
     pub(super) fn answer(&mut self, answer: Answer) {
         if self.unanswered.take().is_some() {
-            self.lane.post(Command::Answer(self.id, self.charge.settle(answer)));
+            self.partition.submit(Command::Answer(self.id, self.charge.settle(answer)));
         }
     }
 }
@@ -131,8 +127,4 @@ impl fmt::Debug for Responder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Responder").field("id", &self.id).finish_non_exhaustive()
     }
-}
-
-pub(super) fn to_answer(reply: Reply) -> Answer {
-    reply.map_or_else(|error| Answer::Error(error.to_string()), Answer::Response)
 }

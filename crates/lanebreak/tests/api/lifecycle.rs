@@ -17,7 +17,6 @@ fn bad_settings_and_taken_ports_get_clear_errors() {
     for bad in [
         builder().mtu(100),
         builder().lane_threads(0),
-        builder().threads(lanebreak::Lane::Bulk, 2),
         builder().dscp([64; 8]),
         builder().link_gbps(-1.0),
         builder().reserve_bytes(usize::MAX),

@@ -11,8 +11,10 @@ mod head;
 mod interface;
 mod outbox;
 mod pool;
+mod route;
 mod server;
 mod shared;
+mod turn;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -25,12 +27,14 @@ use crate::MAX_BATCH_BYTES;
 use crate::config::{Config, MAX_MTU};
 use crate::counters::Counters;
 use crate::crypto::{self, Keys};
-use crate::handoff::{Leg, Report, ToBulk, ToExpress};
+use crate::handoff::{ToBulk, ToExpress};
 use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
 
 pub use self::caller::CallHandle;
 pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
+pub use self::route::{Destination, Route};
+pub use self::turn::{Read, Sends, Sink};
 
 /// A lane that has had a packet from a caller within this time expects more. See [`Express::should_read`].
 const IN_DEMAND_FOR: Duration = Duration::from_millis(1);
@@ -130,10 +134,9 @@ impl<T> Express<T> {
     }
 
     /// Takes news from the bulk lane.
-    pub fn handle_handoff(&mut self, now: Time, ToExpress { id, report, .. }: ToExpress) {
-        // The caller sends requests and receives responses. The other two cases are the server's.
-        let we_sent_it = matches!(report, Report::Sent | Report::Withdrawn { .. });
-        if we_sent_it == (id.leg == Leg::Request) {
+    pub fn handle_handoff(&mut self, now: Time, news: ToExpress) {
+        let (destination, ToExpress { id, report, .. }) = (news.destination(), news);
+        if let Destination::Caller(_) = destination {
             self.caller.handle_report(now, id, report, &mut self.shared);
         } else {
             self.server.handle_report(now, id, report, &mut self.shared);

@@ -92,7 +92,3 @@ pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);
-
-/// The first byte of every hello and of nothing else. With it a driver can put hellos aside, to serve the
-/// open sessions first.
-pub const HELLO_BYTE: u8 = kind::HELLO;

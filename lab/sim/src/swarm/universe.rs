@@ -124,6 +124,8 @@ fn topology(chance: &mut Chance) -> Topology {
 fn config(chance: &mut Chance, topology: &Topology) -> Config {
     let usual = Config::default();
     Config {
+        partition: 0,
+        partitions: 1,
         aliases: Vec::new(),
         mtu: if chance.one_in(5) { 576 } else { topology.mtu as usize },
         link: (!chance.one_in(3)).then(|| Rate::from_gbps(topology.link_gbps)),

@@ -30,7 +30,7 @@ use self::greeting::{Greeting, Nonce};
 use self::patience::Patience;
 use self::session::Session;
 use super::channel::Channel;
-use super::{Event, NewCall, Shared};
+use super::{Event, NewCall, Route, Shared};
 use crate::config::Config;
 use crate::failure::{Doubt, Failure, Outcome, Refusal};
 use crate::timers::{TIMERS_PER_TURN, Timers};
@@ -99,7 +99,9 @@ pub(super) struct Caller<T> {
 }
 
 impl<T> Caller<T> {
-    pub fn new(random: [u8; 16], config: &Config) -> Self {
+    pub fn new(mut random: [u8; 16], config: &Config) -> Self {
+        // Nonces count up from here, so they all begin with the route.
+        random[0] = Route::new(config.partition, random[0]).0;
         Self {
             calls: SlotMap::with_key(),
             peers: FxHashMap::default(),

@@ -10,8 +10,8 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::session::Session;
 use super::{REST_AFTER, Server};
-use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
+use crate::express::{Route, Shared};
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
@@ -88,18 +88,18 @@ impl Server {
         shared: &mut Shared<T>,
     ) -> Result<SessionId, Dropped> {
         let hello_id = (hello.preamble.nonce, from);
-        if self.hello_order.len() >= MAX_HELLOS
+        if self.hello_order.len() >= MAX_HELLOS / shared.config.partitions
             && let Some(oldest) = self.hello_order.pop_front().and_then(|id| self.hellos.remove(&id))
             && self.sessions.get(&oldest).is_some_and(|session| !session.is_confirmed)
         {
             self.forget(now, oldest, shared);
         }
-        if self.sessions.len() >= MAX_SESSIONS {
+        if self.sessions.len() >= MAX_SESSIONS / shared.config.partitions {
             return Err(Dropped::NoRoom);
         }
         let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
         self.last_id.0 += 1;
-        let id = self.last_id;
+        let id = Route(hello.preamble.nonce[0]).name(self.last_id.0);
         let keyed = (credential.id, credential.secret(hello.server, &hello_id.0, &self.incarnation, id.0));
         let ours = shared.config.terms_for(from);
         let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.terms);

@@ -1,8 +1,7 @@
-//! When the drain of one express thread is over, and who waits for that.
+//! When the drain of one partition is over, and who waits for that.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use lanebreak_proto::Time;
 
 use crate::slot::Ending;
@@ -31,17 +30,13 @@ impl Drain {
         (!self.waiters.is_empty()).then_some(self.ends_at)
     }
 
-    /// Puts the end off while there are unfinished requests, and tells the waiters once it has come.
-    pub fn check(&mut self, now: Time, unfinished_requests: usize) {
-        if self.waiters.is_empty() {
-            return;
-        }
-        let is_busy = unfinished_requests > 0;
+    /// Puts the end off while there are unfinished requests. Gives the waiters once it has come.
+    pub fn check(&mut self, now: Time, unfinished_requests: usize) -> impl Iterator<Item = Ending> {
+        let is_busy = unfinished_requests > 0 && !self.waiters.is_empty();
         if std::mem::replace(&mut self.was_busy, is_busy) || is_busy {
             self.ends_at = now + LINGER;
-        } else if now >= self.ends_at {
-            self.waiters.drain(..).for_each(|waiter| waiter.end(Ok(Bytes::new())));
         }
+        self.waiters.drain(..if now >= self.ends_at { self.waiters.len() } else { 0 })
     }
 }
 

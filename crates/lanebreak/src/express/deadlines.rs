@@ -1,0 +1,45 @@
+//! The last guard of a call's deadline, which needs no lock of its partition.
+//!
+//! The protocol ends every call in time, but only if it gets a turn. A thread that loses its core while it holds the
+//! partition could put that off for as long as the scheduler likes. So the endpoint's own thread also knows of every
+//! call that somebody sleeps on, and ends it "unknown" if the protocol is late.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError, Weak};
+
+use crossbeam_queue::SegQueue;
+use lanebreak_proto::Time;
+
+use crate::slot::Slot;
+
+#[derive(Default)]
+pub(super) struct Deadlines {
+    /// Since the last sweep. Most have ended by the next.
+    new: SegQueue<Weak<Slot>>,
+    /// Oldest first. Only the endpoint's own threads lock this.
+    old: Mutex<VecDeque<Weak<Slot>>>,
+}
+
+impl Deadlines {
+    pub fn watch(&self, slot: Weak<Slot>) {
+        self.new.push(slot);
+    }
+
+    /// Ends the calls that are overdue, and forgets those that have ended. Returns when to sweep again at the latest.
+    pub fn sweep(&self, now: Time) -> Time {
+        let still_open = |slot: &Weak<Slot>| slot.upgrade().filter(|slot| !slot.end_if_overdue(now));
+        let mut old = self.old.lock().unwrap_or_else(PoisonError::into_inner);
+        old.extend(
+            std::iter::from_fn(|| self.new.pop())
+                .take(self.new.len())
+                .filter(|slot| still_open(slot).is_some()),
+        );
+        while let Some(oldest) = old.front() {
+            match still_open(oldest) {
+                Some(slot) => return slot.overdue_at(),
+                None => old.pop_front(),
+            };
+        }
+        Time::NEVER
+    }
+}

@@ -1,0 +1,18 @@
+use super::*;
+use crate::slot::Slot;
+
+fn ms(count: u64) -> Time {
+    Time(count * 1_000_000)
+}
+
+#[test]
+fn a_drain_lingers_in_full_after_a_handler_that_answers_between_two_checks() {
+    let mut drain = Drain::default();
+    drain.add_waiter(ms(0), Ending::new(Slot::new(Time::NEVER)));
+    for (at, unfinished_requests) in [(0, 1), (49, 0), (98, 0)] {
+        assert_eq!(drain.check(ms(at), unfinished_requests).count(), 0);
+    }
+    assert_eq!(drain.due(), Some(ms(99)));
+    assert_eq!(drain.check(ms(99), 0).count(), 1);
+    assert!(drain.due().is_none());
+}

@@ -1,0 +1,163 @@
+//! The express lane's driver. The thread that waits does the work.
+//!
+//! The lane's state is in a fixed number of [partitions](partition), half of which call and half of which serve. The
+//! kernel [sorts](port) packets to them by session. A thread that has a call to make or an answer to give takes a
+//! partition for a turn and sends there and then, and a thread that waits for a reply [reads](readers) it. So a call
+//! wakes one thread at its server and at most one at its caller. The endpoint's [own thread](own_thread) does whatever
+//! the application leaves undone.
+
+mod deadlines;
+mod drain;
+mod own_thread;
+mod partition;
+mod port;
+mod presence;
+mod readers;
+mod scaling;
+mod state;
+mod threads;
+mod turn_lock;
+
+/// What the hand-over is built from. Its model check puts other types here.
+mod sync {
+    pub(super) use std::sync::atomic::AtomicU8;
+    pub(super) use std::sync::{Mutex, MutexGuard};
+}
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crossbeam_utils::CachePadded;
+use lanebreak_proto::{Config, Express, Key, Keys, ToExpress};
+
+pub(crate) use self::partition::{BATCH_TIME, Partition};
+pub(crate) use self::port::Port;
+pub(crate) use self::readers::{Polls, Summons};
+pub(crate) use self::state::Command;
+use self::{partition::Shared, readers::Readers, state::State, threads::Threads};
+use crate::builder::Settings;
+use crate::clock::Clock;
+use crate::lanes::Lanes;
+use crate::metrics::{Latencies, Meter};
+use crate::serve::{Dispatcher, Ledger, Routes};
+use crate::slot::Slot;
+use crate::{Polling, Stats};
+
+/// Eight of each kind carry the busiest host that the design is for, with room to spare.
+const MAX_PARTITIONS: usize = 8;
+
+pub(crate) struct ExpressLane {
+    /// `each` that call, and then `each` that serve.
+    partitions: Box<[CachePadded<Shared>]>,
+    each: usize,
+    /// How many of the calling partitions take new calls.
+    callers_in_use: AtomicUsize,
+    hellos: Port,
+    pub threads: Threads,
+    cores: usize,
+    polls: bool,
+}
+
+impl ExpressLane {
+    /// How many partitions of each kind an endpoint has: enough for each thread that may want one.
+    pub fn partitions_for(settings: &Settings) -> usize {
+        let polls = settings.express_polling != Polling::Briefly;
+        let threads = if polls { settings.express_threads } else { settings.cores };
+        threads.next_power_of_two().min(MAX_PARTITIONS)
+    }
+
+    /// `ports` are those of [`Port::bind_all`].
+    pub fn new(
+        mut ports: Vec<Port>,
+        settings: &Settings,
+        keys: &Keys,
+        (routes, ledger): (&Routes, &Arc<Ledger>),
+        clock: Clock,
+    ) -> io::Result<Self> {
+        let (each, hellos) = (ports.len() / 2, ports.pop().expect("the last is for hellos"));
+        let partition = |(index, port)| {
+            let config =
+                Config { partition: (index % each) as u8, partitions: each, ..settings.config.clone() };
+            let latencies = Arc::<Latencies>::default();
+            let state = State::new(
+                Express::new(config, keys.clone(), Key::generate().into()),
+                Dispatcher::new(
+                    if index < each { Routes::default() } else { routes.clone() },
+                    ledger.clone(),
+                ),
+                Meter::new(latencies.clone(), clock),
+            );
+            Ok(Shared::new(port, state, Readers::new()?, latencies).into())
+        };
+        let polls = settings.express_polling != Polling::Briefly;
+        Ok(Self {
+            partitions: ports.into_iter().enumerate().map(partition).collect::<io::Result<_>>()?,
+            each,
+            callers_in_use: 1.into(),
+            hellos,
+            threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls)?,
+            cores: settings.cores,
+            polls,
+        })
+    }
+
+    /// Whether the lane's own threads never sleep. They then do all of the reading.
+    pub fn polls(&self) -> bool {
+        self.polls
+    }
+
+    pub fn latencies(&self) -> impl Iterator<Item = &Latencies> + Clone {
+        self.partitions.iter().map(|partition| &*partition.latencies)
+    }
+
+    fn thread_of(&self, partition: usize, threads: usize) -> usize {
+        partition % self.each % threads
+    }
+}
+
+impl Lanes {
+    fn partition(self: &Arc<Self>, index: usize) -> Partition {
+        Partition::new(self.clone(), index)
+    }
+
+    pub fn partitions(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
+        (0..self.express.partitions.len()).map(|index| self.partition(index))
+    }
+
+    pub fn servers(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
+        self.partitions().skip(self.express.each)
+    }
+
+    /// The partition for this thread's calls. A step goes whole to one, which can so admit or shed all of it.
+    pub fn caller(self: &Arc<Self>) -> Partition {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static ORDINAL: usize = THREADS.fetch_add(1, Relaxed));
+        self.partition(ORDINAL.with(|ordinal| *ordinal) % self.express.callers_in_use.load(Relaxed))
+    }
+
+    /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it takes no turn itself.
+    pub fn report(self: &Arc<Self>, report: ToExpress) {
+        self.partition(report.destination().partition(self.express.each)).post(Command::FromBulk(report));
+    }
+
+    pub fn express_stats(self: &Arc<Self>) -> Stats {
+        let mut sum = Stats { kernel_drops: self.express.hellos.socket.kernel_drops(), ..Stats::default() };
+        self.partitions().for_each(|partition| sum += &partition.stats());
+        sum
+    }
+
+    fn close_express(self: &Arc<Self>) {
+        self.partitions().for_each(|partition| partition.close());
+        self.express.hellos.socket.release();
+    }
+}
+
+impl Partition {
+    /// Has the endpoint's own thread see to it that this call ends in time.
+    pub fn watch_deadline(&self, slot: &Arc<Slot>) {
+        self.shared().deadlines.watch(Arc::downgrade(slot));
+        self.leave_signs(presence::VISITED);
+    }
+}

@@ -1,0 +1,217 @@
+//! The endpoint's own thread: the holder of last resort.
+//!
+//! It reads the sockets that the application does not, answers hellos, and fires timers. While the application is at
+//! work it only looks in every [`LOOK_EVERY`], and takes over a partition that has been left with work undone. So the
+//! promises hold if a runtime is blocked, the GIL is held or a future is forgotten. The design is s2n-quic-dc's.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use lanebreak_proto::Time;
+use lanebreak_udp::Inbox;
+
+use super::Partition;
+use super::presence::{ATTENDED, VISITED, WANTED};
+use super::scaling::{CallerLoad, ThreadLoad};
+use crate::Polling;
+use crate::lanes::Lanes;
+
+/// Also how late a timer can be while the application has the partition.
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// For this long after the application's last sign, it is expected back.
+const LEASE: Duration = Duration::from_millis(100);
+/// The least sleep while a timer is due, which means that the lock is held or that timers come thick and fast.
+const MIN_SLEEP: Duration = Duration::from_micros(20);
+/// A thread that polls looks for hellos, and at its duties, only this often.
+const POLLING_LOOK: Duration = Duration::from_micros(25);
+/// The most hellos that are answered between two reads of the other sockets.
+const HELLOS_PER_TURN: usize = 2;
+
+pub(super) struct OwnThread {
+    lanes: Arc<Lanes>,
+    number: usize,
+    /// One for each partition, of which this thread has every nth.
+    posts: Vec<Post>,
+    next_look: Time,
+    hellos: Inbox,
+    has_hellos: bool,
+    caller_load: CallerLoad,
+}
+
+/// What this thread knows of one partition.
+struct Post {
+    partition: Partition,
+    /// The signs that have been left since the last look.
+    signs: u8,
+    /// The application reads the socket until the first time, and may take turns until the second.
+    attended_until: Time,
+    visited_until: Time,
+    is_readable: bool,
+    sweep_at: Time,
+}
+
+impl OwnThread {
+    pub fn new(lanes: Arc<Lanes>, number: usize) -> Self {
+        let post = |partition| Post {
+            partition,
+            signs: 0,
+            attended_until: Time(0),
+            visited_until: Time(0),
+            is_readable: true,
+            sweep_at: Time(0),
+        };
+        Self {
+            posts: lanes.partitions().map(post).collect(),
+            caller_load: CallerLoad::default(),
+            lanes,
+            number,
+            next_look: Time(0),
+            hellos: Inbox::eager(HELLOS_PER_TURN),
+            has_hellos: false,
+        }
+    }
+
+    pub fn run(mut self) {
+        match self.lanes.settings.express_polling {
+            Polling::Briefly => self.run_sleeping(),
+            polling => self.run_polling(polling),
+        }
+    }
+
+    fn run_sleeping(&mut self) {
+        // A short time slice gets a thread its core as soon as it wakes.
+        lanebreak_udp::shorten_time_slice();
+        let (lanes, mut load) = (self.lanes.clone(), ThreadLoad::default());
+        while !lanes.is_closed() {
+            let (now, threads) = (lanes.clock.now(), lanes.express.threads.running());
+            lanes.settings.on_poll.iter().for_each(|hook| hook(()));
+            let is_look = now >= self.next_look;
+            if is_look {
+                self.next_look = now + LOOK_EVERY;
+                self.balance_callers(now);
+            }
+            own(&mut self.posts, self.number, threads).for_each(|post| post.serve(now, is_look));
+            if self.has_hellos {
+                self.answer_hellos(now);
+            }
+            let done = lanes.clock.now();
+            if load.is_too_much(now, done) {
+                lanes.express.threads.add(&lanes, threads);
+            }
+            self.sleep(done, threads);
+        }
+    }
+
+    fn sleep(&mut self, now: Time, threads: usize) {
+        let Self { lanes, number, posts, next_look, .. } = self;
+        let wake_at =
+            own(posts, *number, threads).map(|post| post.plan(now, *next_look)).min().unwrap_or(Time::NEVER);
+        let timeout = (wake_at != Time::NEVER).then(|| (wake_at.max(now) - now).max(MIN_SLEEP));
+        let is_watched = |post: &&mut Post| post.partition.shared().readers.own_thread_reads.load(SeqCst);
+        let mut watched: smallvec::SmallVec<[_; 16]> =
+            own(posts, *number, threads).filter(is_watched).collect();
+        let hellos = (*number == 0).then(|| lanes.express.hellos.socket.as_fd());
+        let sockets = watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos);
+        let readable = lanebreak_udp::wait_to_read(sockets, lanes.express.threads.doorbell(*number), timeout);
+        (0..).zip(&mut watched).for_each(|(nth, post)| post.is_readable = readable >> nth & 1 == 1);
+        self.has_hellos = readable >> watched.len() & 1 == 1;
+    }
+
+    /// The application never reads for a lane that polls.
+    fn run_polling(&mut self, polling: Polling) {
+        let lanes = self.lanes.clone();
+        let threads = lanes.express.threads.running();
+        while !lanes.is_closed() {
+            lanes.settings.on_poll.iter().for_each(|hook| hook(()));
+            let batches: usize =
+                own(&mut self.posts, self.number, threads).map(|post| post.partition.read().0).sum();
+            let now = lanes.clock.now();
+            if now >= self.next_look || (self.has_hellos && batches == 0) {
+                self.next_look = now + POLLING_LOOK;
+                own(&mut self.posts, self.number, threads).for_each(|post| post.sweep(now));
+                self.balance_callers(now);
+                self.has_hellos = self.number == 0 && self.answer_hellos(now);
+            }
+            if polling == Polling::Yielding && batches == 0 {
+                std::thread::yield_now();
+            }
+        }
+    }
+
+    /// Returns whether there were any.
+    fn answer_hellos(&mut self, now: Time) -> bool {
+        let mut arrivals = self.lanes.express.hellos.read(&self.lanes, &mut self.hellos, now);
+        arrivals.for_each(|owner, arrival, packet| {
+            let partition = &self.posts[owner].partition;
+            partition.receive(arrival, packet);
+            partition.leave_signs(VISITED);
+        });
+        arrivals.batches() > 0
+    }
+
+    fn balance_callers(&mut self, now: Time) {
+        if self.number == 0 {
+            self.caller_load.balance(now, &self.lanes.express);
+        }
+    }
+}
+
+/// The posts of one thread among `threads`. A calling and a serving partition of the same rank go together.
+fn own(posts: &mut [Post], number: usize, threads: usize) -> impl Iterator<Item = &mut Post> {
+    posts.iter_mut().filter(move |post| {
+        post.partition.lanes().express.thread_of(post.partition.index(), threads) == number
+    })
+}
+
+impl Post {
+    fn serve(&mut self, now: Time, is_look: bool) {
+        let shared = self.partition.shared();
+        let signs = shared.presence.collect();
+        self.signs |= signs;
+        if signs & ATTENDED != 0 {
+            self.attended_until = now + LEASE;
+        }
+        if signs & VISITED != 0 {
+            self.visited_until = now + LEASE;
+        }
+        let is_delegated = self.is_delegated(now);
+        let is_neglected = is_look && self.signs & ATTENDED == 0 && (is_delegated || shared.has_backlog());
+        let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;
+        if is_ours || is_neglected || signs & WANTED != 0 || shared.due() <= now {
+            let (batches, _) = self.partition.read();
+            if batches > 0 && (is_ours || is_neglected) {
+                self.attended_until = now;
+                shared.readers.recall_task();
+            }
+        }
+        if is_look || now >= self.sweep_at {
+            self.sweep(now);
+        }
+        if is_look {
+            self.signs = 0;
+        }
+    }
+
+    fn sweep(&mut self, now: Time) {
+        self.sweep_at = self.partition.shared().deadlines.sweep(now);
+    }
+
+    fn is_delegated(&self, now: Time) -> bool {
+        now < self.attended_until && !self.partition.shared().readers.is_summoned()
+    }
+
+    /// Decides whether to watch the socket. Returns when to come back at the latest.
+    fn plan(&mut self, now: Time, next_look: Time) -> Time {
+        let shared = self.partition.shared();
+        // Cleared first: either this thread sees a summons, or the summoner sees that it must ring.
+        shared.readers.own_thread_reads.store(false, SeqCst);
+        if self.is_delegated(now) {
+            return next_look;
+        }
+        shared.readers.own_thread_reads.store(true, SeqCst);
+        let dozes = now >= self.visited_until && !shared.has_backlog() && shared.presence.may_doze();
+        shared.due().min(if dozes { self.sweep_at } else { next_look })
+    }
+}

@@ -1,0 +1,388 @@
+//! A partition: one state machine and its socket. State never moves, and any thread may take it for a turn.
+//!
+//! A turn is bounded, and holds the lock only to open and seal. Reading, sending, waking and handlers all come before
+//! or after. So a thread that loses its core seldom has the lock, and what it has read or sealed is no worse than lost.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use crossbeam_queue::SegQueue;
+use lanebreak_proto::{NewCall, Read, Time, Transmit};
+use lanebreak_udp::{Ecn, Envelope, Inbox};
+
+use super::Port;
+use super::deadlines::Deadlines;
+use super::presence::{Presence, VISITED, WANTED};
+use super::readers::Readers;
+use super::state::{Arrival, Command, Output, State};
+use super::turn_lock::{Held, TurnLock};
+use crate::Stats;
+use crate::lanes::Lanes;
+use crate::metrics::Latencies;
+use crate::serve::Accepted;
+use crate::slot::Ending;
+
+/// How long a thread spins for the lock before it leaves its work as mail: about the time to seal a wide step.
+const LOCK_SPIN: Duration = Duration::from_micros(40);
+/// After this many turns in a row, a thread of the application leaves the rest to the endpoint's own.
+const MAX_TURNS: usize = 16;
+/// Packets are dropped while this much mail waits, as they would be by a full socket.
+const MAX_MAIL: usize = 8_192;
+/// While a thread runs handlers, their answers wait this long at most for others that can leave with them.
+pub(crate) const BATCH_TIME: Duration = Duration::from_micros(50);
+/// The most batches that one read takes from the socket.
+const BATCHES_PER_READ: usize = 32;
+
+thread_local! {
+    // Each is taken out while it is in use, since a handler or a waker may start a turn of its own.
+    static INBOX: Cell<Option<Inbox>> = const { Cell::new(None) };
+    static OUTPUT: Cell<Option<Box<Output>>> = const { Cell::new(None) };
+    /// The partition whose handlers this thread is running.
+    static SERVING: Cell<*const Shared> = const { Cell::new(std::ptr::null()) };
+}
+
+/// A handle to one partition.
+#[derive(Clone)]
+pub(crate) struct Partition {
+    lanes: Arc<Lanes>,
+    index: usize,
+}
+
+/// The partition itself.
+pub(super) struct Shared {
+    pub port: Port,
+    /// Once the endpoint has closed, only its last figures are left.
+    state: TurnLock<Result<State, Stats>>,
+    mail: SegQueue<Command>,
+    /// Requests that have yet to be given to their handlers. Only a thread that has read the socket does that.
+    pub jobs: SegQueue<Accepted>,
+    pub presence: Presence,
+    pub readers: Readers,
+    pub deadlines: Deadlines,
+    pub latencies: Arc<Latencies>,
+    /// As of the last turn: the next timer, the time spent in turns, and whether any call is open.
+    due: AtomicU64,
+    pub busy_ns: AtomicU64,
+    has_open_calls: AtomicBool,
+    failed_sends: AtomicU64,
+}
+
+impl Shared {
+    pub fn new(port: Port, state: State, readers: Readers, latencies: Arc<Latencies>) -> Self {
+        Self {
+            port,
+            state: TurnLock::new(Ok(state)),
+            mail: SegQueue::new(),
+            jobs: SegQueue::new(),
+            presence: Presence::default(),
+            readers,
+            deadlines: Deadlines::default(),
+            latencies,
+            due: Time::NEVER.0.into(),
+            busy_ns: 0.into(),
+            has_open_calls: false.into(),
+            failed_sends: 0.into(),
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        Time(self.due.load(SeqCst))
+    }
+
+    /// Whether work lies here that no turn has taken up.
+    pub fn has_backlog(&self) -> bool {
+        !self.mail.is_empty() || !self.jobs.is_empty()
+    }
+}
+
+impl Partition {
+    pub(super) fn new(lanes: Arc<Lanes>, index: usize) -> Self {
+        Self { lanes, index }
+    }
+
+    pub fn lanes(&self) -> &Arc<Lanes> {
+        &self.lanes
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        std::ptr::eq(self.shared(), other.shared())
+    }
+
+    /// Starts a call to `peer`, or with `None` only opens the session.
+    pub fn call(&self, peer: SocketAddr, call: Option<NewCall>, ending: Ending) {
+        if let Some((peer, ending)) = self.lanes.address_call(peer, ending) {
+            self.start(match call {
+                Some(call) => Command::Call(NewCall { peer, ..call }, ending),
+                None => Command::Connect(peer, ending),
+            });
+        }
+    }
+
+    pub(super) fn index(&self) -> usize {
+        self.index
+    }
+
+    pub(super) fn shared(&self) -> &Shared {
+        &self.lanes.express.partitions[self.index]
+    }
+
+    /// Carries out a command, and sends what comes of it.
+    pub fn submit(&self, command: Command) {
+        let shared = self.shared();
+        if SERVING.get() == shared && matches!(command, Command::Answer(..)) {
+            return shared.mail.push(command);
+        }
+        match self.take() {
+            Some(held) => self.turns(held, Read::Skipped, |state, now| state.obey(now, command)),
+            None => {
+                shared.mail.push(command);
+                self.flush();
+            }
+        }
+        self.leave_signs(VISITED | if shared.jobs.is_empty() { 0 } else { WANTED });
+    }
+
+    /// Like [`Self::submit`], for a command that starts calls.
+    pub fn start(&self, command: Command) {
+        // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is
+        // trusted to it.
+        if !self.shared().has_open_calls.load(Relaxed) && !self.lanes.express.polls() {
+            self.read();
+        }
+        self.submit(command);
+    }
+
+    /// Leaves a command to the endpoint's own thread, for a thread that should not hold the lock.
+    pub fn post(&self, command: Command) {
+        self.shared().mail.push(command);
+        self.leave_signs(WANTED);
+        if self.lanes.is_closed() {
+            self.flush();
+        }
+    }
+
+    /// Has a turn taken for the mail, by this thread or by the one that holds the lock.
+    pub(super) fn flush(&self) {
+        if let Some(held) = self.shared().state.take_or_ask() {
+            self.turns(held, Read::Skipped, |_, _| ());
+        }
+    }
+
+    pub(super) fn leave_signs(&self, signs: u8) {
+        if self.shared().presence.leave(signs) {
+            self.lanes.express.threads.wake(self.index);
+        }
+    }
+
+    /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
+    /// Returns how many batches it read, and whether that was all.
+    pub(super) fn read(&self) -> (usize, bool) {
+        let (shared, began) = (self.shared(), self.lanes.clock.now());
+        let kept = INBOX.try_with(Cell::take).ok().flatten();
+        let mut inbox = kept.unwrap_or_else(|| Inbox::eager(BATCHES_PER_READ));
+        let mut arrivals = shared.port.read(&self.lanes, &mut inbox, began);
+        let (batches, emptied) = (arrivals.batches(), arrivals.emptied_socket());
+        if batches > 0 || shared.due() <= began || !shared.mail.is_empty() {
+            let read = if emptied { Read::Emptied(began) } else { Read::Filled(began) };
+            match self.take() {
+                Some(held) => self.turns(held, read, |state, now| {
+                    arrivals.for_each(|owner, arrival, packet| match owner == self.index {
+                        true => state.receive(now, arrival, packet),
+                        // Receive offload joins packets by their addresses, whatever their routes.
+                        false => self.lanes.partition(owner).post_packet(arrival, packet, WANTED),
+                    })
+                }),
+                None => {
+                    arrivals.for_each(|owner, arrival, packet| {
+                        let signs = if owner == self.index { VISITED } else { WANTED };
+                        self.lanes.partition(owner).post_packet(arrival, packet, signs)
+                    });
+                    self.flush();
+                }
+            }
+        }
+        let _ = INBOX.try_with(|kept| kept.set(Some(inbox)));
+        self.run_jobs();
+        (batches, emptied)
+    }
+
+    /// Hands in a packet that came by another socket.
+    pub(super) fn receive(&self, arrival: Arrival, packet: &[u8]) {
+        match self.take() {
+            Some(held) => self.turns(held, Read::Skipped, |state, now| state.receive(now, arrival, packet)),
+            None => self.post_packet(arrival, packet, WANTED),
+        }
+        self.run_jobs();
+    }
+
+    fn post_packet(&self, arrival: Arrival, packet: &[u8], signs: u8) {
+        if self.shared().mail.len() < MAX_MAIL {
+            self.shared().mail.push(Command::Packet(arrival, packet.into()));
+            self.leave_signs(signs);
+        }
+    }
+
+    /// Gives requests to their handlers. Answers that come at once leave together. Both the requests and the answers
+    /// wait where the endpoint's own thread finds them, in case a handler does not return.
+    fn run_jobs(&self) {
+        let (shared, clock) = (self.shared(), self.lanes.clock);
+        while !shared.jobs.is_empty() {
+            let (outer, until) = (SERVING.replace(shared), clock.now() + BATCH_TIME);
+            while let Some(job) = shared.jobs.pop() {
+                job.dispatch(&self.lanes);
+                if clock.now() >= until {
+                    break;
+                }
+            }
+            SERVING.set(outer);
+            if !shared.mail.is_empty() {
+                self.flush();
+            }
+        }
+    }
+
+    /// The lock, unless its holder keeps it for longer than a turn takes.
+    fn take(&self) -> Option<Held<'_, Result<State, Stats>>> {
+        let (lock, clock) = (&self.shared().state, self.lanes.clock);
+        lock.try_take().or_else(|| {
+            let until = clock.now() + if self.lanes.express.cores > 1 { LOCK_SPIN } else { Duration::ZERO };
+            std::iter::repeat_with(std::hint::spin_loop)
+                .take_while(|()| clock.now() < until)
+                .find_map(|()| lock.try_take())
+        })
+    }
+
+    /// Takes a turn that does `work`, and then further turns for as long as there is a reason to.
+    fn turns(&self, held: Held<'_, Result<State, Stats>>, read: Read, work: impl FnOnce(&mut State, Time)) {
+        let mut output = OUTPUT.try_with(Cell::take).ok().flatten().unwrap_or_default();
+        let mut again = self.turn(held, read, work, &mut output);
+        for _ in 0..MAX_TURNS {
+            let Some(held) = again.then(|| self.shared().state.take_or_ask()).flatten() else {
+                again = false;
+                break;
+            };
+            again = self.turn(held, Read::Skipped, |_, _| (), &mut output);
+        }
+        let _ = OUTPUT.try_with(|kept| kept.set(Some(output)));
+        if again {
+            self.shared().due.store(0, SeqCst);
+            self.leave_signs(WANTED);
+        }
+    }
+
+    /// Returns whether another turn is needed.
+    fn turn(
+        &self,
+        mut held: Held<'_, Result<State, Stats>>,
+        read: Read,
+        work: impl FnOnce(&mut State, Time),
+        output: &mut Output,
+    ) -> bool {
+        let (shared, clock) = (self.shared(), self.lanes.clock);
+        let Ok(state) = &mut *held else {
+            let asked = held.release();
+            // Dropping a command ends its call.
+            while shared.mail.pop().is_some() {}
+            return asked;
+        };
+        let (now, unwinding) = (clock.now(), CloseOnPanic(&self.lanes));
+        // Mail first: a route or a drain that was asked for before a packet was sent must apply to that packet.
+        std::iter::from_fn(|| shared.mail.pop())
+            .take(shared.mail.len())
+            .for_each(|command| state.obey(now, command));
+        work(state, now);
+        let more = state.finish_turn(now, read, self, output);
+        // A longer turn lost its core, which says nothing of the load.
+        state.busy += (clock.now() - now).min(8 * LOCK_SPIN);
+        shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
+        shared.has_open_calls.store(state.has_open_calls(), Relaxed);
+        shared.due.store(state.next_timer().0, SeqCst);
+        std::mem::forget(unwinding);
+        let asked = held.release();
+        self.deliver(output);
+        more || asked
+    }
+
+    fn deliver(&self, output: &mut Output) {
+        output.ended.drain(..).for_each(|(ending, result)| ending.end(result));
+        output.cancelled.drain(..).for_each(|cancellation| cancellation.set());
+        let wire_bytes: usize =
+            output.sends.drain().map(|(transmit, bytes)| self.send(&transmit, bytes)).sum();
+        if wire_bytes > 0 {
+            self.lanes.bulk.count_express_sent(wire_bytes);
+        }
+    }
+
+    /// Returns what it put on the link. If the socket is full the packets are lost: megabytes are then waiting to
+    /// leave, and the next hop would drop them too.
+    fn send(&self, transmit: &Transmit, bytes: &[u8]) -> usize {
+        let Shared { port, failed_sends, .. } = self.shared();
+        let envelope = Envelope {
+            to: transmit.to,
+            from: transmit.from.filter(|_| self.lanes.address.ip().is_unspecified()),
+            segment_bytes: transmit.segment_bytes,
+            dscp: self.lanes.settings.dscp[transmit.priority.level()],
+            ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
+        };
+        if port.socket.send(&envelope, bytes).is_err() {
+            failed_sends.fetch_add(1, Relaxed);
+        }
+        transmit.wire_bytes()
+    }
+
+    /// Waits for the lock, which nothing on the way of a call ever does.
+    fn wait_for_lock(&self) -> Held<'_, Result<State, Stats>> {
+        loop {
+            match self.take() {
+                Some(held) => return held,
+                None => std::thread::sleep(LOCK_SPIN),
+            }
+        }
+    }
+
+    pub(super) fn stats(&self) -> Stats {
+        let (shared, held) = (self.shared(), self.wait_for_lock());
+        let stats = held.as_ref().map_or_else(Stats::clone, State::stats);
+        if held.release() {
+            self.leave_signs(WANTED);
+        }
+        Stats {
+            kernel_drops: shared.port.socket.kernel_drops(),
+            failed_sends: shared.failed_sends.load(Relaxed),
+            ..stats
+        }
+    }
+
+    /// Ends the partition's calls, sends its goodbyes, and lets go of its handlers and its socket.
+    pub(super) fn close(&self) {
+        let (shared, mut held) = (self.shared(), self.wait_for_lock());
+        let last = held.as_ref().map_or_else(Stats::clone, State::stats);
+        let state = std::mem::replace(&mut *held, Err(last));
+        drop(held);
+        if let Ok(mut state) = state {
+            let (now, mut output, mut more) = (self.lanes.clock.now(), Output::default(), true);
+            state.close(now);
+            while more {
+                more = state.finish_turn(now, Read::Skipped, self, &mut output);
+                self.deliver(&mut output);
+            }
+        }
+        while shared.jobs.pop().is_some() {}
+        self.flush();
+        shared.readers.dismiss();
+        shared.port.socket.release();
+    }
+}
+
+/// If the protocol panics, its state cannot be trusted. The endpoint then closes, so that its calls end.
+struct CloseOnPanic<'a>(&'a Lanes);
+
+impl Drop for CloseOnPanic<'_> {
+    fn drop(&mut self) {
+        self.0.express.threads.ask_to_stop();
+    }
+}

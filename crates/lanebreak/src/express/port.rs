@@ -1,0 +1,96 @@
+//! The express port: a socket for each partition, and one for hellos, among which the kernel sorts by route.
+//!
+//! A hello costs several times what a call does, and after a restart every peer sends one at once. In a socket of
+//! their own they can wait their turn, between the calls of peers that are in session already.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use lanebreak_proto::{Destination, Route, Time};
+use lanebreak_udp::{Inbox, Options, Socket, Sorting};
+
+use super::state::Arrival;
+use crate::Lane;
+use crate::lanes::Lanes;
+
+/// One of the sockets.
+pub(crate) struct Port {
+    pub socket: Socket,
+    /// No packet that is in the socket arrived before this.
+    emptied_at: AtomicU64,
+}
+
+/// What one read brought.
+pub(super) struct Arrivals<'a> {
+    lanes: &'a Lanes,
+    socket: &'a Socket,
+    inbox: &'a mut Inbox,
+    /// Between these two times.
+    since: Time,
+    now: Time,
+}
+
+impl Port {
+    /// Binds `each` sockets that call, `each` that serve and one for hellos, in that order.
+    pub fn bind_all(address: SocketAddr, each: usize, offloads: bool) -> io::Result<Vec<Self>> {
+        let options =
+            Options { offloads, local_addresses: address.ip().is_unspecified(), ..Options::default() };
+        // The kernel's form of `Destination::partition`.
+        let by_route = |first_byte, shift, first| Sorting {
+            first_byte,
+            offset: Route::OFFSET,
+            shift,
+            sockets: first..first + each,
+        };
+        let sorting = [
+            Sorting { sockets: 2 * each..2 * each + 1, ..by_route(Some(Route::HELLO), 0, 0) },
+            by_route(Some(Route::FROM_CALLER), Route::BITS, each),
+            by_route(None, 0, 0),
+        ];
+        let open = |socket: Socket| socket.stamp_arrivals().map(|()| Self { socket, emptied_at: 0.into() });
+        Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect()
+    }
+
+    /// Reads once. `now` is a time just before.
+    pub(super) fn read<'a>(&'a self, lanes: &'a Lanes, inbox: &'a mut Inbox, now: Time) -> Arrivals<'a> {
+        let since = Time(self.emptied_at.load(Relaxed));
+        // An error leaves the inbox empty.
+        let _ = self.socket.receive(inbox);
+        if inbox.emptied_socket() {
+            self.emptied_at.store(now.0, Relaxed);
+        }
+        Arrivals { lanes, socket: &self.socket, inbox, since, now }
+    }
+}
+
+impl Arrivals<'_> {
+    pub fn batches(&self) -> usize {
+        self.inbox.len()
+    }
+
+    pub fn emptied_socket(&self) -> bool {
+        self.inbox.emptied_socket()
+    }
+
+    /// Gives each packet to `take`, with the partition that it is for.
+    pub fn for_each(&mut self, mut take: impl FnMut(usize, Arrival, &[u8])) {
+        if self.inbox.is_empty() {
+            return;
+        }
+        let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
+        for batch in self.inbox.iter_mut() {
+            self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
+            // The kernel's stamp is by the wall clock, which can be stepped.
+            let waited =
+                batch.arrived.and_then(|stamp| wall_clock.duration_since(stamp).ok()).unwrap_or_default();
+            let at = now - waited.min(now - self.since.min(now));
+            let arrival = Arrival { from: batch.from, to: self.socket.destination_of(&batch), at };
+            for packet in batch.bytes.chunks(batch.segment_bytes) {
+                take(Destination::of(packet).partition(self.lanes.express.each), arrival, packet);
+            }
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Who reads a partition's socket: the thread that waits for what is in it, whenever there is one.
+//!
+//! - A waiter first polls the socket for about as long as a step takes, if that has been paying off.
+//! - A blocking thread then sleeps on the socket. Only one does, the *leader*.
+//! - A Tokio runtime gets one task for each partition, so a packet is read on the worker that needs it.
+//! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
+
+use std::future::poll_fn;
+use std::hash::BuildHasher;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use atomic_waker::AtomicWaker;
+use lanebreak_proto::Time;
+use lanebreak_udp::Doorbell;
+use rustc_hash::FxBuildHasher;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::Handle;
+
+use super::Partition;
+use super::presence::{ATTENDED, VISITED, WANTED};
+use crate::Polling;
+
+/// How long a waiter polls. Waking a thread costs up to 100 us in a virtual machine, and a reply needs one waking
+/// at its server.
+const POLL_FOR: Duration = Duration::from_micros(200);
+/// The most waits that go without polling after it has failed again and again.
+const MAX_BACKOFF: u32 = 1_024;
+/// In place of the hash of a runtime, which is odd.
+const NO_RUNTIME: u64 = 0;
+const UNFIT_RUNTIME: u64 = 2;
+
+pub(super) struct Readers {
+    /// Somebody polls until this time. It is a lease, since a future may never be polled again.
+    polled_until: AtomicU64,
+    /// After a poll in vain, the next `backoff` waits do without. A failure doubles that, and a success halves it.
+    backoff: AtomicU32,
+    waits_to_skip: AtomicU32,
+    has_leader: AtomicBool,
+    /// Wakes the leader.
+    doorbell: Doorbell,
+    /// A hash of the runtime that has a task here, and that task's waker.
+    runtime: AtomicU64,
+    task: AtomicWaker,
+    /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
+    readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
+    /// How many calls rely on the endpoint's own thread, and whether that is reading.
+    summons: AtomicUsize,
+    pub own_thread_reads: AtomicBool,
+}
+
+impl Readers {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            polled_until: 0.into(),
+            backoff: 0.into(),
+            waits_to_skip: 0.into(),
+            has_leader: false.into(),
+            doorbell: Doorbell::new()?,
+            runtime: NO_RUNTIME.into(),
+            task: AtomicWaker::new(),
+            readiness: Mutex::default(),
+            summons: 0.into(),
+            own_thread_reads: true.into(),
+        })
+    }
+
+    pub fn is_summoned(&self) -> bool {
+        self.summons.load(SeqCst) > 0
+    }
+
+    /// Has the runtime's task show that it is able to read. While another thread empties the socket, nothing else
+    /// would wake it.
+    pub fn recall_task(&self) {
+        self.task.wake();
+    }
+
+    /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.
+    pub fn dismiss(&self) {
+        *self.readiness() = None;
+        self.task.wake();
+        self.doorbell.ring();
+        (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| std::thread::sleep(POLL_FOR));
+    }
+
+    fn readiness(&self) -> MutexGuard<'_, Option<AsyncFd<OwnedFd>>> {
+        self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// One wait's polling.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Polls {
+    #[default]
+    NotBegun,
+    Until(Time),
+    Over,
+}
+
+impl Partition {
+    /// Reads the socket once for a waiter, if its `polls` are not over. Returns whether they go on.
+    /// In a lane that polls, the waiter only stays awake.
+    pub fn poll_socket(&self, polls: &mut Polls) -> bool {
+        let (readers, now) = (&self.shared().readers, self.lanes().clock.now());
+        *polls = match *polls {
+            Polls::NotBegun if self.may_poll(now) => Polls::Until(now + POLL_FOR),
+            Polls::Until(until) if now < until => *polls,
+            Polls::Until(_) => {
+                let backoff = (2 * readers.backoff.load(Relaxed)).clamp(1, MAX_BACKOFF);
+                readers.backoff.store(backoff, Relaxed);
+                readers.waits_to_skip.store(backoff - 1, Relaxed);
+                Polls::Over
+            }
+            _ => Polls::Over,
+        };
+        let goes_on = matches!(polls, Polls::Until(_));
+        match self.lanes().settings.express_polling {
+            Polling::Briefly if goes_on => _ = self.attend(),
+            Polling::Yielding => std::thread::yield_now(),
+            _ => {}
+        }
+        goes_on
+    }
+
+    fn may_poll(&self, now: Time) -> bool {
+        let Readers { polled_until, waits_to_skip, .. } = &self.shared().readers;
+        let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
+        self.lanes().express.cores > 1
+            && waits_to_skip.fetch_update(Relaxed, Relaxed, |waits| waits.checked_sub(1)).is_err()
+            && polled_until.fetch_update(Relaxed, Relaxed, lease).is_ok()
+    }
+
+    /// What a waiter was waiting for has come.
+    pub fn end_polls(&self, polls: &mut Polls) {
+        let Readers { polled_until, backoff, .. } = &self.shared().readers;
+        if let Polls::Until(until) = std::mem::replace(polls, Polls::Over) {
+            let _ = polled_until.compare_exchange(until.0, 0, Relaxed, Relaxed);
+            backoff.store(backoff.load(Relaxed) / 2, Relaxed);
+        }
+    }
+
+    /// Reads the socket on behalf of the application. Returns whether it is empty now.
+    fn attend(&self) -> bool {
+        self.leave_signs(ATTENDED | VISITED);
+        self.read().1
+    }
+
+    /// Makes this thread the leader, unless there is one or the lane polls.
+    pub fn lead(&self) -> Option<Leader<'_>> {
+        let taken = self.lanes().express.polls || self.shared().readers.has_leader.swap(true, SeqCst);
+        (!taken).then(|| Leader(self))
+    }
+
+    /// Wakes the leader.
+    pub fn ring_leader(&self) {
+        self.shared().readers.doorbell.ring();
+    }
+
+    /// Has the endpoint's own thread read the socket for as long as the result is held.
+    pub fn summon(&self) -> Summons {
+        let Readers { summons, own_thread_reads, .. } = &self.shared().readers;
+        summons.fetch_add(1, SeqCst);
+        if !own_thread_reads.load(SeqCst) {
+            self.leave_signs(WANTED);
+        }
+        Summons(self.clone())
+    }
+
+    /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
+    pub fn read_on(&self, runtime: &Handle) -> bool {
+        let (current, id) = (&self.shared().readers.runtime, FxBuildHasher.hash_one(runtime.id()) | 1);
+        if current.load(Relaxed) == NO_RUNTIME
+            && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
+        {
+            runtime.spawn(ReadingTask(self.clone()).run());
+        }
+        current.load(Relaxed) == id
+    }
+}
+
+pub(crate) struct Summons(Partition);
+
+impl Drop for Summons {
+    fn drop(&mut self) {
+        self.0.shared().readers.summons.fetch_sub(1, SeqCst);
+    }
+}
+
+/// The blocking thread that reads a partition's socket.
+pub(crate) struct Leader<'a>(&'a Partition);
+
+impl Leader<'_> {
+    /// Sleeps until there is something to read, a timer is due, the doorbell rings or `timeout` has passed.
+    pub fn sleep(&self, timeout: Duration) {
+        let (shared, now) = (self.0.shared(), self.0.lanes().clock.now());
+        self.0.leave_signs(ATTENDED | VISITED);
+        // A timer that is due already is waiting for the lock, so there is no use in hurrying.
+        let timeout = timeout.min((shared.due().max(now) - now).max(POLL_FOR));
+        lanebreak_udp::wait_to_read([shared.port.socket.as_fd()], &shared.readers.doorbell, Some(timeout));
+    }
+
+    pub fn read(&self) {
+        self.0.attend();
+    }
+}
+
+impl Drop for Leader<'_> {
+    fn drop(&mut self) {
+        self.0.shared().readers.has_leader.store(false, SeqCst);
+    }
+}
+
+/// A runtime's task for one partition. It is dropped when its runtime shuts down, and another may then take its place.
+struct ReadingTask(Partition);
+
+impl ReadingTask {
+    async fn run(self) {
+        let (partition, readers) = (&self.0, &self.0.shared().readers);
+        if !self.register() {
+            tracing::warn!(
+                "this Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
+            );
+            return readers.runtime.store(UNFIT_RUNTIME, SeqCst);
+        }
+        let mut poll_packets = |context: &mut Context<'_>| {
+            readers.task.register(context.waker());
+            partition.leave_signs(ATTENDED | VISITED);
+            let readiness = readers.readiness();
+            let Some(socket) = &*readiness else { return Poll::Ready(false) };
+            socket.poll_read_ready(context).map(|ready| ready.map(|mut ready| ready.clear_ready()).is_ok())
+        };
+        while poll_fn(&mut poll_packets).await {
+            while !partition.attend() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Returns `false` if the runtime has no I/O driver, which it only tells by a panic.
+    fn register(&self) -> bool {
+        let shared = self.0.shared();
+        let mut readiness = shared.readers.readiness();
+        let watch = std::panic::AssertUnwindSafe(|| shared.port.socket.watch_with_tokio());
+        self.0.lanes().is_closed() || {
+            *readiness = std::panic::catch_unwind(watch).ok().and_then(Result::ok);
+            readiness.is_some()
+        }
+    }
+}
+
+impl Drop for ReadingTask {
+    fn drop(&mut self) {
+        let readers = &self.0.shared().readers;
+        *readers.readiness() = None;
+        let _ =
+            readers.runtime.fetch_update(SeqCst, SeqCst, |id| (id != UNFIT_RUNTIME).then_some(NO_RUNTIME));
+    }
+}

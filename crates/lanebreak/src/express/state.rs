@@ -1,0 +1,202 @@
+//! What lies behind a partition's lock: the state machine, and the tables beside it.
+//!
+//! Nothing here runs the application's code or waits. Results and requests are put aside in an [`Output`], to be
+//! delivered once the lock has been released.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanebreak_proto::{
+    Answer, CallHandle, Event, Express, Failure, Keys, Method, NewCall, Read, RequestId, Sends, Sink, Time,
+    ToBulk, ToExpress,
+};
+
+use super::Partition;
+use super::drain::Drain;
+use crate::metrics::Meter;
+use crate::serve::{Cancellation, Dispatcher};
+use crate::slot::{Ending, Slot};
+use crate::{Handler, Stats};
+
+/// Work for a partition. Whoever has it carries it out, or else leaves it as mail for whoever holds the lock.
+pub(crate) enum Command {
+    Call(NewCall, Ending),
+    Step(Vec<(NewCall, Ending)>),
+    Connect(SocketAddr, Ending),
+    Cancel(Arc<Slot>),
+    Answer(RequestId, Answer),
+    FromBulk(ToExpress),
+    /// A packet that was read by somebody who could not hand it in.
+    Packet(Arrival, Box<[u8]>),
+    Route(Method, Handler),
+    SetKeys(Box<Keys>),
+    Drain(Ending),
+}
+
+/// Where a packet came from and went to, and when it reached this host.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub at: Time,
+}
+
+/// What a turn leaves to be done without the lock.
+#[derive(Default)]
+pub(super) struct Output {
+    pub ended: Vec<(Ending, Result<Bytes, Failure>)>,
+    pub cancelled: Vec<Arc<Cancellation>>,
+    pub sends: Sends,
+}
+
+pub(super) struct State {
+    express: Express<Ending>,
+    dispatcher: Dispatcher,
+    meter: Meter,
+    drain: Drain,
+    /// The time for which the lock has been held in turns that did something.
+    pub busy: Duration,
+}
+
+impl State {
+    pub fn new(express: Express<Ending>, dispatcher: Dispatcher, meter: Meter) -> Self {
+        Self { express, dispatcher, meter, drain: Drain::default(), busy: Duration::ZERO }
+    }
+
+    pub fn obey(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Call(call, ending) => self.call(now, call, ending),
+            Command::Step(calls) => calls.into_iter().for_each(|(call, ending)| self.call(now, call, ending)),
+            Command::Connect(peer, ending) => {
+                let slot = ending.slot().clone();
+                let handle = self.express.connect(now, peer, ending.started());
+                self.started(now, &slot, handle);
+            }
+            Command::Cancel(slot) => {
+                if let Some(&handle) = slot.handle.get() {
+                    self.express.cancel(now, handle);
+                }
+            }
+            Command::Answer(id, answer) => {
+                self.dispatcher.answered(id);
+                self.meter.request_answered(now, id, &answer);
+                self.express.answer(now, id, answer);
+            }
+            Command::FromBulk(report) => self.express.handle_handoff(now, report),
+            Command::Packet(arrival, packet) => self.receive(now, arrival, &packet),
+            Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
+            Command::SetKeys(keys) => self.express.set_keys(*keys),
+            Command::Drain(ending) => {
+                self.express.drain();
+                self.drain.add_waiter(now, ending);
+            }
+        }
+    }
+
+    fn call(&mut self, now: Time, call: NewCall, ending: Ending) {
+        self.meter.call_began(&call, &ending);
+        let slot = ending.slot().clone();
+        let handle = self.express.call(now, call, ending.started());
+        self.started(now, &slot, handle);
+    }
+
+    /// A call that was cancelled on its way here had no handle to be cancelled by.
+    fn started(&mut self, now: Time, slot: &Slot, handle: CallHandle) {
+        let _ = slot.handle.set(handle);
+        if slot.is_cancelled() {
+            self.express.cancel(now, handle);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, Arrival { from, to, at }: Arrival, packet: &[u8]) {
+        self.express.handle_stale_packet(now, now - at.min(now), from, to, packet);
+    }
+
+    /// Ends a turn. Returns whether there is more to send.
+    pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
+        let Self { express, dispatcher, meter, drain, .. } = self;
+        let Output { ended, cancelled, sends } = output;
+        let more = express.finish_turn(
+            now,
+            read,
+            &mut Events { now, partition, dispatcher, meter, ended, cancelled },
+            sends,
+        );
+        ended
+            .extend(drain.check(now, express.unfinished_requests()).map(|waiter| (waiter, Ok(Bytes::new()))));
+        more
+    }
+
+    pub fn next_timer(&mut self) -> Time {
+        self.express.poll_timeout().into_iter().chain(self.drain.due()).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn has_open_calls(&self) -> bool {
+        self.express.unfinished_calls() > 0
+    }
+
+    /// Ends every call of ours, and says goodbye to our callers. Turns must follow until all of that has been sent.
+    pub fn close(&mut self, now: Time) {
+        self.express.close(now);
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            counters: self.express.counters().clone(),
+            sessions: self.express.sessions(),
+            unfinished_calls: self.express.unfinished_calls(),
+            held_bytes: self.express.held_bytes(),
+            express_busy: self.busy,
+            ..Stats::default()
+        }
+    }
+}
+
+struct Events<'a> {
+    now: Time,
+    partition: &'a Partition,
+    dispatcher: &'a mut Dispatcher,
+    meter: &'a mut Meter,
+    ended: &'a mut Vec<(Ending, Result<Bytes, Failure>)>,
+    cancelled: &'a mut Vec<Arc<Cancellation>>,
+}
+
+impl Sink<Ending> for Events<'_> {
+    fn event(&mut self, event: Event<Ending>) -> Option<(RequestId, Answer)> {
+        let refusal = match event {
+            Event::Ended(ending, result) => {
+                self.meter.call_ended(&ending, &result);
+                self.ended.push((ending, result));
+                None
+            }
+            Event::Request(request) => {
+                let id = request.id;
+                self.meter.request_began(&request);
+                let job = self.dispatcher.accept(request, self.partition);
+                job.map(|job| self.partition.shared().jobs.push(job)).err().map(|verdict| (id, verdict))
+            }
+            Event::Announced { id, peer, method, bytes } => self
+                .dispatcher
+                .screen(self.partition.lanes(), peer, method, bytes)
+                .err()
+                .map(|verdict| (id, verdict)),
+            Event::Cancelled(id) => {
+                self.cancelled.extend(self.dispatcher.cancel(id));
+                None
+            }
+            Event::Stall(stall) => {
+                (self.partition.lanes().settings.on_stall)(stall);
+                None
+            }
+        };
+        let (id, answer) = refusal.map(|(id, verdict)| (id, Answer::Verdict(verdict)))?;
+        self.meter.request_answered(self.now, id, &answer);
+        Some((id, answer))
+    }
+
+    fn order(&mut self, order: ToBulk) {
+        self.partition.lanes().bulk.post(order);
+    }
+}

@@ -1,0 +1,114 @@
+//! Starts, wakes and stops the express lane's own threads. If one of them ends, all do, and the endpoint closes.
+
+use std::io;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use lanebreak_udp::Doorbell;
+
+use super::own_thread::OwnThread;
+use crate::Role;
+use crate::lanes::Lanes;
+
+pub(crate) struct Threads {
+    /// One for each thread that there may ever be.
+    doorbells: Box<[Doorbell]>,
+    /// How many threads the partitions are divided among.
+    running: AtomicUsize,
+    /// Threads that poll need no waking.
+    polls: bool,
+    stopping: AtomicBool,
+    handles: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Threads {
+    pub(super) fn new(most: usize, running: usize, polls: bool) -> io::Result<Self> {
+        let doorbells = (0..most).map(|_| Doorbell::new()).collect::<io::Result<_>>()?;
+        Ok(Self {
+            doorbells,
+            running: running.into(),
+            polls,
+            stopping: false.into(),
+            handles: Mutex::default(),
+        })
+    }
+
+    pub fn start(&self, lanes: &Arc<Lanes>) -> io::Result<()> {
+        let mut handles = self.handles();
+        (0..self.running()).try_for_each(|number| spawn(lanes, number).map(|handle| handles.push(handle)))
+    }
+
+    /// Adds a thread, unless another has been added since there were `threads`, or there can be no more.
+    pub(super) fn add(&self, lanes: &Arc<Lanes>, threads: usize) {
+        let Ok(mut handles) = self.handles.try_lock() else { return };
+        if threads == self.running()
+            && threads < self.doorbells.len()
+            && !self.is_stopping()
+            && let Ok(handle) = spawn(lanes, threads)
+        {
+            handles.push(handle);
+            self.running.store(threads + 1, SeqCst);
+            self.doorbells.iter().for_each(Doorbell::ring);
+        }
+    }
+
+    pub(super) fn running(&self) -> usize {
+        self.running.load(SeqCst)
+    }
+
+    pub(super) fn doorbell(&self, number: usize) -> &Doorbell {
+        &self.doorbells[number]
+    }
+
+    /// Wakes the thread that has this partition.
+    pub(super) fn wake(&self, partition: usize) {
+        if !self.polls {
+            self.doorbells[partition % self.doorbells.len() % self.running()].ring();
+        }
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+
+    pub fn ask_to_stop(&self) {
+        self.stopping.store(true, SeqCst);
+        self.doorbells.iter().for_each(Doorbell::ring);
+    }
+
+    /// Returns once the threads have ended. One of them that calls this does not wait for itself.
+    pub fn stop(&self) {
+        self.ask_to_stop();
+        let handles = std::mem::take(&mut *self.handles());
+        for handle in handles.into_iter().filter(|handle| handle.thread().id() != thread::current().id()) {
+            // A thread that panicked has said so already.
+            let _ = handle.join();
+        }
+    }
+
+    fn handles(&self) -> MutexGuard<'_, Vec<JoinHandle<()>>> {
+        self.handles.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn spawn(lanes: &Arc<Lanes>, number: usize) -> io::Result<JoinHandle<()>> {
+    /// Calls must end rather than hang, however the thread ends.
+    struct CloseAfter(Arc<Lanes>, usize);
+    impl Drop for CloseAfter {
+        fn drop(&mut self) {
+            self.0.express.threads.ask_to_stop();
+            if self.1 == 0 {
+                self.0.close_express();
+            }
+        }
+    }
+    let lanes = lanes.clone();
+    thread::Builder::new().name("lb-express".into()).spawn(move || {
+        let _close = CloseAfter(lanes.clone(), number);
+        (lanes.settings.on_thread_start)(Role::Express(number));
+        lanebreak_udp::tighten_timers();
+        OwnThread::new(lanes, number).run();
+    })
+}

@@ -1,0 +1,147 @@
+//! All that an endpoint's threads and the application's share: the two lanes, the clock and the workers.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, OnceLock, Weak};
+
+use lanebreak_proto::{Keys, ToExpress};
+
+use crate::builder::Settings;
+use crate::bulk::{BulkLane, BulkPort};
+use crate::clock::Clock;
+use crate::express::{ExpressLane, Port};
+use crate::names::unresolved;
+use crate::serve::{Ledger, Queue, Routes};
+use crate::slot::Ending;
+use crate::workers::Workers;
+use crate::{BindError, Handler, Stats};
+
+/// How many free ports to try for one whose neighbour is free too.
+const BIND_TRIES: usize = 64;
+
+/// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
+#[repr(align(128))]
+pub(crate) struct Lanes {
+    pub address: SocketAddr,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub express: ExpressLane,
+    pub bulk: BulkLane,
+    pub workers: Workers,
+    pub queue: Arc<Queue>,
+    pub ledger: Arc<Ledger>,
+}
+
+impl Lanes {
+    /// Binds the ports and starts the threads, which run until [`Self::close`].
+    pub fn start(
+        address: SocketAddr,
+        settings: Settings,
+        keys: &Keys,
+        routes: &Routes,
+    ) -> Result<Arc<Self>, BindError> {
+        let retries = if address.port() == 0 { BIND_TRIES } else { 0 };
+        let (ports, bulk_port) = (0..retries)
+            .fold(bind(address, &settings), |bound, _| bound.or_else(|_| bind(address, &settings)))?;
+        let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
+        let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
+        let ledger = Arc::new(Ledger::new(&settings.config));
+        let express =
+            ExpressLane::new(ports, &settings, keys, (routes, &ledger), clock).map_err(BindError::Threads)?;
+        let way_back = Arc::new(OnceLock::new());
+        let reports = Reports(way_back.clone());
+        let bulk = BulkLane::start(bulk_port, &settings, clock, workers.clone(), move |report| {
+            reports.pass_on(report)
+        })?;
+        let lanes = Arc::new(Self {
+            address,
+            settings,
+            clock,
+            express,
+            bulk,
+            workers,
+            queue: Arc::default(),
+            ledger,
+        });
+        way_back.get_or_init(|| Arc::downgrade(&lanes));
+        lanes.express.threads.start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;
+        routes.handlers().for_each(|handler| lanes.read_for(handler));
+        Ok(lanes)
+    }
+
+    /// Has requests read where `handler` runs, if that is a Tokio runtime and no other reads them yet.
+    pub fn read_for(self: &Arc<Self>, handler: &Handler) {
+        if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls()) {
+            self.servers().for_each(|partition| _ = partition.read_on(runtime));
+        }
+    }
+
+    /// Notes a call's peer, and returns the address to dial. If there is none, the call is ended instead.
+    pub fn address_call(&self, mut peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
+        // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
+        peer.set_ip(match peer.ip().to_canonical() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
+        });
+        let _ = ending.slot().peer.set(peer);
+        if self.can_reach(peer) {
+            return Some((peer, ending));
+        }
+        ending.end(Err(unresolved(&peer.to_string(), &format!("it cannot be called from {}", self.address))));
+        None
+    }
+
+    /// Whether our sockets speak `peer`'s IP version, and its port can be the first of a pair.
+    pub fn can_reach(&self, peer: SocketAddr) -> bool {
+        let dual_stack = self.address.is_ipv6() && self.address.ip().is_unspecified();
+        (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
+    }
+
+    pub fn stats(self: &Arc<Self>) -> Stats {
+        let mut sum = self.express_stats();
+        sum += &self.bulk.stats();
+        sum
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.express.threads.is_stopping()
+    }
+
+    /// Returns once every call has ended and the ports are free.
+    pub fn close(&self) {
+        self.express.threads.stop();
+        self.bulk.close();
+    }
+}
+
+fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
+    let failed = |reason| BindError::Socket { address, reason };
+    let ports =
+        Port::bind_all(address, ExpressLane::partitions_for(settings), settings.offloads).map_err(failed)?;
+    let address = ports[0].socket.local_addr();
+    if address.port() == u16::MAX {
+        return Err(failed(std::io::ErrorKind::AddrNotAvailable.into()));
+    }
+    Ok((ports, BulkPort::bind(address, settings)?))
+}
+
+/// The bulk lane's way to the express lane. If the bulk lane fails it drops this, and the endpoint closes.
+struct Reports(Arc<OnceLock<Weak<Lanes>>>);
+
+impl Reports {
+    fn lanes(&self) -> Option<Arc<Lanes>> {
+        self.0.get()?.upgrade()
+    }
+
+    fn pass_on(&self, report: ToExpress) {
+        if let Some(lanes) = self.lanes() {
+            lanes.report(report);
+        }
+    }
+}
+
+impl Drop for Reports {
+    fn drop(&mut self) {
+        self.lanes().inspect(|lanes| lanes.express.threads.ask_to_stop());
+    }
+}

@@ -1,0 +1,65 @@
+//! Which of an endpoint's partitions a packet belongs to (rule W7).
+//!
+//! An endpoint may be several [`Express`](super::Express) machines, each of which only calls or only serves. Byte 2 of
+//! every express packet is its session's *route*, which the caller chooses. The route is under the packet's tag, and
+//! no address goes into it, so a session stays in its partition whichever port its packets come from.
+
+use crate::units::SessionId;
+use crate::wire::kind;
+
+/// The low four bits name the caller's partition. The high four are random, and choose the server's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route(pub(super) u8);
+
+/// Which half of an endpoint takes a packet, and by what route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Destination {
+    Caller(Route),
+    Server(Route),
+}
+
+impl Route {
+    /// Where the route lies in a packet: the first byte of a nonce, and the second of a session's name.
+    pub const OFFSET: usize = 2;
+    /// The bits of a route that each end has.
+    pub const BITS: u32 = 4;
+    /// The first byte of a hello, which is for a server.
+    pub const HELLO: u8 = kind::HELLO;
+    /// The first byte of every other packet for a server.
+    pub const FROM_CALLER: u8 = kind::FROM_CALLER;
+
+    pub(super) fn new(caller_partition: u8, random: u8) -> Self {
+        Self(random << Self::BITS | caller_partition)
+    }
+
+    pub(crate) fn of(session: SessionId) -> Self {
+        Self(session.0.to_be_bytes()[1])
+    }
+
+    /// The name of the session that has this route and the server's `serial` number. It is never zero.
+    pub(super) fn name(self, serial: u64) -> SessionId {
+        let mut name = (serial | 1 << 63).to_be_bytes();
+        name[1] = self.0;
+        SessionId(u64::from_be_bytes(name))
+    }
+}
+
+impl Destination {
+    /// A packet that is too short to have a route goes to a partition that will find it malformed.
+    pub fn of(packet: &[u8]) -> Self {
+        match *packet {
+            [kind::HELLO | kind::FROM_CALLER, _, route, ..] => Self::Server(Route(route)),
+            [_, _, route, ..] => Self::Caller(Route(route)),
+            _ => Self::Caller(Route(0)),
+        }
+    }
+
+    /// The partition's place among `each` that call, followed by `each` that serve. `each` is a power of two.
+    pub fn partition(self, each: usize) -> usize {
+        match self {
+            Self::Caller(Route(route)) => usize::from(route) % each,
+            Self::Server(Route(route)) => each + usize::from(route >> Route::BITS) % each,
+        }
+    }
+}

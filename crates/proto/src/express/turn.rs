@@ -1,0 +1,87 @@
+//! The end of a turn: what every driver of the express lane does once it has handed in its calls and packets.
+//!
+//! The library and the simulator both run this, so they fire timers and bound their work alike.
+
+use std::time::Duration;
+
+use super::{Answer, Event, Express, RequestId};
+use crate::MAX_BATCH_BYTES;
+use crate::handoff::ToBulk;
+use crate::units::Time;
+use crate::wire::Transmit;
+
+/// The longest that timers are put off while the socket has more in it, where what seems lost may lie.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
+/// A turn seals no more than this many sends, and begins none beyond [`MAX_BATCH_BYTES`] bytes.
+const SENDS_PER_TURN: usize = 32;
+
+/// What a turn knows of its socket. A time is that just before the read: if the thread lost its core after the read,
+/// a later time would make timers look overdue while their answers lay unread.
+#[derive(Clone, Copy, Debug)]
+pub enum Read {
+    /// The turn did not read, so it fires no timer.
+    Skipped,
+    /// The turn read all that there was.
+    Emptied(Time),
+    /// The turn read as much as it had room for.
+    Filled(Time),
+}
+
+/// Takes what a turn has for the application and for the bulk lane.
+pub trait Sink<T> {
+    /// Takes an event. Returns the answer to its request, if that is known at once.
+    fn event(&mut self, event: Event<T>) -> Option<(RequestId, Answer)>;
+
+    /// Takes an order for the bulk lane, which must get its orders in this sequence.
+    fn order(&mut self, order: ToBulk);
+}
+
+/// The packets that a turn has sealed. They can be sent after the state machine has passed to another thread.
+pub struct Sends {
+    bytes: Box<[u8]>,
+    /// Each with where it starts in `bytes`.
+    transmits: Vec<(Transmit, usize)>,
+}
+
+impl Default for Sends {
+    fn default() -> Self {
+        Self { bytes: vec![0; 2 * MAX_BATCH_BYTES].into(), transmits: Vec::with_capacity(SENDS_PER_TURN) }
+    }
+}
+
+impl Sends {
+    /// Takes them out, in the order in which to send them.
+    pub fn drain(&mut self) -> impl Iterator<Item = (Transmit, &[u8])> {
+        self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))
+    }
+}
+
+impl<T> Express<T> {
+    /// Fires the timers that are due, empties the queues into `sink`, and seals a turn's worth of packets into
+    /// `sends`, which is empty. Returns whether more may be waiting to be sealed.
+    pub fn finish_turn(&mut self, now: Time, read: Read, sink: &mut impl Sink<T>, sends: &mut Sends) -> bool {
+        match (read, self.poll_timeout()) {
+            (Read::Emptied(at), Some(due)) if at >= due => self.handle_timeout(at),
+            (Read::Filled(at), Some(due)) if at >= due + MAX_TIMER_DELAY => self.handle_timeout(at),
+            _ => {}
+        }
+        while let Some(event) = self.poll_event() {
+            if let Some((id, answer)) = sink.event(event) {
+                self.answer(now, id, answer);
+            }
+        }
+        // Before anything is sent, or a grant might reach the bulk lane ahead of the order that it is for.
+        while let Some(order) = self.poll_handoff() {
+            sink.order(order);
+        }
+        let mut start = 0;
+        while sends.transmits.len() < SENDS_PER_TURN
+            && let Some(room) = sends.bytes[start..].first_chunk_mut()
+        {
+            let Some(transmit) = self.poll_transmit(room) else { return false };
+            sends.transmits.push((transmit, start));
+            start += transmit.bytes;
+        }
+        true
+    }
+}
