@@ -10,7 +10,10 @@ use tracing_subscriber::fmt::format::FmtSpan;
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_and_handlers_have_spans() {
     let log = Arc::new(tempfile::tempfile().unwrap());
-    let subscriber = tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::DEBUG).with_span_events(FmtSpan::CLOSE);
+    let subscriber = tracing_subscriber::fmt()
+        .with_ansi(false)
+        .with_max_level(Level::DEBUG)
+        .with_span_events(FmtSpan::CLOSE);
     subscriber.with_writer(log.clone()).init();
     let echo = |request: Request| {
         tracing::info!("handling");

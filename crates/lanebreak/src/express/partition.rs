@@ -58,6 +58,7 @@ pub(super) struct Shared {
     /// Once the endpoint has closed, only its last figures are left.
     state: TurnLock<Result<State, Stats>>,
     mail: SegQueue<Command>,
+    pub unsent: SegQueue<(Transmit, Box<[u8]>)>,
     /// Requests that have yet to be given to their handlers. Only a thread that has read the socket does that.
     pub jobs: SegQueue<Accepted>,
     pub presence: Presence,
@@ -77,6 +78,7 @@ impl Shared {
             port,
             state: TurnLock::new(Ok(state)),
             mail: SegQueue::new(),
+            unsent: SegQueue::new(),
             jobs: SegQueue::new(),
             presence: Presence::default(),
             readers,
@@ -181,6 +183,7 @@ impl Partition {
     /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
     /// Returns how many batches it read, and whether that was all.
     pub(super) fn read(&self) -> (usize, bool) {
+        self.send_unsent();
         let (shared, began) = (self.shared(), self.lanes.clock.now());
         let kept = INBOX.try_with(Cell::take).ok().flatten();
         let mut inbox = kept.unwrap_or_else(|| Inbox::eager(BATCHES_PER_READ));
@@ -307,9 +310,25 @@ impl Partition {
         more || asked
     }
 
+    fn send_unsent(&self) {
+        while let Some((transmit, bytes)) = self.shared().unsent.pop() {
+            self.lanes.bulk.count_express_sent(self.send(&transmit, &bytes));
+        }
+    }
+
     fn deliver(&self, output: &mut Output) {
         output.ended.drain(..).for_each(|(ending, result)| ending.end(result));
         output.cancelled.drain(..).for_each(|cancellation| cancellation.set());
+        if crate::TRY[0] && output.sends.len() >= 4 {
+            output
+                .sends
+                .drain()
+                .for_each(|(transmit, bytes)| self.shared().unsent.push((transmit, bytes.into())));
+            if crate::TRY[1] {
+                self.leave_signs(WANTED);
+            }
+            self.send_unsent();
+        }
         let wire_bytes: usize =
             output.sends.drain().map(|(transmit, bytes)| self.send(&transmit, bytes)).sum();
         if wire_bytes > 0 {
