@@ -122,8 +122,8 @@ impl<T> Call<T> {
         if self.has_ended() {
             return Poll::Ready(());
         }
-        let will_read = if wait::is_blocking() {
-            while !self.slot.has_ended() && self.partition.poll_socket(polls) {}
+        let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
+            while has_time && !self.slot.has_ended() && self.partition.poll_socket(polls) {}
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
         } else if let Ok(runtime) = Handle::try_current()
             && !self.partition.lanes().express.polls()

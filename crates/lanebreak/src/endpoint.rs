@@ -177,13 +177,11 @@ impl Endpoint {
     /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
     /// begun, in case that answer is lost and asked for again. It does not wait for this endpoint's own calls.
     pub fn drain(&self) -> Step<()> {
-        let drains = self.inner.lanes.servers().map(|server| {
-            let slot = Slot::new(Time::NEVER);
-            server.submit(Command::Drain(Ending::new(slot.clone())));
-            // Waiting for it must not make the waiter read requests.
-            Call::new(slot, self.inner.lanes.caller(), None, |_, _| ()).detached()
-        });
-        drains.collect()
+        let (lanes, slot) = (&self.inner.lanes, Slot::new(Time::NEVER));
+        // Whichever partition finishes last ends it.
+        let ending = std::iter::repeat_n(Arc::new(Ending::new(slot.clone())), lanes.servers().count());
+        lanes.servers().zip(ending).for_each(|(server, ending)| server.submit(Command::Drain(ending)));
+        Step::from_iter([Call::new(slot, lanes.caller(), None, |_, _| ()).detached()])
     }
 
     /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,

@@ -47,12 +47,6 @@ mod workers;
 #[doc = include_str!("../../../docs/deploying.md")]
 struct Guides;
 
-/// For comparing designs: `LANEBREAK_TRY` names those to use.
-pub(crate) static TRY: std::sync::LazyLock<[bool; 4]> = std::sync::LazyLock::new(|| {
-    ["share", "ring", "own", "nopoll"]
-        .map(|name| std::env::var("LANEBREAK_TRY").is_ok_and(|all| all.contains(name)))
-});
-
 pub use bytes::Bytes;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use crate::express::Partition;
 
 thread_local! {
-    /// While this thread polls a future in [`block_for`]: the partition of the first call that was not ready.
-    static AWAITED: RefCell<Option<Option<Partition>>> = const { RefCell::new(None) };
+    /// Set while this thread polls a future in [`block_for`].
+    static BLOCKED: RefCell<Option<Blocked>> = const { RefCell::new(None) };
     static SLEEPER: Arc<Sleeper> = Sleeper::new();
 }
 
@@ -24,11 +24,11 @@ pub fn block_for<F: Future + ?Sized>(mut future: Pin<&mut F>, timeout: Duration)
     let (waker, began) = (Waker::from(sleeper.clone()), Instant::now());
     loop {
         sleeper.woken.store(false, SeqCst);
-        let polling = Polling::begin();
+        let polling = Polling::begin(!timeout.is_zero());
         if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return Some(output);
         }
-        if !sleeper.sleep(polling.end(), || timeout.checked_sub(began.elapsed())) {
+        if timeout.is_zero() || !sleeper.sleep(polling.end(), || timeout.checked_sub(began.elapsed())) {
             return None;
         }
     }
@@ -38,34 +38,44 @@ pub(crate) fn block_on<F: Future>(future: F) -> F::Output {
     block_for(pin!(future), Duration::MAX).expect("it has no timeout")
 }
 
-/// Whether the future that is being polled is that of a blocking thread.
-pub(crate) fn is_blocking() -> bool {
-    AWAITED.try_with(|awaited| awaited.borrow().is_some()).unwrap_or(false)
+/// If the future that is being polled is that of a blocking thread: whether that thread has time to wait.
+pub(crate) fn blocking_thread_has_time() -> Option<bool> {
+    BLOCKED.try_with(|blocked| Some(blocked.borrow().as_ref()?.has_time)).ok()?
 }
 
 /// Asks the blocking thread to read `partition` while it waits. It can do so for one. Returns whether it will.
 pub(crate) fn read_while_blocked(partition: &Partition) -> bool {
-    AWAITED.with_borrow_mut(|awaited| {
-        awaited.as_mut().is_some_and(|first| first.get_or_insert_with(|| partition.clone()).is(partition))
-    })
+    let first_is_this =
+        |blocked: &mut Blocked| blocked.reads.get_or_insert_with(|| partition.clone()).is(partition);
+    BLOCKED.with_borrow_mut(|blocked| blocked.as_mut().is_some_and(first_is_this))
 }
 
-/// One poll by a blocking thread, which may itself be inside another.
-struct Polling(Option<Option<Partition>>);
+struct Blocked {
+    has_time: bool,
+    /// The partition of the first call that was not ready.
+    reads: Option<Partition>,
+}
+
+/// One poll by a blocking thread. It keeps what it has displaced, since it may itself be inside another.
+struct Polling(Option<Blocked>);
 
 impl Polling {
-    fn begin() -> Self {
-        Self(AWAITED.try_with(|awaited| awaited.replace(Some(None))).unwrap_or(None))
+    fn begin(has_time: bool) -> Self {
+        Self(
+            BLOCKED
+                .try_with(|blocked| blocked.replace(Some(Blocked { has_time, reads: None })))
+                .unwrap_or(None),
+        )
     }
 
     fn end(self) -> Option<Partition> {
-        AWAITED.try_with(RefCell::take).ok()??
+        BLOCKED.try_with(RefCell::take).ok()??.reads
     }
 }
 
 impl Drop for Polling {
     fn drop(&mut self) {
-        let _ = AWAITED.try_with(|awaited| awaited.replace(self.0.take()));
+        let _ = BLOCKED.try_with(|blocked| blocked.replace(self.0.take()));
     }
 }
 

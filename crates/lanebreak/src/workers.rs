@@ -56,6 +56,9 @@ impl Crew {
     }
 
     fn work(self: Arc<Self>) {
+        // Starting a thread takes the process's memory lock several times. If each thread that was next for that lock
+        // waited a time slice for a busy core, a few hundred would take seconds to start.
+        lanebreak_udp::shorten_time_slice();
         (self.on_start)(Role::Worker);
         loop {
             match self.jobs.recv_timeout(IDLE_AFTER) {

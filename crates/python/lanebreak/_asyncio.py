@@ -120,7 +120,6 @@ class _Server:
             if not (started := self._inbox.poll(self._reactor.bell, self._token)):
                 return
             number, request, responder = started
-            self._reactor.stay_awake()
             try:
                 response = self._handlers[number](request)
                 if inspect.isawaitable(response):

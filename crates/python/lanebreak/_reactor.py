@@ -2,8 +2,6 @@
 
 import asyncio
 import itertools
-import os
-import time
 import weakref
 from collections.abc import Callable
 from typing import ClassVar, TypeVar
@@ -11,9 +9,6 @@ from typing import ClassVar, TypeVar
 from . import _native
 
 T = TypeVar("T")
-
-# About as long as a short call takes when every thread on its way has to be woken.
-_STAY_AWAKE_SECONDS = 0.0004
 
 
 class Reactor:
@@ -25,7 +20,6 @@ class Reactor:
         self.bell = _native.Bell()
         self._tokens = itertools.count()
         self._callbacks: dict[int, Callable[[], object]] = {}
-        self._awake_until: float | None = None
         # This is what keeps the reactor alive, until the loop closes.
         loop.add_reader(self.bell.fileno(), self._answer_bell)
 
@@ -48,19 +42,6 @@ class Reactor:
     def forget(self, token: int) -> None:
         self._callbacks.pop(token, None)
 
-    def stay_awake(self) -> None:
-        """Keeps the loop from sleeping for a moment, since waking it takes longer than a call. Its tasks run on."""
-        if self._awake_until is None:
-            self.loop.call_soon(self._turn)
-        self._awake_until = time.monotonic() + _STAY_AWAKE_SECONDS
-
-    def _turn(self) -> None:
-        if self._awake_until is not None and time.monotonic() < self._awake_until:
-            os.sched_yield()
-            self.loop.call_soon(self._turn)
-        else:
-            self._awake_until = None
-
     def _answer_bell(self) -> None:
         for token in self.bell.collect():
             if callback := self._callbacks.get(token):
@@ -79,7 +60,6 @@ async def finish(operation: "_native.Operation[T]") -> T:
     token = reactor.listen(check)
     try:
         check()
-        reactor.stay_awake()
         await ended
     except BaseException:
         operation.abandon()

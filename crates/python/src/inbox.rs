@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::task::Waker;
-use std::time::Instant;
 
 use lanebreak::{Handler, Job};
 use pyo3::prelude::*;
@@ -13,7 +12,6 @@ use pyo3::prelude::*;
 use crate::bell::Bell;
 use crate::fork::ThisProcess;
 use crate::lock;
-use crate::operation::POLL_FOR;
 use crate::request::{Request, Responder};
 
 /// The number of its handler, the request, and the duty to answer it.
@@ -31,8 +29,6 @@ pub struct Queue {
 #[derive(Default)]
 struct State {
     jobs: VecDeque<(usize, Job)>,
-    /// One thread polls, so that the next request needs to wake nobody.
-    polled: bool,
     sleepers: usize,
     /// Of an event loop that found nothing.
     waker: Option<Waker>,
@@ -56,7 +52,7 @@ impl Queue {
     fn put(&self, number: usize, job: Job) {
         let mut state = lock(&self.state);
         state.jobs.push_back((number, job));
-        let needs_a_thread = state.sleepers > 0 && state.jobs.len() > usize::from(state.polled);
+        let needs_a_thread = state.sleepers > 0;
         let waker = state.waker.take();
         drop(state);
         if needs_a_thread {
@@ -66,19 +62,11 @@ impl Queue {
     }
 
     fn wait(&self) -> Option<(usize, Job)> {
-        let (began, mut state) = (Instant::now(), lock(&self.state));
+        let mut state = lock(&self.state);
         while state.jobs.is_empty() && !state.closed {
-            if !state.polled && began.elapsed() < POLL_FOR {
-                state.polled = true;
-                drop(state);
-                std::thread::yield_now();
-                state = lock(&self.state);
-                state.polled = false;
-            } else {
-                state.sleepers += 1;
-                state = self.filled.wait(state).unwrap_or_else(PoisonError::into_inner);
-                state.sleepers -= 1;
-            }
+            state.sleepers += 1;
+            state = self.filled.wait(state).unwrap_or_else(PoisonError::into_inner);
+            state.sleepers -= 1;
         }
         state.jobs.pop_front()
     }

@@ -3,12 +3,10 @@
 //! An operation ends only when its work has ended *and* the lanes have let go of its buffers, whether it succeeded,
 //! failed or was abandoned. So from then on the caller may change, resize or free them.
 
-use std::pin::Pin;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Wake, Waker, ready};
-use std::thread::{self, Thread};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Mutex;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use pyo3::exceptions::PyRuntimeError;
@@ -20,8 +18,6 @@ use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::lock;
 
-/// A waiting thread polls for about as long as a short call takes, since waking it would take longer than the call.
-pub const POLL_FOR: Duration = Duration::from_micros(200);
 /// How soon a waiting thread notices Ctrl-C.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(20);
 
@@ -49,17 +45,9 @@ impl State {
         self.loans.poll_returned(context)
     }
 
-    /// Until it has ended, or for `limit`.
-    fn wait(&mut self, limit: Duration) {
-        let sleeper = Arc::new(Sleeper { thread: thread::current(), woken: AtomicBool::new(true) });
-        let (waker, began) = (Waker::from(sleeper.clone()), Instant::now());
-        while !(sleeper.woken.swap(false, SeqCst) && self.poll(&waker).is_ready()) {
-            match began.elapsed() {
-                waited if waited >= limit => return,
-                waited if waited >= POLL_FOR => thread::park_timeout(limit - waited),
-                _ => thread::yield_now(),
-            }
-        }
+    /// Until it has ended, or for `limit`. Returns whether it has.
+    fn wait(&mut self, limit: Duration) -> bool {
+        lanebreak::block_for(pin!(poll_fn(|context| self.poll(context.waker()))), limit).is_some()
     }
 }
 
@@ -89,7 +77,7 @@ impl Operation {
     fn wait(&self, py: Python<'_>, seconds: f64) -> PyResult<bool> {
         let (state, began) = (self.0.get()?, Instant::now());
         // It may have ended while we waited for the GIL. To give that up unasked would mean waiting for it twice.
-        while lock(state).poll(Waker::noop()).is_pending() {
+        while !lock(state).wait(Duration::ZERO) {
             if began.elapsed().as_secs_f64() >= seconds {
                 return Ok(false);
             }
@@ -118,17 +106,5 @@ impl Operation {
         }
         rest.loans.settle(py);
         Ok(())
-    }
-}
-
-struct Sleeper {
-    thread: Thread,
-    woken: AtomicBool,
-}
-
-impl Wake for Sleeper {
-    fn wake(self: Arc<Self>) {
-        self.woken.store(true, SeqCst);
-        self.thread.unpark();
     }
 }

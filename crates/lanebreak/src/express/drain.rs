@@ -1,5 +1,6 @@
 //! When the drain of one partition is over, and who waits for that.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -12,7 +13,7 @@ const LINGER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Drain {
-    waiters: Vec<Ending>,
+    waiters: Vec<Arc<Ending>>,
     /// When it ends, if no request is unfinished by then.
     ends_at: Time,
     /// The last check found unfinished requests, so one of them may have been answered only just now.
@@ -20,7 +21,7 @@ pub(super) struct Drain {
 }
 
 impl Drain {
-    pub fn add_waiter(&mut self, now: Time, waiter: Ending) {
+    pub fn add_waiter(&mut self, now: Time, waiter: Arc<Ending>) {
         self.waiters.push(waiter);
         self.ends_at = now + LINGER;
     }
@@ -30,13 +31,16 @@ impl Drain {
         (!self.waiters.is_empty()).then_some(self.ends_at)
     }
 
-    /// Puts the end off while there are unfinished requests. Gives the waiters once it has come.
+    /// Puts the end off while there are unfinished requests. Once it has come, gives the waiters that no
+    /// other partition still has.
     pub fn check(&mut self, now: Time, unfinished_requests: usize) -> impl Iterator<Item = Ending> {
         let is_busy = unfinished_requests > 0 && !self.waiters.is_empty();
         if std::mem::replace(&mut self.was_busy, is_busy) || is_busy {
             self.ends_at = now + LINGER;
         }
-        self.waiters.drain(..if now >= self.ends_at { self.waiters.len() } else { 0 })
+        self.waiters
+            .drain(..if now >= self.ends_at { self.waiters.len() } else { 0 })
+            .filter_map(Arc::into_inner)
     }
 }
 

@@ -14,6 +14,7 @@ mod port;
 mod presence;
 mod readers;
 mod scaling;
+mod sender;
 mod state;
 mod threads;
 mod turn_lock;

@@ -6,7 +6,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -127,6 +127,8 @@ impl OwnThread {
             lanes.settings.on_poll.iter().for_each(|hook| hook(()));
             let batches: usize =
                 own(&mut self.posts, self.number, threads).map(|post| post.partition.read().0).sum();
+            let callers = &self.posts[..lanes.express.callers_in_use.load(Relaxed)];
+            callers.iter().for_each(|post| post.partition.send_shared());
             let now = lanes.clock.now();
             if now >= self.next_look || (self.has_hellos && batches == 0) {
                 self.next_look = now + POLLING_LOOK;

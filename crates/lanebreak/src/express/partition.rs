@@ -11,13 +11,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
-use lanebreak_proto::{NewCall, Read, Time, Transmit};
-use lanebreak_udp::{Ecn, Envelope, Inbox};
+use lanebreak_proto::{NewCall, Read, Time};
+use lanebreak_udp::Inbox;
 
 use super::Port;
 use super::deadlines::Deadlines;
 use super::presence::{Presence, VISITED, WANTED};
 use super::readers::Readers;
+use super::sender::Sender;
 use super::state::{Arrival, Command, Output, State};
 use super::turn_lock::{Held, TurnLock};
 use crate::Stats;
@@ -58,9 +59,9 @@ pub(super) struct Shared {
     /// Once the endpoint has closed, only its last figures are left.
     state: TurnLock<Result<State, Stats>>,
     mail: SegQueue<Command>,
-    pub unsent: SegQueue<(Transmit, Box<[u8]>)>,
     /// Requests that have yet to be given to their handlers. Only a thread that has read the socket does that.
     pub jobs: SegQueue<Accepted>,
+    pub sender: Sender,
     pub presence: Presence,
     pub readers: Readers,
     pub deadlines: Deadlines,
@@ -69,7 +70,6 @@ pub(super) struct Shared {
     due: AtomicU64,
     pub busy_ns: AtomicU64,
     has_open_calls: AtomicBool,
-    failed_sends: AtomicU64,
 }
 
 impl Shared {
@@ -78,8 +78,8 @@ impl Shared {
             port,
             state: TurnLock::new(Ok(state)),
             mail: SegQueue::new(),
-            unsent: SegQueue::new(),
             jobs: SegQueue::new(),
+            sender: Sender::default(),
             presence: Presence::default(),
             readers,
             deadlines: Deadlines::default(),
@@ -87,7 +87,6 @@ impl Shared {
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
             has_open_calls: false.into(),
-            failed_sends: 0.into(),
         }
     }
 
@@ -97,7 +96,7 @@ impl Shared {
 
     /// Whether work lies here that no turn has taken up.
     pub fn has_backlog(&self) -> bool {
-        !self.mail.is_empty() || !self.jobs.is_empty()
+        !self.mail.is_empty() || !self.jobs.is_empty() || self.sender.has_backlog()
     }
 }
 
@@ -183,7 +182,7 @@ impl Partition {
     /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
     /// Returns how many batches it read, and whether that was all.
     pub(super) fn read(&self) -> (usize, bool) {
-        self.send_unsent();
+        self.send_shared();
         let (shared, began) = (self.shared(), self.lanes.clock.now());
         let kept = INBOX.try_with(Cell::take).ok().flatten();
         let mut inbox = kept.unwrap_or_else(|| Inbox::eager(BATCHES_PER_READ));
@@ -310,47 +309,10 @@ impl Partition {
         more || asked
     }
 
-    fn send_unsent(&self) {
-        while let Some((transmit, bytes)) = self.shared().unsent.pop() {
-            self.lanes.bulk.count_express_sent(self.send(&transmit, &bytes));
-        }
-    }
-
     fn deliver(&self, output: &mut Output) {
         output.ended.drain(..).for_each(|(ending, result)| ending.end(result));
         output.cancelled.drain(..).for_each(|cancellation| cancellation.set());
-        if crate::TRY[0] && output.sends.len() >= 4 {
-            output
-                .sends
-                .drain()
-                .for_each(|(transmit, bytes)| self.shared().unsent.push((transmit, bytes.into())));
-            if crate::TRY[1] {
-                self.leave_signs(WANTED);
-            }
-            self.send_unsent();
-        }
-        let wire_bytes: usize =
-            output.sends.drain().map(|(transmit, bytes)| self.send(&transmit, bytes)).sum();
-        if wire_bytes > 0 {
-            self.lanes.bulk.count_express_sent(wire_bytes);
-        }
-    }
-
-    /// Returns what it put on the link. If the socket is full the packets are lost: megabytes are then waiting to
-    /// leave, and the next hop would drop them too.
-    fn send(&self, transmit: &Transmit, bytes: &[u8]) -> usize {
-        let Shared { port, failed_sends, .. } = self.shared();
-        let envelope = Envelope {
-            to: transmit.to,
-            from: transmit.from.filter(|_| self.lanes.address.ip().is_unspecified()),
-            segment_bytes: transmit.segment_bytes,
-            dscp: self.lanes.settings.dscp[transmit.priority.level()],
-            ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
-        };
-        if port.socket.send(&envelope, bytes).is_err() {
-            failed_sends.fetch_add(1, Relaxed);
-        }
-        transmit.wire_bytes()
+        self.send_all(&mut output.sends);
     }
 
     /// Waits for the lock, which nothing on the way of a call ever does.
@@ -371,7 +333,7 @@ impl Partition {
         }
         Stats {
             kernel_drops: shared.port.socket.kernel_drops(),
-            failed_sends: shared.failed_sends.load(Relaxed),
+            failed_sends: shared.sender.failed_sends.load(Relaxed),
             ..stats
         }
     }

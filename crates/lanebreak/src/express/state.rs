@@ -32,7 +32,7 @@ pub(crate) enum Command {
     Packet(Arrival, Box<[u8]>),
     Route(Method, Handler),
     SetKeys(Box<Keys>),
-    Drain(Ending),
+    Drain(Arc<Ending>),
 }
 
 /// Where a packet came from and went to, and when it reached this host.

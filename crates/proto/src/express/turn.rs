@@ -50,14 +50,8 @@ impl Default for Sends {
 }
 
 impl Sends {
-    /// How many there are.
-    #[allow(clippy::len_without_is_empty)]
-    pub fn len(&self) -> usize {
-        self.transmits.len()
-    }
-
     /// Takes them out, in the order in which to send them.
-    pub fn drain(&mut self) -> impl Iterator<Item = (Transmit, &[u8])> {
+    pub fn drain(&mut self) -> impl ExactSizeIterator<Item = (Transmit, &[u8])> {
         self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))
     }
 }

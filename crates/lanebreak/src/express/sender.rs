@@ -1,0 +1,77 @@
+//! Sends what a turn has sealed, with help if that would take long.
+//!
+//! A step is one system call for each peer. Where those are slow, as behind a virtual switch, or where there are
+//! hundreds, most of the step's time goes on them. So when they would take longer than it takes to wake a thread, they
+//! are put where any thread that comes to read the partition takes some, and the endpoint's own thread is called.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crossbeam_queue::SegQueue;
+use lanebreak_proto::{Sends, Transmit};
+use lanebreak_udp::{Ecn, Envelope};
+
+use super::Partition;
+use super::presence::WANTED;
+
+/// Sends that take longer than this are shared: twice what waking a thread takes in a virtual machine.
+const SHARE_ABOVE: Duration = Duration::from_micros(150);
+/// The same where the helpers are awake already.
+const SHARE_ABOVE_IF_POLLING: Duration = Duration::from_micros(10);
+
+#[derive(Default)]
+pub(super) struct Sender {
+    shared: SegQueue<(Transmit, Box<[u8]>)>,
+    /// A moving average of the time that one send takes.
+    send_ns: AtomicU64,
+    pub failed_sends: AtomicU64,
+}
+
+impl Sender {
+    pub fn has_backlog(&self) -> bool {
+        !self.shared.is_empty()
+    }
+}
+
+impl Partition {
+    pub(super) fn send_all(&self, sends: &mut Sends) {
+        let (sender, lane, sends) = (&self.shared().sender, &self.lanes().express, sends.drain());
+        let expected =
+            Duration::from_nanos(sends.len().saturating_sub(1) as u64 * sender.send_ns.load(Relaxed));
+        if lane.cores == 1 || expected <= if lane.polls { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE } {
+            return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
+        }
+        sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));
+        self.leave_signs(WANTED);
+        self.send_shared();
+    }
+
+    /// Helps with the sends that have been shared, until there are none.
+    pub(super) fn send_shared(&self) {
+        while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
+            self.send(&transmit, &bytes);
+        }
+    }
+
+    /// If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next hop would drop
+    /// them too.
+    fn send(&self, transmit: &Transmit, bytes: &[u8]) {
+        let (lanes, shared) = (self.lanes(), self.shared());
+        let envelope = Envelope {
+            to: transmit.to,
+            from: transmit.from.filter(|_| lanes.address.ip().is_unspecified()),
+            segment_bytes: transmit.segment_bytes,
+            dscp: lanes.settings.dscp[transmit.priority.level()],
+            ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
+        };
+        let began = lanes.clock.now();
+        if shared.port.socket.send(&envelope, bytes).is_err() {
+            shared.sender.failed_sends.fetch_add(1, Relaxed);
+        }
+        // A longer send lost its core.
+        let took_ns = (lanes.clock.now() - began).min(SHARE_ABOVE).as_nanos() as u64;
+        shared.sender.send_ns.store((15 * shared.sender.send_ns.load(Relaxed) + took_ns) / 16, Relaxed);
+        lanes.bulk.count_express_sent(transmit.wire_bytes());
+    }
+}

@@ -1,0 +1,199 @@
+//! The application does the transport's work, but the promises do not depend on it.
+
+use std::net::UdpSocket;
+use std::pin::pin;
+use std::sync::mpsc;
+use std::task::{Context, Waker};
+use std::thread;
+
+use lanebreak::{Doubt, Failure, Outcome, Request};
+use tokio::runtime::{self, Runtime};
+
+use super::*;
+
+const PROMISED: Duration = Duration::from_secs(2);
+
+fn runtime(workers: usize) -> Runtime {
+    runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build().unwrap()
+}
+
+/// Blocks one of the runtime's workers until the result is dropped.
+fn block_worker(runtime: &Runtime) -> mpsc::Sender<()> {
+    let ((hold, held), (begin, began)) = (mpsc::channel(), mpsc::channel());
+    runtime.spawn(async move { begin.send(()).map(|()| held.recv()) });
+    began.recv().unwrap();
+    hold
+}
+
+async fn echo(request: Request) -> Result<Bytes, lanebreak::HandlerError> {
+    Ok(request.into_body())
+}
+
+#[test]
+fn a_server_whose_runtime_is_blocked_still_runs_its_other_handlers() {
+    let (runtime, client) = (runtime(1), bind(builder()));
+    let server = runtime.block_on(async { bind(echo_builder().handle("async", Handler::tokio(echo))) });
+    for _ in 0..3 {
+        assert_eq!(client.call(server.address(), "async", "awake").wait().unwrap(), "awake");
+        let _blocked = block_worker(&runtime);
+        assert_eq!(client.call(server.address(), "echo", payload(1_000_000)).wait(), Ok(payload(1_000_000)));
+    }
+}
+
+#[test]
+fn a_quick_handler_that_suddenly_blocks_holds_up_neither_earlier_answers_nor_later_requests() {
+    let (runtime, client) = (runtime(2), bind(builder()));
+    let (release, released) = crossbeam_channel::unbounded::<()>();
+    let moody = move |request: Request| {
+        if request.body() == "block" {
+            let _ = released.recv();
+        }
+        echo(request)
+    };
+    let server = runtime.block_on(async { bind(builder().handle("moody", Handler::tokio(moody))) });
+    for _ in 0..100 {
+        client.call(server.address(), "moody", "quick").wait().unwrap();
+    }
+    let mut calls =
+        client.step(["before", "block", "after"].map(|body| (server.address(), "moody", body))).into_calls();
+    let blocked = calls.remove(1);
+    calls.into_iter().for_each(|call| _ = call.wait().unwrap());
+    drop(release);
+    assert_eq!(blocked.wait().unwrap(), "block");
+}
+
+#[test]
+fn calls_end_while_the_runtime_that_made_them_is_blocked() {
+    let (runtime, server, client) = (runtime(1), bind(echo_builder()), bind(builder()));
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    runtime.block_on(async { client.call(server.address(), "echo", payload(1_000_000)).await }).unwrap();
+    let _blocked = block_worker(&runtime);
+    let _entered = runtime.enter();
+    let impatient = client.with_timeout(Duration::from_millis(100));
+    let mut forgotten = [
+        client.call(server.address(), "echo", payload(1_000_000)),
+        impatient.call(silent.local_addr().unwrap(), "echo", ""),
+    ];
+    for call in &mut forgotten {
+        let _ = pin!(call).poll(&mut Context::from_waker(Waker::noop()));
+    }
+    eventually("both calls end", || {
+        let counters = client.stats().counters;
+        (counters.calls_ok, counters.calls_not_executed) == (2, 1)
+    });
+}
+
+#[test]
+fn a_runtime_that_has_shut_down_or_cannot_wait_for_sockets_leaves_the_endpoint_working() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let without_io = runtime::Builder::new_current_thread().build().unwrap();
+    for runtime in [runtime(1), runtime(1), without_io, runtime(1)] {
+        let call = || async { client.call(server.address(), "echo", payload(100_000)).await };
+        (0..3).for_each(|_| assert_eq!(runtime.block_on(call()), Ok(payload(100_000))));
+    }
+}
+
+#[test]
+fn closing_frees_the_ports_though_the_runtime_that_reads_them_is_blocked() {
+    let (runtime, client) = (runtime(1), bind(builder()));
+    let start =
+        |address| runtime.block_on(async { builder().handle("async", Handler::tokio(echo)).bind(address) });
+    let server = start(address::own_address()).unwrap();
+    client.call(server.address(), "async", "").wait().unwrap();
+    let _blocked = block_worker(&runtime);
+    server.close();
+    start(server.address()).unwrap();
+}
+
+/// A request that stops whichever thread drops it, as the scheduler might.
+struct Trap(mpsc::Sender<()>, mpsc::Receiver<()>);
+
+impl AsRef<[u8]> for Trap {
+    fn as_ref(&self) -> &[u8] {
+        b"trap"
+    }
+}
+
+impl Drop for Trap {
+    fn drop(&mut self) {
+        let _ = (self.0.send(()), self.1.recv());
+    }
+}
+
+#[test]
+fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let trapped =
+        client.call(silent.local_addr().unwrap(), "echo", Bytes::from_owner(Trap(spring, released)));
+    let holder = thread::spawn(move || {
+        trapped.cancel();
+        trapped.wait()
+    });
+    sprung.recv().unwrap();
+
+    let runtime = runtime(1);
+    let (began, step) = (Instant::now(), || client.step([(server.address(), "echo", ""); 300]));
+    let blocking = step();
+    let (blocking, asynchronous) = runtime.block_on(async {
+        let task = tokio::spawn(step());
+        (blocking.wait(), task.await.unwrap())
+    });
+    assert!(began.elapsed() < PROMISED, "{:?}", began.elapsed());
+    for result in blocking.into_iter().chain(asynchronous) {
+        assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    }
+
+    drop(release);
+    assert_eq!(holder.join().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
+    assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
+}
+
+#[test]
+fn many_threads_and_tasks_share_one_endpoint() {
+    let runtime = runtime(4);
+    let endpoint = runtime.block_on(async { bind(builder().handle("async", Handler::tokio(echo))) });
+    let step = |endpoint: &Endpoint, nth: usize| {
+        endpoint.step((0..8).map(|call| (endpoint.address(), "async", payload(nth + call))))
+    };
+    let check = |results: Vec<Result<Bytes, _>>, nth| {
+        assert!(results.into_iter().eq((0..8).map(|call| Ok(payload(nth + call)))))
+    };
+    let tasks = [(); 8].map(|()| endpoint.clone()).map(|endpoint| {
+        runtime.spawn(async move {
+            for nth in 0..500 {
+                check(step(&endpoint, nth).await, nth);
+            }
+        })
+    });
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| (0..500).for_each(|nth| check(step(&endpoint, nth).wait(), nth)));
+        }
+    });
+    tasks.into_iter().for_each(|task| runtime.block_on(task).unwrap());
+}
+
+#[test]
+fn a_burst_of_slow_blocking_handlers_all_start_at_once_on_busy_cores() {
+    let sleep = Handler::blocking(|request| {
+        thread::sleep(Duration::from_millis(1_400));
+        Ok(request.into_body())
+    });
+    let (server, client) = (bind(builder().handle("sleep", sleep)), bind(builder()));
+    let done = std::sync::atomic::AtomicBool::new(false);
+    let results = thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                while !done.load(std::sync::atomic::Ordering::Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+        }
+        let results = client.step([(server.address(), "sleep", ""); 420]).wait();
+        done.store(true, std::sync::atomic::Ordering::Relaxed);
+        results
+    });
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
+}
