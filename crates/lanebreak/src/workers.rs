@@ -1,7 +1,7 @@
 //! Threads for whatever must not run in a lane: blocking handlers, name lookups, large buffers.
 //!
 //! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job first starts
-//! one for each job that is waiting, and the next idle one, so a lane never waits for a thread to be made.
+//! others if more will be needed, so a lane never waits for a thread to be made.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,6 +16,9 @@ use crate::Role;
 use crate::builder::Hook;
 
 const MAX_THREADS: usize = 512;
+/// On a busy core a new thread waits milliseconds for its first turn. With more than one, the number of workers
+/// grows exponentially, and a burst pays that wait only a few times.
+const HIRES_A_JOB: usize = 4;
 /// After this long with no job a worker ends, unless it is the last.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 
@@ -64,12 +67,11 @@ impl Crew {
             match self.jobs.recv_timeout(IDLE_AFTER) {
                 Ok(job) => {
                     self.idle.fetch_sub(1, SeqCst);
-                    // On a busy core a new thread waits milliseconds for its first turn, so it cannot start the next.
                     // If the system has no more threads to give, jobs wait for those that there are.
-                    while self.idle.load(SeqCst) <= self.jobs.len()
-                        && self.threads.load(SeqCst) < MAX_THREADS
-                        && self.clone().hire().is_ok()
-                    {}
+                    let is_short_handed = |_: &usize| {
+                        self.idle.load(SeqCst) <= self.jobs.len() && self.threads.load(SeqCst) < MAX_THREADS
+                    };
+                    (0..HIRES_A_JOB).take_while(is_short_handed).for_each(|_| _ = self.clone().hire());
                     let _ = catch_unwind(AssertUnwindSafe(job));
                     self.idle.fetch_add(1, SeqCst);
                 }

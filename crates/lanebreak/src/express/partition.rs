@@ -41,7 +41,7 @@ const BATCHES_PER_READ: usize = 32;
 thread_local! {
     // Each is taken out while it is in use, since a handler or a waker may start a turn of its own.
     static INBOX: Cell<Option<Inbox>> = const { Cell::new(None) };
-    static OUTPUT: Cell<Option<Box<Output>>> = const { Cell::new(None) };
+    static OUTPUT: Cell<Option<Box<Output>>> = Cell::new(Some(Box::default()));
     /// The partition whose handlers this thread is running.
     static SERVING: Cell<*const Shared> = const { Cell::new(std::ptr::null()) };
 }
@@ -133,6 +133,8 @@ impl Partition {
 
     /// Carries out a command, and sends what comes of it.
     pub fn submit(&self, command: Command) {
+        // A thread's first turn maps memory, which can wait long for other threads. It must not hold the lock then.
+        let _ = OUTPUT.try_with(|_| ());
         let shared = self.shared();
         if SERVING.get() == shared && matches!(command, Command::Answer(..)) {
             return shared.mail.push(command);

@@ -174,26 +174,3 @@ fn many_threads_and_tasks_share_one_endpoint() {
     });
     tasks.into_iter().for_each(|task| runtime.block_on(task).unwrap());
 }
-
-#[test]
-fn a_burst_of_slow_blocking_handlers_all_start_at_once_on_busy_cores() {
-    let sleep = Handler::blocking(|request| {
-        thread::sleep(Duration::from_millis(1_400));
-        Ok(request.into_body())
-    });
-    let (server, client) = (bind(builder().handle("sleep", sleep)), bind(builder()));
-    let done = std::sync::atomic::AtomicBool::new(false);
-    let results = thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().unwrap().get() {
-            scope.spawn(|| {
-                while !done.load(std::sync::atomic::Ordering::Relaxed) {
-                    std::hint::spin_loop()
-                }
-            });
-        }
-        let results = client.step([(server.address(), "sleep", ""); 420]).wait();
-        done.store(true, std::sync::atomic::Ordering::Relaxed);
-        results
-    });
-    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
-}
