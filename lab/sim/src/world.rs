@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use lanebreak_workload::{
-    self as workload, Action, CallRecord, Counters, DEADLINE_NS, History, Outcome, Payloads, SECOND,
+    self as workload, Action, CallRecord, Counters, DEADLINE_NS, History, Outcome, Payloads, SECOND, Waits,
     Workload, longest_stall_ms,
 };
 use rayon::prelude::*;
@@ -122,7 +122,7 @@ impl<'a> World<'a> {
         let unissued = CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::CallerDown };
         let mut calls = vec![unissued; workload.trace.len()];
         let (mut executions, mut stalls, mut ports, mut machines) = (vec![], vec![], vec![], vec![]);
-        let (mut counters, mut neighbour_bytes) = (Counters::default(), vec![]);
+        let (mut counters, mut neighbour_bytes, mut deliveries) = (Counters::default(), vec![], vec![]);
         for Region { machines: own, surroundings, .. } in self.regions {
             let recorder = surroundings.recorder;
             for (row, issued_ns) in recorder.open {
@@ -134,15 +134,21 @@ impl<'a> World<'a> {
             executions.extend(recorder.executions);
             stalls.extend(recorder.stalls);
             *counters.details.entry("simulated_events".into()).or_default() += surroundings.agenda.events();
+            deliveries.extend_from_slice(&surroundings.network.deliveries);
             neighbour_bytes.extend(surroundings.network.neighbour_bytes().clone());
             ports.extend(surroundings.network.into_samples(&mut counters));
             own.iter().for_each(|machine| machine.add_to(&mut counters));
             machines.extend(own);
         }
         executions.sort_by_key(|execution| execution.at_ns);
-        counters.longest_stall_ms = Some(longest_stall_ms(&workload.topology, &events, stalls));
         counters.neighbour_gbps = neighbour_gbps(workload, &calls, &neighbour_bytes);
-        (History { setup: self.script.setup(), calls, executions, events, counters, ports }, machines)
+        let mut history = History { setup: self.script.setup(), calls, executions, events, counters, ports };
+        let waits = Waits::observe(workload, &history, &deliveries);
+        // Only the protocol sees a long message stall beside another between the same hosts, so its word counts too.
+        let reported_ms = longest_stall_ms(&workload.topology, &history.events, stalls);
+        history.counters.longest_stall_ms = Some(waits.longest_stall_ms.max(reported_ms));
+        history.counters.longest_held_back_ms = Some(waits.longest_held_back_ms);
+        (history, machines)
     }
 }
 

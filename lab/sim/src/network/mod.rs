@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fastrand::Rng;
+use lanebreak_switch::DeliverySampler;
 use lanebreak_switch::model::{Dice, FAULTY_PATH, Fabric, Fate, Fault, Faults, Forwarder, Jitter, Port};
-use lanebreak_workload::{Counters, Host, PortSamples, SECOND};
+use lanebreak_workload::{Counters, Delivery, Host, PortSamples, SECOND};
 use slotmap::SlotMap;
 
 pub(crate) use self::datagram::{Batch, LaneKind, Packet, address_of, host_at};
@@ -61,6 +62,9 @@ pub(crate) struct Network<'a> {
     pub zero_ns: Option<u64>,
     /// The packets that are on their way to other regions, each with when it gets there.
     pub outbound: Vec<(u64, Packet)>,
+    /// When bulk reached its hosts, as the lab's switch records it.
+    pub deliveries: Vec<Delivery>,
+    sampler: DeliverySampler,
     script: &'a Script<'a>,
     fabric: Fabric,
     /// By hop: the number of its first host or path.
@@ -95,6 +99,8 @@ impl<'a> Network<'a> {
         Self {
             zero_ns: None,
             outbound: Vec::new(),
+            deliveries: Vec::new(),
+            sampler: DeliverySampler::default(),
             script,
             firsts: [first_host, first_path, first_path, first_host],
             lines: [
@@ -261,7 +267,10 @@ impl<'a> Network<'a> {
             return None;
         }
         match (next, packet.cargo.segment) {
-            (None, None) => return Some(packet),
+            (None, None) => {
+                self.note_delivery(&packet, agenda.now_ns());
+                return Some(packet);
+            }
             (None, Some(segment)) => {
                 self.neighbours.receive(segment, agenda.now_ns() - self.zero_ns.unwrap_or(0), agenda)
             }
@@ -269,6 +278,16 @@ impl<'a> Network<'a> {
             (Some(next), _) => self.cross_switch(switch, next, packet, agenda),
         }
         None
+    }
+
+    fn note_delivery(&mut self, Packet { cargo, .. }: &Packet, now_ns: u64) {
+        let (from, to, at_ns) = (cargo.from, cargo.to, now_ns - self.zero_ns.unwrap_or(0));
+        let seen = lanebreak_switch::Delivery { source: from.index(), destination: to.index(), at_ns };
+        let is_bulk = cargo.lane == LaneKind::Bulk
+            && cargo.bytes().len() >= lanebreak_switch::Delivery::LEAST_PAYLOAD_BYTES;
+        if is_bulk && self.sampler.keeps(seen) {
+            self.deliveries.push(Delivery { from, to, at_ns });
+        }
     }
 
     fn cross_switch(&mut self, rack: u32, next: PortId, packet: Packet, agenda: &mut Agenda) {

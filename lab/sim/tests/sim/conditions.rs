@@ -126,3 +126,14 @@ fn a_seed_replays_late_hosts_exactly_through_a_kill_and_a_pause() {
     assert_eq!(history, run(&workload, Hosts::Plain));
     assert_eq!(lanebreak_workload::Report::new(&workload, &history).exit_code(), 0);
 }
+
+#[test]
+fn a_message_that_only_crosses_a_long_cable_stalls_for_that_long() {
+    let mut workload = short_calls(1, 0);
+    workload.topology.delay_ns = Some(10 * MS);
+    let counters = run(&workload, Hosts::Tuned).counters;
+    assert!(
+        counters.longest_stall_ms >= Some(20.0) && counters.longest_held_back_ms == Some(0.0),
+        "{counters:?}"
+    );
+}
