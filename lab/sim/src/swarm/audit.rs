@@ -62,13 +62,15 @@ fn is_possible(quirk: Option<&Quirk>, call: &CallRecord, is_owed: impl Fn() -> b
     }
 }
 
-/// Whether the slowest link, and the slowest lane, could take the whole storm with time to spare.
+/// Whether the slowest link, lane and switch could take the whole storm with time to spare.
 fn is_light(universe: &Universe) -> bool {
     let topology = &universe.workload.topology;
     let rows = &universe.workload.trace[..universe.first_fresh_row];
     let bytes: u64 = rows.iter().map(|row| u64::from(row.request_bytes + row.response_bytes) + 500).sum();
     let link_ns = 8.0 * bytes as f64 / topology.link_gbps.min(topology.uplink_gbps);
-    (link_ns as u64).max(bytes / 500 * topology.packet_cost_ns) < EASY_NS
+    let switch_ns = topology.switch_packets_per_s.map_or(0.0, |limit| SECOND as f64 / limit);
+    let packet_ns = topology.packet_cost_ns.max(switch_ns as u64);
+    (link_ns as u64).max(bytes / 500 * packet_ns) < EASY_NS
 }
 
 fn is_easy(row: &Row, universe: &Universe) -> bool {
@@ -89,7 +91,9 @@ fn is_easy(row: &Row, universe: &Universe) -> bool {
             Action::Kill => return false,
             Action::Pause | Action::Isolate | Action::KillSwitch => silent_ns += fault.duration_ns,
             Action::Loss | Action::Corrupt | Action::PathLoss => harmed_percent += fault.value,
-            Action::Duplicate | Action::Reorder | Action::Busy | Action::Jitter | Action::Neighbour => {}
+            // Its streams keep the port's buffer full, and the port then drops packets of any priority.
+            Action::Neighbour => silent_ns += fault.duration_ns,
+            Action::Duplicate | Action::Reorder | Action::Busy | Action::Jitter => {}
         }
     }
     row.service_ns < EASY_NS && silent_ns < EASY_NS && harmed_percent <= EASY_PERCENT

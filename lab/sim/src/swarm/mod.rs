@@ -2,12 +2,13 @@
 //! to every promise. A seed that fails, fails the same way every time.
 
 mod audit;
+mod conditions;
 mod traffic;
 mod trouble;
 mod universe;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeFrom};
 use std::panic;
 
 use bytes::Bytes;
@@ -16,6 +17,9 @@ use rayon::prelude::*;
 
 use self::universe::Universe;
 use crate::world::World;
+
+/// These seeds also draw users' conditions. Those below mean what they meant before there were any.
+pub const LATE_SEEDS: RangeFrom<u64> = 10_000_000_000..;
 
 /// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
 const MAX_EVENTS: usize = 20_000_000;

@@ -1,4 +1,4 @@
-//! What a seed invents: the network and the hosts' settings here, the rest in `traffic` and `trouble`.
+//! What a seed invents: the network and the hosts' settings here, the rest in `traffic`, `trouble` and `conditions`.
 //!
 //! Each feature is switched off altogether in many seeds, since a bug often shows only when little else is going on.
 
@@ -9,7 +9,7 @@ use lanebreak_proto::{Config, Keys, Rate, Tuning};
 use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
-use super::{traffic, trouble};
+use super::{LATE_SEEDS, conditions, traffic, trouble};
 use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
 use crate::{Hosts, Options};
 
@@ -78,6 +78,9 @@ impl Universe {
         };
         traffic::add_storm(&mut universe, chance);
         trouble::add(&mut universe, chance);
+        if LATE_SEEDS.contains(&seed) {
+            conditions::add(&mut universe, chance);
+        }
         traffic::add_fresh_calls(&mut universe, chance);
         universe
     }

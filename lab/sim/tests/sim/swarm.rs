@@ -25,3 +25,9 @@ fn every_seed_that_ever_failed_now_passes() {
         assert_eq!(swarm::try_seed(seed.parse().unwrap()).breaches, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_thousand_seeds_with_late_hosts_and_shared_networks_break_no_promise() {
+    let tally = swarm::run(swarm::LATE_SEEDS.start..swarm::LATE_SEEDS.start + 1_000, || ());
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
