@@ -134,14 +134,15 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     sprung.recv().unwrap();
 
     let runtime = runtime(1);
-    let (began, step) = (Instant::now(), || client.step([(server.address(), "echo", ""); 300]));
-    let blocking = step();
-    let (blocking, asynchronous) = runtime.block_on(async {
-        let task = tokio::spawn(step());
-        (blocking.wait(), task.await.unwrap())
-    });
-    assert!(began.elapsed() < PROMISED, "{:?}", began.elapsed());
-    for result in blocking.into_iter().chain(asynchronous) {
+    let timed_step = || {
+        let (began, step) = (Instant::now(), client.step([(server.address(), "echo", ""); 300]));
+        async move { (step.await, began.elapsed()) }
+    };
+    let (blocking, task) = (timed_step(), runtime.spawn(timed_step()));
+    let blocking = lanebreak::block_for(pin!(blocking), Duration::MAX).unwrap();
+    let task = runtime.block_on(task).unwrap();
+    assert!(blocking.1.max(task.1) < PROMISED, "{:?} and {:?}", blocking.1, task.1);
+    for result in blocking.0.into_iter().chain(task.0) {
         assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
 
