@@ -122,25 +122,21 @@ impl<T> Call<T> {
         if self.has_ended() {
             return Poll::Ready(());
         }
+        let mut polls_again = false;
         let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
             while has_time && !self.slot.has_ended() && self.partition.poll_socket(polls) {}
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
         } else if let Ok(runtime) = Handle::try_current()
             && !self.partition.lanes().express.polls()
         {
-            if self.partition.poll_socket(polls) {
-                // Between two reads, the runtime's other tasks have their turn.
-                return if self.slot.has_ended() {
-                    Poll::Ready(())
-                } else {
-                    pin!(tokio::task::yield_now()).poll(context)
-                };
-            }
-            self.partition.read_on(&runtime)
+            // This task is awake, and need not be woken by its own read.
+            self.slot.unwatch();
+            polls_again = self.partition.poll_socket(polls);
+            polls_again || self.partition.read_on(&runtime)
         } else {
             false
         };
-        if self.slot.watch(context.waker()) {
+        if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());
         }
         if !will_read {
@@ -149,7 +145,8 @@ impl<T> Call<T> {
         if !std::mem::replace(&mut self.deadline_is_watched, true) && self.slot.overdue_at() != Time::NEVER {
             self.partition.watch_deadline(&self.slot);
         }
-        Poll::Pending
+        // Between two reads of the socket, the runtime's other tasks have their turn.
+        if polls_again { pin!(tokio::task::yield_now()).poll(context) } else { Poll::Pending }
     }
 
     fn has_ended(&self) -> bool {

@@ -118,8 +118,9 @@ impl Endpoint {
     ) -> Step {
         let (lanes, calls) = (&self.inner.lanes, calls.into_iter());
         let (partition, mut together) = (lanes.caller(), Vec::with_capacity(calls.size_hint().0));
+        let issued = lanes.clock.now();
         let start = |(peer, method, request): (P, M, B)| {
-            let (peer, call) = (peer.to_peer(), self.new_call(method.into(), request.into()));
+            let (peer, call) = (peer.to_peer(), self.call_at(issued, method.into(), request.into()));
             let slot = Slot::new(call.issued);
             let (name, address) = match peer {
                 Peer::Address(address) => (None, address),
@@ -206,13 +207,16 @@ impl Endpoint {
 
     /// A call whose peer is yet to be filled in.
     fn new_call(&self, method: Method, body: Bytes) -> NewCall {
-        let lanes = &self.inner.lanes;
+        self.call_at(self.inner.lanes.clock.now(), method, body)
+    }
+
+    fn call_at(&self, issued: Time, method: Method, body: Bytes) -> NewCall {
         NewCall {
-            peer: lanes.address,
+            peer: self.address(),
             method,
             preface: Box::default(),
             body,
-            issued: lanes.clock.now(),
+            issued,
             timeout: self.timeout,
             one_way: false,
             fan_out: 1,

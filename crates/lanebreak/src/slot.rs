@@ -60,6 +60,11 @@ impl Slot {
         self.has_ended()
     }
 
+    pub fn unwatch(&self) {
+        let waker = self.contents().waker.take();
+        drop(waker);
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended.load(Acquire)
     }

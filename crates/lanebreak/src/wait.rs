@@ -1,6 +1,6 @@
 //! Waiting without an executor. The waiting thread reads its own replies, so nobody has to wake it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::{Pin, pin};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,24 +14,27 @@ use crate::express::Partition;
 thread_local! {
     /// Set while this thread polls a future in [`block_for`].
     static BLOCKED: RefCell<Option<Blocked>> = const { RefCell::new(None) };
-    static SLEEPER: Arc<Sleeper> = Sleeper::new();
+    /// Taken out while it is in use, since one wait may be inside another.
+    static SLEEPER: Cell<Option<Arc<Sleeper>>> = const { Cell::new(None) };
 }
 
 /// Blocks this thread until `future` is ready, for at most `timeout`. This is what [`Call::wait`](crate::Call::wait)
 /// does, for a future of your own that is made of calls.
 pub fn block_for<F: Future + ?Sized>(mut future: Pin<&mut F>, timeout: Duration) -> Option<F::Output> {
-    let sleeper = SLEEPER.try_with(Arc::clone).unwrap_or_else(|_| Sleeper::new());
+    let sleeper = SLEEPER.try_with(Cell::take).ok().flatten().unwrap_or_else(Sleeper::new);
     let (waker, began) = (Waker::from(sleeper.clone()), Instant::now());
-    loop {
+    let output = loop {
         sleeper.woken.store(false, SeqCst);
         let polling = Polling::begin(!timeout.is_zero());
         if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
-            return Some(output);
+            break Some(output);
         }
         if timeout.is_zero() || !sleeper.sleep(polling.end(), || timeout.checked_sub(began.elapsed())) {
-            return None;
+            break None;
         }
-    }
+    };
+    let _ = SLEEPER.try_with(|kept| kept.set(Some(sleeper)));
+    output
 }
 
 pub(crate) fn block_on<F: Future>(future: F) -> F::Output {

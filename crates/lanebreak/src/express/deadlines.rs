@@ -4,7 +4,7 @@
 //! partition could put that off for as long as the scheduler likes. So the endpoint's own thread also knows of every
 //! call that somebody sleeps on, and ends it "unknown" if the protocol is late.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError, Weak};
 
 use crossbeam_queue::SegQueue;
@@ -16,8 +16,8 @@ use crate::slot::Slot;
 pub(super) struct Deadlines {
     /// Since the last sweep. Most have ended by the next.
     new: SegQueue<Weak<Slot>>,
-    /// Oldest first. Only the endpoint's own threads lock this.
-    old: Mutex<VecDeque<Weak<Slot>>>,
+    /// By when they are overdue. Only the endpoint's own threads lock this.
+    old: Mutex<BTreeMap<(Time, usize), Weak<Slot>>>,
 }
 
 impl Deadlines {
@@ -29,15 +29,14 @@ impl Deadlines {
     pub fn sweep(&self, now: Time) -> Time {
         let still_open = |slot: &Weak<Slot>| slot.upgrade().filter(|slot| !slot.end_if_overdue(now));
         let mut old = self.old.lock().unwrap_or_else(PoisonError::into_inner);
+        let new = std::iter::from_fn(|| self.new.pop()).take(self.new.len());
         old.extend(
-            std::iter::from_fn(|| self.new.pop())
-                .take(self.new.len())
-                .filter(|slot| still_open(slot).is_some()),
+            new.filter_map(|weak| still_open(&weak).map(|slot| ((slot.overdue_at(), slot.key()), weak))),
         );
-        while let Some(oldest) = old.front() {
-            match still_open(oldest) {
+        while let Some(first) = old.first_entry() {
+            match still_open(first.get()) {
                 Some(slot) => return slot.overdue_at(),
-                None => old.pop_front(),
+                None => first.remove(),
             };
         }
         Time::NEVER

@@ -27,8 +27,8 @@ mod sync {
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress};
@@ -57,6 +57,8 @@ pub(crate) struct ExpressLane {
     callers_in_use: AtomicUsize,
     hellos: Port,
     pub threads: Threads,
+    /// The hash of the last Tokio runtime that turned out unable to wait for sockets.
+    unfit_runtime: AtomicU64,
     cores: usize,
     polls: bool,
 }
@@ -99,6 +101,7 @@ impl ExpressLane {
             callers_in_use: 1.into(),
             hellos,
             threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls)?,
+            unfit_runtime: 0.into(),
             cores: settings.cores,
             polls,
         })

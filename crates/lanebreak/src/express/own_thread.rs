@@ -48,6 +48,7 @@ struct Post {
     /// The application reads the socket until the first time, and may take turns until the second.
     attended_until: Time,
     visited_until: Time,
+    is_watched: bool,
     is_readable: bool,
     sweep_at: Time,
 }
@@ -59,6 +60,7 @@ impl OwnThread {
             signs: 0,
             attended_until: Time(0),
             visited_until: Time(0),
+            is_watched: false,
             is_readable: true,
             sweep_at: Time(0),
         };
@@ -84,9 +86,13 @@ impl OwnThread {
         // A short time slice gets a thread its core as soon as it wakes.
         lanebreak_udp::shorten_time_slice();
         let (lanes, mut load) = (self.lanes.clone(), ThreadLoad::default());
+        let mut known_threads = 1;
         while !lanes.is_closed() {
             let (now, threads) = (lanes.clock.now(), lanes.express.threads.running());
-            lanes.settings.on_poll.iter().for_each(|hook| hook(()));
+            if std::mem::replace(&mut known_threads, threads) != threads {
+                // A partition's last thread may yet collect signs that were meant for its next.
+                self.posts.iter_mut().for_each(|post| post.visited_until = now + LEASE);
+            }
             let is_look = now >= self.next_look;
             if is_look {
                 self.next_look = now + LOOK_EVERY;
@@ -100,7 +106,9 @@ impl OwnThread {
             if load.is_too_much(now, done) {
                 lanes.express.threads.add(&lanes, threads);
             }
-            self.sleep(done, threads);
+            if lanes.express.threads.running() == threads {
+                self.sleep(done, threads);
+            }
         }
     }
 
@@ -109,9 +117,8 @@ impl OwnThread {
         let wake_at =
             own(posts, *number, threads).map(|post| post.plan(now, *next_look)).min().unwrap_or(Time::NEVER);
         let timeout = (wake_at != Time::NEVER).then(|| (wake_at.max(now) - now).max(MIN_SLEEP));
-        let is_watched = |post: &&mut Post| post.partition.shared().readers.own_thread_reads.load(SeqCst);
         let mut watched: smallvec::SmallVec<[_; 16]> =
-            own(posts, *number, threads).filter(is_watched).collect();
+            own(posts, *number, threads).filter(|post| post.is_watched).collect();
         let hellos = (*number == 0).then(|| lanes.express.hellos.socket.as_fd());
         let sockets = watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos);
         let readable = lanebreak_udp::wait_to_read(sockets, lanes.express.threads.doorbell(*number), timeout);
@@ -209,7 +216,8 @@ impl Post {
         let shared = self.partition.shared();
         // Cleared first: either this thread sees a summons, or the summoner sees that it must ring.
         shared.readers.own_thread_reads.store(false, SeqCst);
-        if self.is_delegated(now) {
+        self.is_watched = !self.is_delegated(now);
+        if !self.is_watched {
             return next_look;
         }
         shared.readers.own_thread_reads.store(true, SeqCst);

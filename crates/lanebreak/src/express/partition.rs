@@ -295,9 +295,7 @@ impl Partition {
         };
         let (now, unwinding) = (clock.now(), CloseOnPanic(&self.lanes));
         // Mail first: a route or a drain that was asked for before a packet was sent must apply to that packet.
-        std::iter::from_fn(|| shared.mail.pop())
-            .take(shared.mail.len())
-            .for_each(|command| state.obey(now, command));
+        self.take_mail(state, now);
         work(state, now);
         let more = state.finish_turn(now, read, self, output);
         // A longer turn lost its core, which says nothing of the load.
@@ -309,6 +307,12 @@ impl Partition {
         let asked = held.release();
         self.deliver(output);
         more || asked
+    }
+
+    /// Takes what is there now, so that a turn ends however fast more comes.
+    fn take_mail(&self, state: &mut State, now: Time) {
+        let mail = &self.shared().mail;
+        std::iter::from_fn(|| mail.pop()).take(mail.len()).for_each(|command| state.obey(now, command));
     }
 
     fn deliver(&self, output: &mut Output) {
@@ -342,12 +346,16 @@ impl Partition {
 
     /// Ends the partition's calls, sends its goodbyes, and lets go of its handlers and its socket.
     pub(super) fn close(&self) {
-        let (shared, mut held) = (self.shared(), self.wait_for_lock());
+        // Dropping a job tells its caller that it was not executed.
+        let shared = self.shared();
+        while shared.jobs.pop().is_some() {}
+        let mut held = self.wait_for_lock();
         let last = held.as_ref().map_or_else(Stats::clone, State::stats);
         let state = std::mem::replace(&mut *held, Err(last));
         drop(held);
         if let Ok(mut state) = state {
             let (now, mut output, mut more) = (self.lanes.clock.now(), Output::default(), true);
+            self.take_mail(&mut state, now);
             state.close(now);
             while more {
                 more = state.finish_turn(now, Read::Skipped, self, &mut output);

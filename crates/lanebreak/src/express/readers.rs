@@ -33,7 +33,6 @@ const POLL_FOR: Duration = Duration::from_micros(200);
 const MAX_BACKOFF: u32 = 1_024;
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
-const UNFIT_RUNTIME: u64 = 2;
 
 pub(super) struct Readers {
     /// Somebody polls until this time. It is a lease, since a future may never be polled again.
@@ -173,11 +172,21 @@ impl Partition {
 
     /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
     pub fn read_on(&self, runtime: &Handle) -> bool {
-        let (current, id) = (&self.shared().readers.runtime, FxBuildHasher.hash_one(runtime.id()) | 1);
+        let (current, unfit) = (&self.shared().readers.runtime, &self.lanes().express.unfit_runtime);
+        let id = FxBuildHasher.hash_one(runtime.id()) | 1;
         if current.load(Relaxed) == NO_RUNTIME
+            && unfit.load(Relaxed) != id
             && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
         {
-            runtime.spawn(ReadingTask(self.clone()).run());
+            let task = ReadingTask(self.clone());
+            if task.register(runtime) {
+                runtime.spawn(task.run());
+            } else {
+                tracing::warn!(
+                    "a Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
+                );
+                unfit.store(id, Relaxed);
+            }
         }
         current.load(Relaxed) == id
     }
@@ -221,12 +230,6 @@ struct ReadingTask(Partition);
 impl ReadingTask {
     async fn run(self) {
         let (partition, readers) = (&self.0, &self.0.shared().readers);
-        if !self.register() {
-            tracing::warn!(
-                "this Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
-            );
-            return readers.runtime.store(UNFIT_RUNTIME, SeqCst);
-        }
         let mut poll_packets = |context: &mut Context<'_>| {
             readers.task.register(context.waker());
             partition.leave_signs(ATTENDED | VISITED);
@@ -242,8 +245,8 @@ impl ReadingTask {
     }
 
     /// Returns `false` if the runtime has no I/O driver, which it only tells by a panic.
-    fn register(&self) -> bool {
-        let shared = self.0.shared();
+    fn register(&self, runtime: &Handle) -> bool {
+        let (shared, _entered) = (self.0.shared(), runtime.enter());
         let mut readiness = shared.readers.readiness();
         let watch = std::panic::AssertUnwindSafe(|| shared.port.socket.watch_with_tokio());
         self.0.lanes().is_closed() || {
@@ -257,7 +260,6 @@ impl Drop for ReadingTask {
     fn drop(&mut self) {
         let readers = &self.0.shared().readers;
         *readers.readiness() = None;
-        let _ =
-            readers.runtime.fetch_update(SeqCst, SeqCst, |id| (id != UNFIT_RUNTIME).then_some(NO_RUNTIME));
+        readers.runtime.store(NO_RUNTIME, SeqCst);
     }
 }

@@ -1,5 +1,6 @@
 //! Starts, wakes and stops the express lane's own threads. If one of them ends, all do, and the endpoint closes.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -11,6 +12,8 @@ use lanebreak_udp::Doorbell;
 use super::own_thread::OwnThread;
 use crate::Role;
 use crate::lanes::Lanes;
+
+thread_local!(static BELONGS_TO: Cell<*const Threads> = const { Cell::new(std::ptr::null()) });
 
 pub(crate) struct Threads {
     /// One for each thread that there may ever be.
@@ -78,13 +81,12 @@ impl Threads {
         self.doorbells.iter().for_each(Doorbell::ring);
     }
 
-    /// Returns once the threads have ended. One of them that calls this does not wait for itself.
+    /// Returns once the threads have ended, unless it is one of them that calls this.
     pub fn stop(&self) {
         self.ask_to_stop();
-        let handles = std::mem::take(&mut *self.handles());
-        for handle in handles.into_iter().filter(|handle| handle.thread().id() != thread::current().id()) {
+        if BELONGS_TO.get() != self {
             // A thread that panicked has said so already.
-            let _ = handle.join();
+            self.handles().drain(..).for_each(|handle| _ = handle.join());
         }
     }
 
@@ -106,6 +108,7 @@ fn spawn(lanes: &Arc<Lanes>, number: usize) -> io::Result<JoinHandle<()>> {
     }
     let lanes = lanes.clone();
     thread::Builder::new().name("lb-express".into()).spawn(move || {
+        BELONGS_TO.set(&lanes.express.threads);
         let _close = CloseAfter(lanes.clone(), number);
         (lanes.settings.on_thread_start)(Role::Express(number));
         lanebreak_udp::tighten_timers();

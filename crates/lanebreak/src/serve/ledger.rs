@@ -32,6 +32,8 @@ pub(crate) struct Ledger {
     /// The responses that are held, by address and length, so that a shard which goes to many callers counts once.
     /// Letting go of a response does not take this lock, so the bulk lane never holds it.
     responses: Mutex<HashMap<(usize, usize), Weak<Charge>>>,
+    /// A peer chooses its partitions, and has the same account in all of them.
+    accounts: Mutex<HashMap<SocketAddr, Weak<Account>>>,
 }
 
 /// What is held for one peer.
@@ -55,11 +57,21 @@ pub(super) struct Accounts {
 impl Ledger {
     pub fn new(config: &Config) -> Self {
         let (limit, short_bytes) = (config.memory_bytes, config.tuning.short_bytes);
-        Self { limit, short_bytes, held: 0.into(), responses: Mutex::default() }
+        Self { limit, short_bytes, held: 0.into(), responses: Mutex::default(), accounts: Mutex::default() }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.held.load(Relaxed)
+    }
+
+    fn account_of(self: &Arc<Self>, peer: SocketAddr) -> Arc<Account> {
+        let mut accounts = self.accounts.lock().unwrap_or_else(PoisonError::into_inner);
+        prune(&mut accounts, |account| account.strong_count() > 0);
+        let known = accounts.entry(peer).or_default();
+        let account =
+            known.upgrade().unwrap_or_else(|| Arc::new(Account { ledger: self.clone(), held: 0.into() }));
+        *known = Arc::downgrade(&account);
+        account
     }
 
     /// A short response is the express lane's to count.
@@ -83,8 +95,8 @@ impl Accounts {
     }
 
     pub fn charge_request(&mut self, peer: SocketAddr, bytes: usize) -> Charge {
-        prune(&mut self.by_peer, |account| Arc::strong_count(account) > 1);
-        let open = || Arc::new(Account { ledger: self.ledger.clone(), held: 0.into() });
+        prune(&mut self.by_peer, |account| account.held.load(Relaxed) > 0);
+        let open = || self.ledger.account_of(peer);
         Charge::new(self.by_peer.entry(peer).or_insert_with(open), bytes + REQUEST_OVERHEAD_BYTES)
     }
 }

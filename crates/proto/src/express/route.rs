@@ -1,4 +1,4 @@
-//! Which of an endpoint's partitions a packet belongs to (rule W7).
+//! Which of an endpoint's partitions a packet belongs to (rule W8).
 //!
 //! An endpoint may be several [`Express`](super::Express) machines, each of which only calls or only serves. Byte 2 of
 //! every express packet is its session's *route*, which the caller chooses. The route is under the packet's tag, and

@@ -14,7 +14,8 @@ use crate::units::{Round, Seq};
 use crate::wire::Dropped;
 use crate::wire::frame::{Gap, Piece};
 
-/// The memory for the heads and saved answers of all sessions is half of the endpoint's, within these bounds.
+/// The memory for the heads and saved answers of all sessions is a partition's part of half the endpoint's,
+/// within these bounds.
 const MIN_HELD_BYTES: usize = 64 << 20;
 const MAX_HELD_BYTES: usize = 1 << 30;
 /// A session's new calls are ignored, and so come again, while it holds more than one part in this many of what is
@@ -30,7 +31,8 @@ impl Session {
         stage: Stage,
         turn: &mut Turn<'_, T>,
     ) -> Result<(), Dropped> {
-        let limit = (turn.shared.config.memory_bytes / 2).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES);
+        let config = &turn.shared.config;
+        let limit = (config.memory_bytes / 2 / config.partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES);
         if self.tally.committed() * PARTS_OF_FREE >= limit.saturating_sub(turn.common.tally.committed()) {
             return Err(Dropped::NoRoom);
         }
