@@ -2,6 +2,7 @@
 """Judges the records in the folders given. Then it doctors them, to show that each rule can fail."""
 
 import copy
+import math
 import re
 import sys
 from collections import Counter
@@ -17,8 +18,21 @@ def with_end(call, **fields):
     call.outcome = call.end.outcome
 
 
-def lose_two_in_three(flood):
-    flood.calls = [call if n % 3 == 2 else Event() for n, call in enumerate(sorted(flood.calls, key=reason))]
+def refuse_after(flood, calls, seconds):
+    """Puts calls that were refused after so long in the place of these."""
+    spoiled = set(map(id, calls))
+    flood.calls = [
+        Event(t=call.t, outcome="not_executed", end=Event(t=call.t + seconds)) if id(call) in spoiled else call
+        for call in flood.calls
+    ]
+
+
+def finish_one_too_few(flood):
+    refuse_after(flood, overload.finished(flood)[math.ceil(0.85 * overload.fitting(flood)) - 1 :], 1)
+
+
+def refuse_one_too_late(flood):
+    refuse_after(flood, overload.refused_at_once(flood)[overload.excess(flood) - 1 :], 0.251)
 
 
 # How to spoil a subject that a rule found in order.
@@ -40,9 +54,11 @@ DOCTORINGS = {
     moves.messages_move: lambda gap: vars(gap).update(began=0, t=0.501),
     moves.messages_start: lambda message: setattr(message, "first", message.first + 0.7),
     moves.messages_move_to_the_end: lambda call: with_end(call, t=call.t + 2.7),
-    overload.most_of_what_fits_finishes: lose_two_in_three,
+    overload.most_of_what_fits_finishes: finish_one_too_few,
     overload.overload_is_refused: lambda call: with_end(call, outcome="unknown"),
-    overload.refusals_come_early: lambda call: with_end(call, t=call.t + 1.001),
+    overload.some_rates_are_stated: lambda receiver: setattr(receiver, "link_gbps", None),
+    overload.excess_is_refused_at_once: refuse_one_too_late,
+    overload.refusals_beat_the_timer: lambda call: with_end(call, t=call.t + 1.901),
     whole.objects_are_whole: lambda call: with_end(call, digest="other"),
     whole.buffers_are_let_go: lambda call: setattr(call, "touched", Event(changed=True)),
     whole.memory_stays_put: lambda look: setattr(look, "changed", True),
@@ -97,8 +113,10 @@ def describe(record):
         "refusal": [call.end.t - call.t for call in record.calls if reason(call) == "Overloaded"],
     }
     print("  longest, in seconds:", {name: round(max(all), 3) for name, all in lengths.items() if all})
-    if shares := [round(overload.share_finished(flood), 2) for flood in record.floods if flood.messages]:
-        print("  finished, of what fitted in each flood:", shares)
+    if shares := [f"{len(overload.finished(flood))}/{overload.fitting(flood)}" for flood in record.floods]:
+        print("  finished, of what fitted in each flood:", *shares)
+    if shares := [f"{len(overload.refused_at_once(f))}/{overload.excess(f)}" for f in record.floods if overload.excess(f)]:
+        print("  refused at once, of what could not fit:", *shares)
 
 
 def report(folder):

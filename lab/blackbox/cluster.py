@@ -17,7 +17,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 NATIVE, CLI = ROOT / "target/release/lanebreak-blackbox", ROOT / "target/release/lanebreak"
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "lab/blackbox/clients"
-NATIVE_LAYERS = ["rust", "overload", "tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tuned-named"]
+STATED_LAYER = "stated-overload"  # The host that is flooded states its link's rate.
+TUNED_LAYERS = ["tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tuned-named"]
+NATIVE_LAYERS = ["rust", "overload", STATED_LAYER, *TUNED_LAYERS]
 HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
@@ -63,7 +65,8 @@ class Cluster:
             time.sleep(4)
         self.tell_callers("rest")
         time.sleep(5)  # For replays, and for calls that might run late.
-        self.note("finish", died=[p.args for p in self.processes if p.poll() is not None and not p.doomed])
+        died = [process.args for process in self.processes if process.poll() is not None and not process.doomed]
+        self.note("finish", layer=self.layer, died=died)
         self.relay.stdin.close()
         self.relay.wait()
 
@@ -125,11 +128,16 @@ class Cluster:
                 self.tell_callers("rekey")
 
     def flood(self, seconds):
+        """The relay gauges its capacity before and after each flood, while no call is open."""
+        self.tell(self.relay, "gauge")
+        time.sleep(0.7)
         for _ in range(int(seconds // 3)):
             self.note("fault", host=0, action="flood", began=time.monotonic(), t=time.monotonic() + 2)
             for host in self.hosts[1:]:
                 self.tell(self.by_host[host], "flood")
-            time.sleep(3)
+            time.sleep(2.3)
+            self.tell(self.relay, "gauge")
+            time.sleep(0.7)
 
     def surge(self, until):
         """The same floods, but in the middle of the other calls and the faults."""

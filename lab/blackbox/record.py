@@ -2,6 +2,7 @@
 
 import json
 from collections import defaultdict
+from statistics import mean
 from types import SimpleNamespace
 
 from cluster import WEATHER
@@ -39,13 +40,18 @@ class Record:
         self.finish = self.events["finish"][0]
         self.outages = [fault for fault in self.events["fault"] if fault.action not in WEATHER]
         self.weather = [fault for fault in self.events["fault"] if fault.action in WEATHER]
+        self.receiver = next((ready for ready in self.events["ready"] if ready.host == 0), None)
         self.floods = [self._flood(fault) for fault in self.outages if fault.action == "flood"]
 
     def _flood(self, fault):
-        """Its calls, and the long messages that the relay saw until the next flood."""
+        """Its calls, the long messages that the relay saw until the next flood, and the relay's capacity."""
         calls = [call for call in self.calls if fault.began <= call.t < fault.t]
         messages = [message for message in self.events["message"] if 0 <= message.first - fault.began < 3]
-        return Event(began=fault.began, calls=calls, messages=messages)
+        before = [gauged for gauged in self.events["capacity"] if gauged.t < fault.t][-1]
+        after = [gauged for gauged in self.events["capacity"] if gauged.t >= fault.t][0]
+        flood = Event(began=fault.began, calls=calls, messages=messages, receiver=self.receiver)
+        flood.relay_packets_per_s = mean([before.packets_per_s, after.packets_per_s])
+        return flood
 
     def outages_of(self, hosts, began, ended, actions=None):
         """A host of None stands for any."""

@@ -1,24 +1,46 @@
-"""Overload: most of what fits is finished, and the rest is refused early."""
+"""Overload: most of what fits is finished. The rest is refused, at once if a stated rate proves that it cannot fit."""
 
+from cluster import STATED_LAYER
 from record import SHARD_BYTES
 
 from .common import TIMER
 
-EARLY = 1.0  # The documents give no figure. A later refusal has used up most of the call's time.
-MOST = 0.5  # Of what fits. A steady link of no stated rate is promised about 70%, and the relay is not steady.
+AT_ONCE = 0.25
+MOST = 0.85  # Of what fits.
+SHARD_PACKETS = SHARD_BYTES / 1432  # With an MTU of 1,500.
+FRAME_BITS = 1538 * 8  # What such a packet takes of an Ethernet link.
 
 
-def share_finished(flood):
-    """Of the calls that the relay could have carried in time, at its mean rate in this flood."""
-    seconds = max(message.last for message in flood.messages) - flood.began
-    fitting = sum(message.bytes for message in flood.messages) / seconds * TIMER // SHARD_BYTES
-    return sum(call.outcome == "ok" for call in flood.calls) / max(1, min(fitting, len(flood.calls)))
+def fit_at_stated_rate(flood, seconds):
+    return int(flood.receiver.link_gbps * 1e9 / FRAME_BITS * seconds // SHARD_PACKETS)
+
+
+def fitting(flood):
+    """The calls that can be carried in time: by the relay, as gauged just before and after, and at any stated rate."""
+    by_relay = int(flood.relay_packets_per_s * TIMER // SHARD_PACKETS)
+    by_rate = fit_at_stated_rate(flood, TIMER) if flood.receiver.link_gbps else by_relay
+    return max(1, min(by_relay, by_rate, len(flood.calls)))
+
+
+def excess(flood):
+    """The calls that a stated rate proves cannot fit between the first one's start and the last one's timer."""
+    if not flood.receiver.link_gbps or not flood.calls:
+        return 0
+    return max(0, len(flood.calls) - fit_at_stated_rate(flood, flood.calls[-1].t + TIMER - flood.calls[0].t))
+
+
+def finished(flood):
+    return [call for call in flood.calls if call.outcome == "ok"]
+
+
+def refused_at_once(flood):
+    return [call for call in flood.calls if call.outcome == "not_executed" and call.end.t - call.t <= AT_ONCE]
 
 
 def most_of_what_fits_finishes(record):
     for flood in record.floods:
-        if flood.messages:
-            yield flood, None if share_finished(flood) >= MOST else f"only {share_finished(flood):.0%} did"
+        done, fit = len(finished(flood)), fitting(flood)
+        yield flood, None if done >= MOST * fit else f"only {done} of {fit} did"
 
 
 def overload_is_refused(record):
@@ -30,8 +52,22 @@ def overload_is_refused(record):
             yield call, None if call.outcome in ("ok", "not_executed") else f"{call.end and call.end.reason}"
 
 
-def refusals_come_early(record):
+def some_rates_are_stated(record):
+    """Or else the next rule would have nothing to judge."""
+    if record.finish.layer == STATED_LAYER:
+        yield record.receiver, None if any(map(excess, record.floods)) else "no flood exceeded a stated rate"
+
+
+def excess_is_refused_at_once(record):
+    for flood in record.floods:
+        if flood.receiver.link_gbps:
+            refused, due = len(refused_at_once(flood)), excess(flood)
+            yield flood, None if refused >= due else f"only {refused} of {due} were"
+
+
+def refusals_beat_the_timer(record):
+    """In every flood. A call is timed from before it is made, so one that its own timer ended cannot pass."""
     for call in record.calls:
         if call.outcome == "not_executed" and record.outages_of([call.peer], call.t, call.t, ["flood"]):
             waited = call.end.t - call.t
-            yield call, None if waited <= EARLY else f"{call.end.reason} after {waited:.3f} s"
+            yield call, None if waited < TIMER else f"{call.end.reason} after {waited:.3f} s"

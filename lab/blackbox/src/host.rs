@@ -17,6 +17,8 @@ use crate::watch::{Lent, watch};
 use crate::{real_address, relayed_address, setting, transfers};
 
 const SHORT: usize = 8192;
+/// Less than an idle relay carries, and about a third of what a flood needs.
+const STATED_GBPS: f64 = 2.0;
 
 pub static CALLING: AtomicBool = AtomicBool::new(true);
 
@@ -33,8 +35,13 @@ pub fn run() -> anyhow::Result<()> {
         .alias(relayed_address(me))
         .handle_others(handler)
         .serve(Folder::open(setting::<String>("FOLDER"))?);
-    let endpoint = if is_tuned() { tune(builder, me) } else { builder }.bind(real_address(me))?;
-    note("ready", json!({}));
+    let builder = match (setting::<String>("LAYER").as_str(), me) {
+        ("stated-overload", 0) => builder.link_gbps(STATED_GBPS),
+        _ if is_tuned() => tune(builder, me),
+        _ => builder,
+    };
+    let endpoint = builder.bind(real_address(me))?;
+    note("ready", json!({ "link_gbps": endpoint.link_gbps() }));
 
     for order in std::io::stdin().lines() {
         match order?.as_str() {

@@ -1,6 +1,7 @@
 //! The native processes of the audit. `lab/blackbox/run.py` starts them, and gives them orders on standard input.
 
 mod callee;
+mod gauge;
 mod host;
 mod plan;
 mod record;

@@ -14,9 +14,10 @@ use serde_json::json;
 
 use crate::record::{note, now};
 use crate::tuned::is_tuned;
-use crate::{real_address, relayed_address, setting, stranger};
+use crate::{gauge, real_address, relayed_address, setting, stranger};
 
-const DATA: u8 = 0x12;
+pub const DATA: u8 = 0x12;
+pub const BUFFER_BYTES: usize = 4 << 20;
 
 static ALIASES: Mutex<Vec<&'static Alias>> = Mutex::new(Vec::new());
 /// The host, what is done to its packets, and with what chance.
@@ -55,13 +56,27 @@ pub fn run() -> anyhow::Result<()> {
     }
     note("ready", json!({}));
     for order in std::io::stdin().lines() {
-        let (host, action, chance): (u8, String, f64) = serde_json::from_str(&order?)?;
+        let order = order?;
+        if order == "gauge" {
+            note_capacity()?;
+            continue;
+        }
+        let (host, action, chance): (u8, String, f64) = serde_json::from_str(&order)?;
         let mut weather = WEATHER.write().unwrap();
         weather.retain(|old| (old.0, &old.1) != (host, &action));
         weather.extend((chance > 0.0).then_some((host, action, chance)));
     }
     ALIASES.lock().unwrap().iter().for_each(|alias| alias.note_messages());
     note("relayed", json!({ "counts": *COUNTS.lock().unwrap() }));
+    Ok(())
+}
+
+/// Between two addresses that no host has.
+fn note_capacity() -> std::io::Result<()> {
+    let [source, sink] = [0, 1].map(|nth| alias(real_address(setting::<u8>("HOSTS") + nth)));
+    let (from, to) = (at_lane(source.real, 1), at_lane(sink.real, 1));
+    let rate = gauge::packets_per_second(from, sink.lanes[1].local_addr()?, to)?;
+    note("capacity", json!({ "packets_per_s": rate }));
     Ok(())
 }
 
@@ -79,7 +94,7 @@ fn alias(real: SocketAddr) -> &'static Alias {
     let host = aliases.iter().find(|alias| alias.real.ip() == real.ip()).map_or(number, |alias| alias.host);
     let lanes = [0, 1].map(|lane| {
         let socket = UdpSocket::bind(at_lane(relayed_address(number), lane)).unwrap();
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20).unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES).unwrap();
         socket
     });
     let alias = &*Box::leak(Box::new(Alias { host, real, lanes, arriving: Mutex::default() }));
@@ -112,7 +127,7 @@ impl Alias {
             count("long messages");
             Message { from, first: t, last: t, bytes: 0 }
         });
-        if t - message.last > 0.04 {
+        if t - message.last > 0.04 && data[2..10] != gauge::TAG {
             note("gap", json!({ "began": message.last, "from": from, "to": self.host }));
         }
         message.last = t;
@@ -120,7 +135,9 @@ impl Alias {
     }
 
     fn note_messages(&self) {
-        for Message { from, first, last, bytes } in self.arriving.lock().unwrap().values() {
+        let mut arriving = self.arriving.lock().unwrap();
+        arriving.remove(&gauge::TAG);
+        for Message { from, first, last, bytes } in arriving.values() {
             note("message", json!({ "host": from, "first": first, "last": last, "bytes": bytes }));
         }
     }
