@@ -1,12 +1,16 @@
 //! The hosts of the `tuned` layers, each of which leaves the default settings in its own way.
 
 use std::sync::Mutex;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Handler, Lane, Polling, Request, Responder};
 
 use crate::host::Execution;
 use crate::plan::MB;
+
+/// The threads that finish deferred handlers.
+const FINISHERS: usize = 2;
 
 /// Deferred handlers, and when each is due.
 static WAITING: Mutex<Vec<(Instant, Execution, Responder)>> = Mutex::new(Vec::new());
@@ -30,10 +34,8 @@ pub fn tune(builder: Builder, host: u8) -> Builder {
 }
 
 fn finish_by_polling(builder: Builder) -> Builder {
-    builder
-        .handle_others(Handler::deferred(defer))
-        .on_poll(finish_one)
-        .polling(Lane::Express, Polling::Forever)
+    (0..FINISHERS).for_each(|_| _ = thread::spawn(keep_finishing));
+    builder.handle_others(Handler::deferred(defer)).polling(Lane::Express, Polling::Forever)
 }
 
 fn defer(request: Request, responder: Responder) {
@@ -41,8 +43,15 @@ fn defer(request: Request, responder: Responder) {
     WAITING.lock().unwrap().push((Instant::now() + execution.service(), execution, responder));
 }
 
-/// Any express thread may finish any other's call.
-fn finish_one() {
+fn keep_finishing() {
+    loop {
+        while finish_one() {}
+        thread::sleep(Duration::from_micros(50));
+    }
+}
+
+/// Returns whether one was due.
+fn finish_one() -> bool {
     let now = Instant::now();
     let due = WAITING.try_lock().ok().and_then(|mut waiting| {
         let place = waiting.iter().position(|(due, _, responder)| *due <= now || responder.is_cancelled())?;
@@ -51,6 +60,7 @@ fn finish_one() {
     match due {
         Some((_, execution, _dropped)) if execution.panics() => {}
         Some((_, execution, responder)) => responder.respond(execution.finish()),
-        None => {}
+        None => return false,
     }
+    true
 }
