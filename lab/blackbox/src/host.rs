@@ -23,10 +23,10 @@ const STATED_GBPS: f64 = 2.0;
 pub static CALLING: AtomicBool = AtomicBool::new(true);
 
 pub fn run() -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_time().build()?;
-    let _inside = runtime.enter();
     let (me, mut rng) =
         (setting::<u8>("HOST"), Rng::with_seed(setting::<u64>("SEED") << 16 | setting::<u64>("PROCESS")));
+    let runtime = runtime(me)?;
+    let _inside = runtime.enter();
     payload(&mut rng, 0); // Fills the pool before any call waits for it.
 
     let handler =
@@ -67,6 +67,12 @@ pub fn run() -> anyhow::Result<()> {
     }
     note("exit", json!({}));
     std::process::exit(0)
+}
+
+/// A runtime that can wait for sockets reads the endpoint's. The last two hosts leave that to the endpoint's thread.
+fn runtime(host: u8) -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if host < 4 { builder.enable_all() } else { builder.enable_time() }.worker_threads(3).build()
 }
 
 /// Host 0 gets half of all the calls.
