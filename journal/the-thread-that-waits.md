@@ -53,6 +53,31 @@ The variants are in the commit "Try sharing a step's sends, and serving from the
 - **Serving from the endpoint's own thread**, which then gives handlers their first poll, was level in two runs (quiet P99 896 and 1,211 us, against 1,200 and 1,242). It has no
   second thread to take over from a handler that blocks, and a handler that awaits anything pays a second waking. So Tokio's workers read.
 
+### Where a step's time goes, and what was left
+
+From stamps in the library, on the same rack with no flood. Microseconds from the call to `step`:
+
+| | calls built | numbered | sealed | this thread's sends done | step done |
+|---|---|---|---|---|---|
+| The median step | 15 | 49 | 75 | 301 | 566 |
+| The slowest 0.5 to 2% | 21 | 64 | 91 | 589 | 1,680 |
+
+A server takes 56 to 97 us to wake (P99 210 to 250), 23 to 35 to read, open, run and seal, and 21 to 31 to send. So what follows the last send is two wakings and
+little else. Three more ideas, tried within three runs as above (2,150 quiet steps each), each gained at most 7% for more processor time, and nothing in the flood. None was kept, or committed.
+
+| Quiet P50 / P90; flood P50 / P90 | The waiter sleeps | It polls for 600 us |
+|---|---|---|
+| As it is | 504 / 768; 585 / 928 | 491 / 762; 578 / 925 |
+| The helper is woken before sealing | 504 / 763; 580 / 910 | 479 / 741; 568 / 909 |
+| Three Tokio tasks help too | 502 / 745; 586 / 913 | 472 / 717; 563 / 900 |
+
+## What a review found
+
+Six faults in the first version, three of them with a failing test, which are now `tests/reentry.rs`. A waiter that polled relied on Tokio's `yield_now` alone, which never fires under
+another executor inside a Tokio task. A wait inside a wait swallowed the outer one's waking. `close` threw away answers that had been given. A thread that was added could miss a sign
+that its predecessor collected. A peer had a memory account in each partition, and chooses its partitions. And a runtime without I/O was tried once for every partition, and spoiled the
+later runtimes too. The model check covers the lock and the signs, and saw none of these: all lay in the code around them.
+
 ## First polls
 
 A handler that is done at its first poll gets it from the worker that read the request, and the answers of one read leave in one send. A handler that computes for
