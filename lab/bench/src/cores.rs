@@ -19,6 +19,8 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
 pub enum Seat {
     Near(usize),
     Far(usize),
+    /// Any core of the first half.
+    NearHalf,
     Anywhere,
 }
 
@@ -37,6 +39,7 @@ impl Seat {
         let cores = match self {
             Self::Near(index) if are_plenty() => &CORES[(index + 1) % count()..][..1],
             Self::Far(index) if are_plenty() => &CORES[count() - 1 - index..][..1],
+            Self::NearHalf if are_plenty() => &CORES[..count() / 2],
             _ => &CORES[..],
         };
         let mut mask = CpuSet::new();
@@ -53,6 +56,15 @@ pub fn pause() {
 
 /// How long this process's threads have run.
 pub fn cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
+    read(ClockId::ProcessCPUTime)
+}
+
+/// How long this thread has run.
+pub fn thread_cpu_time() -> Duration {
+    read(ClockId::ThreadCPUTime)
+}
+
+fn read(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

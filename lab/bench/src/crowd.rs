@@ -79,9 +79,11 @@ impl Crowd {
                 Ok(arrived.is_some())
             }
             Kind::Peer(peer) => {
-                let ended = peer.receive(now, buffer)? > 0;
+                let (mut ended, mut failure) = (false, None);
+                peer.receive(now, buffer, |_, failed| (ended, failure) = (true, failed))?;
+                failure.map_or(Ok(()), Err)?;
                 if ended || called_at.is_none() {
-                    peer.call(now, *server, request);
+                    peer.call(now, *server, request, now);
                     *called_at = Some(now);
                 }
                 peer.send(buffer)?;

@@ -12,6 +12,7 @@ mod peers;
 mod round_trip;
 mod stage;
 mod subject;
+mod tally;
 
 use std::time::Duration;
 
@@ -26,8 +27,10 @@ pub enum Measure {
     CallRate,
     /// 64 MB messages.
     Bulk,
-    /// Thousands of peers beside ten. Always on this machine.
+    /// A mean host's load among thousands of peers and among a dozen, and a rush of hellos. Always on this machine.
     Peers,
+    /// The hottest host's load among thousands of peers. Always on this machine.
+    HotHost,
 }
 
 impl Measure {
@@ -38,6 +41,7 @@ impl Measure {
             Self::RoundTrip => round_trip::run(remote, span, print),
             Self::CallRate => call_rate::run(remote, span, print),
             Self::Peers => peers::run(&remote.keys, span, print),
+            Self::HotHost => peers::run_hot(&remote.keys, span, print),
             Self::Bulk => bulk::run(remote, span, print),
         }
     }

@@ -2,9 +2,10 @@
 //! It echoes whatever it is asked.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::ensure;
-use lanebreak::{Bytes, Key, Keys, MAX_TIMEOUT};
+use lanebreak::{Bytes, Failure, Key, Keys, MAX_TIMEOUT};
 use lanebreak_proto::{Answer, Config, Event, Express, MAX_BATCH_BYTES, NewCall, Time};
 use lanebreak_udp::{Ecn, Envelope, Options, Socket};
 
@@ -15,8 +16,8 @@ pub type Buffer = [u8; MAX_BATCH_BYTES];
 
 pub struct Peer {
     pub socket: Socket,
-    /// Each call keeps its request, to compare the response with.
-    express: Express<Bytes>,
+    /// Each call keeps its request, to compare the response with, and the time at which it was due.
+    express: Express<(Bytes, Time)>,
 }
 
 impl Peer {
@@ -25,20 +26,24 @@ impl Peer {
         Ok(Self { socket: Socket::bind(local, &Options::default())?, express })
     }
 
-    /// Takes one batch if any has come, and returns how many calls have ended. An error fails the measurement.
-    pub fn receive(&mut self, now: Time, buffer: &mut Buffer) -> anyhow::Result<u64> {
+    /// Takes one batch if any has come. `ended` is told of each call's time, and of its failure if any.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        buffer: &mut Buffer,
+        mut ended: impl FnMut(Duration, Option<Failure>),
+    ) -> anyhow::Result<()> {
         if let Some(batch) = self.socket.receive_into(buffer)? {
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 self.express.handle_packet(now, batch.from, self.socket.destination_of(&batch), packet);
             }
         }
         self.express.handle_timeout(now);
-        let mut ended = 0;
         while let Some(event) = self.express.poll_event() {
             match event {
-                Event::Ended(request, response) => {
-                    ensure!(response? == request, "a response was wrong");
-                    ended += 1;
+                Event::Ended((request, due), result) => {
+                    ensure!(result.iter().all(|response| *response == request), "a response was wrong");
+                    ended(now - due, result.err());
                 }
                 Event::Request(request) => {
                     self.express.answer(now, request.id, Answer::Response(request.body))
@@ -46,10 +51,10 @@ impl Peer {
                 _ => {}
             }
         }
-        Ok(ended)
+        Ok(())
     }
 
-    pub fn call(&mut self, now: Time, peer: SocketAddr, request: &Bytes) {
+    pub fn call(&mut self, now: Time, peer: SocketAddr, request: &Bytes, due: Time) {
         let (body, timeout) = (request.clone(), MAX_TIMEOUT);
         let call = NewCall {
             peer,
@@ -62,7 +67,7 @@ impl Peer {
             fan_out: 1,
             into: None,
         };
-        self.express.call(now, call, request.clone());
+        self.express.call(now, call, (request.clone(), due));
     }
 
     pub fn send(&mut self, buffer: &mut Buffer) -> anyhow::Result<()> {

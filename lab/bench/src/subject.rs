@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Keys, Lane, Method, Polling, Role};
 use lanebreak_udp::{Inbox, Options, Socket};
@@ -51,6 +52,8 @@ impl Style {
 pub enum Subject {
     /// Echoes one packet at a time: the fastest round trip.
     BareEcho,
+    /// The same, but it sleeps in the kernel until the packet comes.
+    SleepingEcho,
     /// Echoes what one `recvmmsg` brings: the highest rate.
     BareBatchEcho,
     /// Counts what arrives, with GRO.
@@ -62,7 +65,7 @@ pub enum Subject {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Counts {
     stop: AtomicBool,
     bytes: AtomicU64,
     wrong_messages: AtomicU64,
@@ -71,36 +74,43 @@ struct Tally {
 /// A subject that is up. It is taken down when this is dropped.
 pub struct Running {
     pub port: u16,
-    tally: Arc<Tally>,
+    counts: Arc<Counts>,
     bare: Option<JoinHandle<()>>,
     _endpoint: Option<(Endpoint, Option<Runtime>)>,
 }
 
 impl Subject {
     pub fn start(self, ip: IpAddr, keys: Keys) -> anyhow::Result<Running> {
-        let (address, tally) = (SocketAddr::new(ip, 0), Arc::<Tally>::default());
+        let (address, counts) = (SocketAddr::new(ip, 0), Arc::<Counts>::default());
         if let Self::Endpoint { style, threads } = self {
-            let (endpoint, runtime) =
-                start_endpoint(style.builder(keys, Seat::Far).lane_threads(threads), style, address, &tally)?;
+            let (endpoint, runtime) = start_endpoint(
+                style.builder(keys, Seat::Far).lane_threads(threads),
+                style,
+                address,
+                &counts,
+            )?;
             return Ok(Running {
                 port: endpoint.address().port(),
-                tally,
+                counts,
                 bare: None,
                 _endpoint: Some((endpoint, runtime)),
             });
         }
         let socket = Socket::bind(address, &Options::default())?;
-        let (port, counted) = (socket.local_addr().port(), tally.clone());
+        let (port, counted) = (socket.local_addr().port(), counts.clone());
         let plain = UdpSocket::from(socket.as_fd().try_clone_to_owned()?);
-        let bare = thread::spawn(move || self.serve_bare(&socket, &plain, &counted));
-        Ok(Running { port, tally, bare: Some(bare), _endpoint: None })
+        let bare = thread::spawn(move || match self {
+            Self::SleepingEcho => _ = echo_sleeping(&plain, &counted),
+            _ => self.serve_bare(&socket, &plain, &counted),
+        });
+        Ok(Running { port, counts, bare: Some(bare), _endpoint: None })
     }
 
-    fn serve_bare(self, socket: &Socket, plain: &UdpSocket, tally: &Tally) {
+    fn serve_bare(self, socket: &Socket, plain: &UdpSocket, counts: &Counts) {
         Seat::Far(0).take();
         let (mut inbox, mut packet) =
             (Inbox::new(if matches!(self, Self::BareSink) { 4 } else { 16 }), [0; 2_048]);
-        while !tally.stop.load(Relaxed) {
+        while !counts.stop.load(Relaxed) {
             if let Self::BareEcho = self {
                 match plain.recv_from(&mut packet) {
                     Ok((bytes, from)) => _ = plain.send_to(&packet[..bytes], from),
@@ -113,7 +123,7 @@ impl Subject {
             }
             for batch in inbox.iter_mut() {
                 match self {
-                    Self::BareSink => _ = tally.bytes.fetch_add(batch.bytes.len() as u64, Relaxed),
+                    Self::BareSink => _ = counts.bytes.fetch_add(batch.bytes.len() as u64, Relaxed),
                     _ => _ = plain.send_to(batch.bytes, batch.from),
                 }
             }
@@ -121,11 +131,25 @@ impl Subject {
     }
 }
 
+fn echo_sleeping(socket: &UdpSocket, counts: &Counts) -> std::io::Result<()> {
+    Seat::Anywhere.take();
+    socket.set_nonblocking(false)?;
+    // Only so that it can be stopped.
+    socket.set_read_timeout(Some(Duration::from_millis(50)))?;
+    let mut packet = [0; 2_048];
+    while !counts.stop.load(Relaxed) {
+        if let Ok((bytes, from)) = socket.recv_from(&mut packet) {
+            socket.send_to(&packet[..bytes], from)?;
+        }
+    }
+    Ok(())
+}
+
 fn start_endpoint(
     builder: Builder,
     style: Style,
     address: SocketAddr,
-    tally: &Arc<Tally>,
+    counts: &Arc<Counts>,
 ) -> anyhow::Result<(Endpoint, Option<Runtime>)> {
     let runtime = (style == Style::Tokio).then(Runtime::new).transpose()?;
     let echo = match &runtime {
@@ -134,12 +158,12 @@ fn start_endpoint(
         }
         None => Handler::inline(|request| Ok(request.into_body())),
     };
-    let (tally, expected) =
-        (tally.clone(), (style == Style::PollingBulk).then(|| crate::pattern(crate::bulk::MESSAGE_BYTES)));
+    let (counts, expected) =
+        (counts.clone(), (style == Style::PollingBulk).then(|| crate::pattern(crate::bulk::MESSAGE_BYTES)));
     let sink = Handler::deferred(move |request, responder| {
         responder.respond(Ok(Bytes::new()));
-        tally.bytes.fetch_add(request.body().len() as u64, Relaxed);
-        tally.wrong_messages.fetch_add(u64::from(expected.as_deref() != Some(request.body())), Relaxed);
+        counts.bytes.fetch_add(request.body().len() as u64, Relaxed);
+        counts.wrong_messages.fetch_add(u64::from(expected.as_deref() != Some(request.body())), Relaxed);
     });
     Ok((builder.handle(ECHO, echo).handle(SINK, sink).bind(address)?, runtime))
 }
@@ -147,13 +171,13 @@ fn start_endpoint(
 impl Running {
     /// Bytes, and messages that were wrong.
     pub fn received(&self) -> (u64, u64) {
-        (self.tally.bytes.load(Relaxed), self.tally.wrong_messages.load(Relaxed))
+        (self.counts.bytes.load(Relaxed), self.counts.wrong_messages.load(Relaxed))
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.tally.stop.store(true, Relaxed);
+        self.counts.stop.store(true, Relaxed);
         self.bare.take().map(JoinHandle::join);
     }
 }

@@ -36,6 +36,7 @@ enum Group {
     CallRate,
     Bulk,
     Peers,
+    HotHost,
 }
 
 impl Arguments {
@@ -69,6 +70,7 @@ impl Arguments {
             (Group::CallRate, Measure::CallRate),
             (Group::Bulk, Measure::Bulk),
             (Group::Peers, Measure::Peers),
+            (Group::HotHost, Measure::HotHost),
         ] {
             if self.only.is_empty() || self.only.contains(&group) {
                 measure

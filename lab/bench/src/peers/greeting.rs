@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use lanebreak::{Bytes, Call, Endpoint, Keys};
 
 use super::town::{Street, Town};
@@ -59,10 +60,12 @@ fn all_call(street: &mut Street, server: SocketAddr, at: Instant) -> anyhow::Res
     while Instant::now() < at {
         cores::pause();
     }
-    (0..street.size()).try_for_each(|peer| street.call(peer, server))?;
+    let request = Bytes::from(pattern(CALL_BYTES));
+    (0..street.size()).try_for_each(|peer| street.call(peer, server, &request, at))?;
     while street.open_calls > 0 {
         street.turn()?;
     }
+    ensure!(street.take_tally().errors == 0, "a call failed");
     Ok(Instant::now())
 }
 
@@ -82,7 +85,7 @@ fn keep_calling(
         if let Some((due, response)) =
             open.front_mut().and_then(|(due, call)| Some((*due, call.try_result()?)))
         {
-            response?;
+            ensure!(response? == request, "a response was wrong");
             ended.push((due, due.elapsed()));
             open.pop_front();
         }

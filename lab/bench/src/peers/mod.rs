@@ -1,17 +1,17 @@
-//! What peers cost an endpoint: among thousands as among ten, and when all of them greet it at once.
+//! What peers cost an endpoint: among thousands as among a dozen, at ten times the load, and when all of them greet it at once.
 //!
-//! Both ends are in this process, on loopback, since the near end has to look inside the endpoint.
+//! Both ends are in this process, on loopback.
 
 mod greeting;
+mod load;
 mod town;
-mod work;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use lanebreak::{Endpoint, Handler, Keys};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use self::load::run_hot;
 use crate::cores::Seat;
 use crate::subject::{ECHO, Style};
 
@@ -20,9 +20,7 @@ const PEERS: usize = 2_400;
 const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
 
 pub fn run(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-    work::run(keys, span, print)?;
+    load::run(keys, span, print)?;
     greeting::run(keys, span, print)
 }
 
