@@ -134,7 +134,7 @@ impl<T> Call<T> {
             polls_again = self.partition.poll_socket(polls);
             polls_again || self.partition.read_on(&runtime)
         } else {
-            false
+            self.partition.has_this_thread_as_guest()
         };
         if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());

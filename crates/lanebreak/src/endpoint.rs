@@ -1,6 +1,7 @@
 //! The endpoint: one address that both calls and serves.
 
 use std::fmt;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,9 @@ use crate::memory::Lent;
 use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
-use crate::{BindError, Builder, Call, CallError, Handler, Metrics, Peer, Stats, Step, ToPeer, spans};
+use crate::{
+    BindError, Builder, Call, CallError, Handler, Metrics, Peer, Reader, Stats, Step, ToPeer, spans,
+};
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
 ///
@@ -166,6 +169,17 @@ impl Endpoint {
         let method = method.into();
         self.inner.lanes.servers().for_each(|server| server.submit(Command::Route(method, handler.clone())));
         self.inner.lanes.read_for(&handler);
+    }
+
+    /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
+    /// on it to do so.
+    pub fn reply_reader(&self) -> io::Result<Reader> {
+        Reader::new(self.inner.lanes.callers().collect())
+    }
+
+    /// Lets the event loop or the threads behind a [`Handler::queued`] read the requests.
+    pub fn request_reader(&self) -> io::Result<Reader> {
+        Reader::new(self.inner.lanes.servers().collect())
     }
 
     /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the

@@ -57,6 +57,7 @@ pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role, read_ke
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError};
+pub use self::express::Reader;
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
 pub use self::serve::{Handler, Job, Request, Responder};

@@ -3,12 +3,13 @@
     pip install '.[bench]' && cargo build --release && python crates/python/bench/calls.py
 
 The others carry raw bytes, with no protobuf and no encryption. Lanebreak encrypts, and has its default settings.
-It polls briefly before it sleeps, so pyzmq is also measured polling.
+A thread that waits for its reply polls briefly before it sleeps, so pyzmq is also measured polling.
 """
 
 import argparse
 import asyncio
 import contextlib
+import ctypes
 import multiprocessing
 import re
 import subprocess
@@ -25,6 +26,9 @@ import lanebreak
 
 SMALL = bytes(100)
 LARGE_BYTES = 64_000_000
+ROUNDS = 4
+# Lanebreak's own thread looks in for this long after the last call, which must not count against the next subject.
+SETTLE_SECONDS = 0.11
 GRPC_OPTIONS = [("grpc.optimization_target", "latency"), ("grpc.enable_retries", 0)]
 
 
@@ -160,38 +164,57 @@ def run_server(subject, pipe, key):
 
 @contextlib.contextmanager
 def serving(subject, key):
+    """Gives the server's address and its process."""
     ours, theirs = multiprocessing.Pipe()
     server = multiprocessing.get_context("spawn").Process(target=run_server, args=(subject, theirs, key))
     server.start()
     try:
-        yield ours.recv()
+        yield ours.recv(), server.pid
     finally:
         server.kill()
 
 
-async def round_trips(subject, key, seconds, gap_seconds):
-    """The median and P99 in microseconds. The first tenth of the calls is a warm-up."""
-    is_async, times = asyncio.iscoroutinefunction(subject.serve), []
-    with serving(subject, key) as address:
-        call, until = subject.client(address, key), time.perf_counter() + seconds
+def cpu_seconds(process):
+    clock = ctypes.c_int()
+    assert ctypes.CDLL(None).clock_getcpuclockid(process, ctypes.byref(clock)) == 0
+    return time.clock_gettime(clock.value)
+
+
+class Row:
+    """One subject's small calls, and the processor time of both ends."""
+
+    def __init__(self, subject, address, server, key):
+        self.name, self.is_async = subject.__name__, asyncio.iscoroutinefunction(subject.serve)
+        self.call, self.server = subject.client(address, key), server
+        self.times, self.cpu = [], 0
+
+    async def run(self, seconds, gap_seconds):
+        cpu_before, until = cpu_seconds(self.server) + time.process_time(), time.perf_counter() + seconds
         while (began := time.perf_counter()) < until:
-            response = await call(SMALL) if is_async else call(SMALL)
-            times.append(time.perf_counter() - began)
+            response = await self.call(SMALL) if self.is_async else self.call(SMALL)
+            self.times.append(time.perf_counter() - began)
             assert response == SMALL
             if gap_seconds:
                 time.sleep(gap_seconds)
-    return numpy.percentile(times[len(times) // 10 :], [50, 99]) * 1e6
+        self.cpu += cpu_seconds(self.server) + time.process_time() - cpu_before
+        time.sleep(SETTLE_SECONDS)
+
+    def figures_us(self):
+        return numpy.array([*numpy.percentile(self.times, [50, 99]), self.cpu / len(self.times)]) * 1e6
 
 
-async def compare_small(key, seconds, gap_seconds):
-    for subjects in [
-        (Lanebreak, Grpcio, Pyzmq, PyzmqPolling),
-        (LanebreakAsyncio, GrpcioAsyncio, PyzmqAsyncio),
-    ]:
-        figures = [await round_trips(subject, key, seconds, gap_seconds) for subject in subjects]
-        for subject, (median, p99) in zip(subjects, figures, strict=True):
-            ratio = median / figures[0][0]
-            print(f"100 B  {subject.__name__:<18} P50 {median:7.1f} us  P99 {p99:7.1f} us  {ratio:5.1f}x")
+async def compare_small(subjects, key, seconds, gap_seconds):
+    """They take turns, since a virtual machine's wakings drift. Each is held against the first."""
+    with contextlib.ExitStack() as servers:
+        rows = [Row(subject, *servers.enter_context(serving(subject, key)), key) for subject in subjects]
+        for row in rows:
+            await row.run(seconds / ROUNDS, gap_seconds)
+            row.times, row.cpu = [], 0
+        for row in rows * ROUNDS:
+            await row.run(seconds / ROUNDS, gap_seconds)
+    for row in rows:
+        columns = zip(["P50", "P99", "CPU"], row.figures_us(), rows[0].figures_us(), strict=True)
+        print(f"100 B  {row.name:<18}", *(f"{name} {us:6.1f} us {us / base:5.2f}x " for name, us, base in columns))
 
 
 def gbps(call, seconds):
@@ -209,7 +232,7 @@ def compare_large(key, seconds, binary):
         re.search(r"one message at a time +([\d.]+)", subprocess.check_output(command, text=True))[1]
     )
     array = numpy.full(LARGE_BYTES, 2, numpy.uint8)
-    with serving(Lanebreak, key) as address, lanebreak.Endpoint("127.0.0.1:0", key=key) as endpoint:
+    with serving(Lanebreak, key) as (address, _), lanebreak.Endpoint("127.0.0.1:0", key=key) as endpoint:
         sent = gbps(lambda: endpoint.call(address, "sink", array), seconds)
         filled = gbps(lambda: endpoint.call_into(address, "source", b"", array), seconds)
     assert (array == 1).all()
@@ -223,10 +246,12 @@ if __name__ == "__main__":
     parser.add_argument(
         "--gap-ms", type=float, default=0, help="between small calls, so that threads fall asleep"
     )
-    parser.add_argument("--only", choices=["small", "large"])
+    parser.add_argument("--only", choices=["small", "pyzmq", "large"])
     parser.add_argument("--binary", default="target/release/lanebreak")
     arguments, key = parser.parse_args(), lanebreak.generate_key()
     if arguments.only != "large":
-        asyncio.run(compare_small(key, arguments.seconds, arguments.gap_ms / 1e3))
-    if arguments.only != "small":
+        for group in [(Pyzmq, Lanebreak, Grpcio, PyzmqPolling), (PyzmqAsyncio, LanebreakAsyncio, GrpcioAsyncio)]:
+            subjects = group[:2] if arguments.only == "pyzmq" else group
+            asyncio.run(compare_small(subjects, key, arguments.seconds, arguments.gap_ms / 1e3))
+    if arguments.only in (None, "large"):
         compare_large(key, arguments.seconds, arguments.binary)

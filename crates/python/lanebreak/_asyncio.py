@@ -1,10 +1,12 @@
 """The endpoint for asyncio."""
 
 import asyncio
+import contextlib
 import inspect
+import weakref
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
-from typing import Self, TypeAlias, Unpack
+from typing import Self, TypeAlias, TypeVar, Unpack
 
 from . import _native
 from ._buffers import Buffer
@@ -15,6 +17,7 @@ from ._settings import Settings
 from ._transfer import Follower, Path, TransferOptions
 from .errors import CallError, SetupError
 
+T = TypeVar("T")
 AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Buffer | None] | Buffer | None"]
 
 # After this many requests, the loop's other work gets a turn.
@@ -35,33 +38,34 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         **settings: Unpack[Settings],
     ) -> None:
         self._server: _Server | None = None
+        self._reply_readers: weakref.WeakSet[Reactor] = weakref.WeakSet()
         super().__init__(address, handlers or {}, settings)
 
     async def call(
         self, peer: str, method: Method, request: Buffer = b"", *, timeout: float | None = None
     ) -> memoryview:
-        return await finish(self._native.call(peer, method, request, timeout))
+        return await self._finish(self._native.call(peer, method, request, timeout))
 
     async def call_into(
         self, peer: str, method: Method, request: Buffer, into: Buffer, *, timeout: float | None = None
     ) -> int:
-        return await finish(self._native.call_into(peer, method, request, into, timeout))
+        return await self._finish(self._native.call_into(peer, method, request, into, timeout))
 
     async def step(
         self, calls: Iterable[tuple[str, Method, Buffer]], *, timeout: float | None = None
     ) -> list[memoryview | CallError]:
-        return await finish(self._native.step(list(calls), timeout))
+        return await self._finish(self._native.step(list(calls), timeout))
 
     async def step_into(
         self, calls: Iterable[tuple[str, Method, Buffer, Buffer]], *, timeout: float | None = None
     ) -> list[int | CallError]:
-        return await finish(self._native.step_into(list(calls), timeout))
+        return await self._finish(self._native.step_into(list(calls), timeout))
 
     async def send(self, peer: str, method: Method, message: Buffer, *, timeout: float | None = None) -> None:
-        await finish(self._native.send(peer, method, message, timeout))
+        await self._finish(self._native.send(peer, method, message, timeout))
 
     async def connect(self, peer: str, *, timeout: float | None = None) -> None:
-        await finish(self._native.connect(peer, timeout))
+        await self._finish(self._native.connect(peer, timeout))
 
     async def push(self, peer: str, name: str, source: Buffer, **options: Unpack[TransferOptions]) -> None:
         await Follower(**options).finish(partial(self._transfers.push, peer, name, source))
@@ -79,7 +83,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         await Follower(**options).finish(partial(self._transfers.pull_file, peer, name, path))
 
     async def drain(self) -> None:
-        await finish(self._native.drain())
+        await self._finish(self._native.drain())
 
     def close(self) -> None:
         super().close()
@@ -92,6 +96,14 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
+    def _finish(self, operation: "_native.Operation[T]") -> Awaitable[T]:
+        if (reactor := Reactor.running()) not in self._reply_readers:
+            # Without descriptors to spare, the endpoint's own thread reads.
+            with contextlib.suppress(OSError):
+                reactor.read_with(self._native.reply_reader())
+            self._reply_readers.add(reactor)
+        return finish(operation)
+
     def _check(self, handler: AsyncHandler) -> None:
         super()._check(handler)
         try:
@@ -100,6 +112,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
             raise SetupError("handlers run on the running loop: give them from within a coroutine") from None
 
     def _serve(self) -> None:
+        Reactor.running().read_with(self._native.request_reader())
         self._server = _Server(self._native.inbox(), self._handlers)
 
 

@@ -1,4 +1,4 @@
-"""How the lanes reach an event loop: one bell for each loop, and a callback for each token."""
+"""How an event loop hears of packets: readers, one bell for each loop, and a callback for each token."""
 
 import asyncio
 import itertools
@@ -42,8 +42,22 @@ class Reactor:
     def forget(self, token: int) -> None:
         self._callbacks.pop(token, None)
 
+    def read_with(self, reader: _native.Reader) -> None:
+        """Has the loop read packets itself, until either it or the endpoint closes."""
+
+        def read() -> None:
+            tokens, is_open = reader.read(self.bell)
+            if not is_open:
+                self.loop.remove_reader(reader.fileno())
+            self._answer(tokens)
+
+        self.loop.add_reader(reader.fileno(), read)
+
     def _answer_bell(self) -> None:
-        for token in self.bell.collect():
+        self._answer(self.bell.collect())
+
+    def _answer(self, tokens: list[int]) -> None:
+        for token in tokens:
             if callback := self._callbacks.get(token):
                 callback()
 

@@ -1,12 +1,14 @@
-//! How a lane wakes an event loop: a file descriptor that is readable while there are tokens to collect.
+//! What an event loop watches: a [`Reader`], by which it reads packets itself, and a [`Bell`], by which any other
+//! thread wakes it. The bell's descriptor is readable while there are tokens to collect.
 
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use pyo3::prelude::*;
 use rustix::event::{EventfdFlags, eventfd};
 
+use crate::fork::ThisProcess;
 use crate::lock;
 
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -14,7 +16,34 @@ pub struct Bell(Arc<Shared>);
 
 struct Shared {
     eventfd: OwnedFd,
-    tokens: Mutex<Vec<u64>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    tokens: Vec<u64>,
+    /// The loop has been woken, or is awake, and will collect.
+    is_expected: bool,
+}
+
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Reader(pub ThisProcess<lanebreak::Reader>);
+
+#[pymethods]
+impl Reader {
+    fn fileno(&self) -> PyResult<RawFd> {
+        Ok(self.0.get()?.as_fd().as_raw_fd())
+    }
+
+    /// Reads, and collects the tokens of `bell`. Says too whether the endpoint is still open.
+    ///
+    /// It keeps the GIL, since a read is short and getting the GIL back may not be.
+    fn read(&self, bell: &Bell) -> PyResult<(Vec<u64>, bool)> {
+        let reader = self.0.get()?;
+        lock(&bell.0.state).is_expected = true;
+        let is_open = reader.read();
+        Ok((bell.0.take_tokens(), is_open))
+    }
 }
 
 #[pymethods]
@@ -22,7 +51,7 @@ impl Bell {
     #[new]
     fn new() -> std::io::Result<Self> {
         let eventfd = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self(Arc::new(Shared { eventfd, tokens: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { eventfd, state: Mutex::default() })))
     }
 
     fn fileno(&self) -> RawFd {
@@ -36,7 +65,7 @@ impl Bell {
     fn collect(&self) -> Vec<u64> {
         // Cleared first, so that a token which this misses rings again. It fails if it was clear already.
         let _ = rustix::io::read(&self.0.eventfd, &mut [0; 8]);
-        std::mem::take(&mut lock(&self.0.tokens))
+        self.0.take_tokens()
     }
 }
 
@@ -47,12 +76,16 @@ impl Bell {
 }
 
 impl Shared {
+    fn take_tokens(&self) -> Vec<u64> {
+        std::mem::take(&mut *lock(&self.state)).tokens
+    }
+
     fn ring(&self, token: u64) {
-        let mut tokens = lock(&self.tokens);
-        tokens.push(token);
-        let is_first = tokens.len() == 1;
-        drop(tokens);
-        if is_first {
+        let mut state = lock(&self.state);
+        state.tokens.push(token);
+        let was_expected = std::mem::replace(&mut state.is_expected, true);
+        drop(state);
+        if !was_expected {
             // It fails only if it has been rung 2^64 times.
             let _ = rustix::io::write(&self.eventfd, &1_u64.to_ne_bytes());
         }

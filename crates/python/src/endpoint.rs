@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyString;
 
+use crate::bell::Reader;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::inbox::{Inbox, Queue};
@@ -55,6 +56,21 @@ impl Endpoint {
 
     fn inbox(&self) -> PyResult<Inbox> {
         Ok(Inbox(ThisProcess::new(self.0.get()?.queue.clone())))
+    }
+
+    fn reply_reader(&self) -> PyResult<Reader> {
+        Ok(Reader(ThisProcess::new(self.get()?.reply_reader()?)))
+    }
+
+    fn request_reader(&self) -> PyResult<Reader> {
+        Ok(Reader(ThisProcess::new(self.get()?.request_reader()?)))
+    }
+
+    /// Must come before the first [`Inbox::take`].
+    fn serve_on_threads(&self) -> PyResult<()> {
+        let Running { endpoint, queue } = self.0.get()?;
+        queue.serve_on_threads(endpoint.request_reader()?);
+        Ok(())
     }
 
     fn transfers(&self) -> PyResult<Transfers> {

@@ -1,12 +1,13 @@
-//! Requests that wait for Python. The express lane puts them in; threads or an event loop take them out.
+//! Requests that wait for Python. Threads or an event loop take them out, and mostly have read them too.
 //!
 //! A request starts only when it is taken. Until then it is "not executed", and counts against `handler_queue`.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
-use lanebreak::{Handler, Job};
+use lanebreak::{Handler, Job, Reader};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
@@ -23,16 +24,21 @@ pub struct Inbox(pub ThisProcess<Arc<Queue>>);
 #[derive(Default)]
 pub struct Queue {
     state: Mutex<State>,
-    filled: Condvar,
+    /// What idle handler threads sleep in.
+    reader: OnceLock<Reader>,
 }
 
 #[derive(Default)]
 struct State {
     jobs: VecDeque<(usize, Job)>,
-    sleepers: usize,
     /// Of an event loop that found nothing.
     waker: Option<Waker>,
     closed: bool,
+}
+
+thread_local! {
+    /// The queue that this thread reads for, and will look at next.
+    static READS_FOR: Cell<*const Queue> = const { Cell::new(std::ptr::null()) };
 }
 
 impl Queue {
@@ -42,33 +48,50 @@ impl Queue {
         Handler::queued(move |job| queue.put(number, job))
     }
 
+    pub fn serve_on_threads(&self, reader: Reader) {
+        self.reader.get_or_init(|| reader);
+    }
+
     pub fn close(&self) {
         let mut state = lock(&self.state);
         state.closed = true;
         state.jobs.clear();
-        self.filled.notify_all();
+        self.wake_a_thread();
     }
 
     fn put(&self, number: usize, job: Job) {
         let mut state = lock(&self.state);
         state.jobs.push_back((number, job));
-        let needs_a_thread = state.sleepers > 0;
-        let waker = state.waker.take();
+        let (is_first, waker) = (state.jobs.len() == 1, state.waker.take());
         drop(state);
-        if needs_a_thread {
-            self.filled.notify_one();
+        if is_first && READS_FOR.get() != self {
+            self.wake_a_thread();
         }
         waker.into_iter().for_each(Waker::wake);
     }
 
+    /// A thread that leaves something for the others, a job or the news of the close, wakes the next.
     fn wait(&self) -> Option<(usize, Job)> {
-        let mut state = lock(&self.state);
-        while state.jobs.is_empty() && !state.closed {
-            state.sleepers += 1;
-            state = self.filled.wait(state).unwrap_or_else(PoisonError::into_inner);
-            state.sleepers -= 1;
+        let (reader, mut is_open) = (self.reader.get()?, true);
+        loop {
+            let mut state = lock(&self.state);
+            let (job, has_more, is_over) =
+                (state.jobs.pop_front(), !state.jobs.is_empty(), state.closed || !is_open);
+            drop(state);
+            if has_more || is_over {
+                reader.wake();
+            }
+            if job.is_some() || is_over {
+                return job;
+            }
+            READS_FOR.set(self);
+            is_open = reader.wait_and_read();
+            READS_FOR.set(std::ptr::null());
         }
-        state.jobs.pop_front()
+    }
+
+    fn wake_a_thread(&self) {
+        self.reader.get().inspect(|reader| reader.wake());
     }
 }
 

@@ -25,7 +25,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 mod native {
     #[pymodule_export]
     use crate::{
-        bell::Bell,
+        bell::{Bell, Reader},
         cache::CacheClient,
         endpoint::Endpoint,
         exit::prepare_for_exit,

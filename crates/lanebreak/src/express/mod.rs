@@ -8,6 +8,7 @@
 
 mod deadlines;
 mod drain;
+mod guests;
 mod own_thread;
 mod partition;
 mod port;
@@ -33,6 +34,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress};
 
+pub use self::guests::Reader;
 pub(crate) use self::partition::{BATCH_TIME, Partition};
 pub(crate) use self::port::Port;
 pub(crate) use self::readers::{Polls, Summons};
@@ -128,6 +130,10 @@ impl Lanes {
 
     pub fn partitions(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
         (0..self.express.partitions.len()).map(|index| self.partition(index))
+    }
+
+    pub fn callers(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
+        self.partitions().take(self.express.each)
     }
 
     pub fn servers(self: &Arc<Self>) -> impl Iterator<Item = Partition> {

@@ -192,7 +192,7 @@ impl Post {
             let (batches, _) = self.partition.read();
             if batches > 0 && (is_ours || is_neglected) {
                 self.attended_until = now;
-                shared.readers.recall_task();
+                shared.readers.recall();
             }
         }
         if is_look || now >= self.sweep_at {

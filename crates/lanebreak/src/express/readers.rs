@@ -3,6 +3,7 @@
 //! - A waiter first polls the socket for about as long as a step takes, if that has been paying off.
 //! - A blocking thread then sleeps on the socket. Only one does, the *leader*.
 //! - A Tokio runtime gets one task for each partition, so a packet is read on the worker that needs it.
+//! - Another event loop, or a pool of threads, can be a [guest](super::guests).
 //! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
 
 use std::future::poll_fn;
@@ -23,6 +24,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 
 use super::Partition;
+use super::guests::Guests;
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
 
@@ -48,6 +50,7 @@ pub(super) struct Readers {
     task: AtomicWaker,
     /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
     readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
+    pub guests: Guests,
     /// How many calls rely on the endpoint's own thread, and whether that is reading.
     summons: AtomicUsize,
     pub own_thread_reads: AtomicBool,
@@ -64,6 +67,7 @@ impl Readers {
             runtime: NO_RUNTIME.into(),
             task: AtomicWaker::new(),
             readiness: Mutex::default(),
+            guests: Guests::default(),
             summons: 0.into(),
             own_thread_reads: true.into(),
         })
@@ -73,16 +77,17 @@ impl Readers {
         self.summons.load(SeqCst) > 0
     }
 
-    /// Has the runtime's task show that it is able to read. While another thread empties the socket, nothing else
-    /// would wake it.
-    pub fn recall_task(&self) {
+    /// Has the runtime's task and the guests show that they are able to read. While another thread empties the socket,
+    /// nothing else would wake them.
+    pub fn recall(&self) {
         self.task.wake();
+        self.guests.ring();
     }
 
     /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.
     pub fn dismiss(&self) {
         *self.readiness() = None;
-        self.task.wake();
+        self.recall();
         self.doorbell.ring();
         (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| std::thread::sleep(POLL_FOR));
     }
@@ -144,7 +149,7 @@ impl Partition {
     }
 
     /// Reads the socket on behalf of the application. Returns whether it is empty now.
-    fn attend(&self) -> bool {
+    pub(super) fn attend(&self) -> bool {
         self.leave_signs(ATTENDED | VISITED);
         self.read().1
     }

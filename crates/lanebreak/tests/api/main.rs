@@ -9,6 +9,7 @@ mod lifecycle;
 mod memory;
 mod observing;
 mod operating;
+mod readers;
 mod taking_over;
 
 use std::time::{Duration, Instant};
