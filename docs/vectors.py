@@ -11,7 +11,7 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
-TERMS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
+TERMS = pack(">6H", 1472, 8192, 1397, 2048, 8192, 65535)
 
 
 def expand(key, info, length):
@@ -46,15 +46,18 @@ def piece(flags, length, age_us, offset, data):
     return pack(">BIIHH", flags, length, age_us, offset, len(data)) + data
 
 
+STAMP = pack(">I", 3)
+ECHO = STAMP + pack(">HI", 5, 6)
 FRAMES = {
-    "request": frame(1, pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 3, 0, b"hello")),
-    "probe": frame(2, pack(">HHB", 0, 65535, 3)),
-    "cancel": frame(3),
+    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 3, 0, b"hello")),
+    "probe": frame(2, pack(">HH", 0, 65535) + STAMP),
+    "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
-    "response": frame(5, pack(">I", 6) + piece(3, 9000, 4, 2, b"no")),
-    "missing": frame(6, pack(">HHB", 10, 20, 3)),
-    "working": frame(7),
-    "answered": frame(8, b"\x03"),
+    "response": frame(5, ECHO + piece(3, 9000, 4, 2, b"no")),
+    "missing": frame(6, pack(">HH", 10, 20) + ECHO),
+    "working": frame(7, ECHO),
+    "answered": frame(8, ECHO),
+    "fetch": frame(10, pack(">HH", 10, 20) + STAMP),
     "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
 }
 

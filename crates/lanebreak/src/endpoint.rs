@@ -139,8 +139,6 @@ impl Endpoint {
             Call::new(slot, partition.clone(), name, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
-        let fan_out = together.len().try_into().unwrap_or(u16::MAX);
-        together.iter_mut().for_each(|(call, _)| call.fan_out = fan_out);
         partition.start(Command::Step(together));
         step
     }
@@ -233,7 +231,6 @@ impl Endpoint {
             issued,
             timeout: self.timeout,
             one_way: false,
-            fan_out: 1,
             into: None,
         }
     }

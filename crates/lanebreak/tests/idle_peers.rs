@@ -31,7 +31,6 @@ impl Node {
             issued: Time(0),
             timeout,
             one_way: false,
-            fan_out: 1,
             into: None,
         };
         self.0.call(Time(0), call, ());

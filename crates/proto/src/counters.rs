@@ -62,10 +62,12 @@ counters! {
     requests_repeated,
     /// Cancellations that overtook their request.
     cancels_early,
+    /// Steps that were shed whole, before any of their calls had left.
+    steps_shed,
     /// Times that a caller asked after a call.
     probes_sent,
-    /// Times that it did not, because the call was in a moving queue or others were asking already.
-    probes_spared,
+    /// Probes and hellos that were sent because a try had timed out.
+    retries_sent,
     /// Unscheduled parts of requests and responses sent again.
     heads_resent,
     /// Grants sent.

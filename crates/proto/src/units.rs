@@ -166,10 +166,6 @@ impl Seq {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Tag(pub u64);
 
-/// Counts the times that a caller has heard that something of one call was lost (rule R2).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Round(pub u8);
-
 /// A grant's number within its message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct GrantNumber(pub u32);

@@ -64,7 +64,6 @@ impl Peer {
             issued: now,
             timeout,
             one_way: false,
-            fan_out: 1,
             into: None,
         };
         self.express.call(now, call, (request.clone(), due));

@@ -119,10 +119,9 @@ impl<'a> Region<'a> {
         let due = rows.iter().take_while(|&&row| recorder.zero_ns + trace[row].start_ns == now_ns).count();
         let step_of = |row: usize| trace[row].step.map(|step| (step, trace[row].src));
         for step in rows[..due].chunk_by(|&a, &b| step_of(a).is_some() && step_of(a) == step_of(b)) {
-            let fan_out = step.len().try_into().unwrap_or(u16::MAX);
             for &row in step {
                 let machine = &mut self.machines[trace[row].src.index() - self.first_host];
-                machine.assign(now_ns, Chore::Issue { row, fan_out }, trace[row].dst, agenda);
+                machine.assign(now_ns, Chore::Issue { row, step: step[0] }, trace[row].dst, agenda);
             }
         }
         self.started += due;

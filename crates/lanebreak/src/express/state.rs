@@ -67,8 +67,8 @@ impl State {
 
     pub fn obey(&mut self, now: Time, command: Command) {
         match command {
-            Command::Call(call, ending) => self.call(now, call, ending),
-            Command::Step(calls) => calls.into_iter().for_each(|(call, ending)| self.call(now, call, ending)),
+            Command::Call(call, ending) => self.step(now, [(call, ending)]),
+            Command::Step(calls) => self.step(now, calls),
             Command::Connect(peer, ending) => {
                 let slot = ending.slot().clone();
                 let handle = self.express.connect(now, peer, ending.started());
@@ -95,11 +95,17 @@ impl State {
         }
     }
 
-    fn call(&mut self, now: Time, call: NewCall, ending: Ending) {
-        self.meter.call_began(&call, &ending);
-        let slot = ending.slot().clone();
-        let handle = self.express.call(now, call, ending.started());
-        self.started(now, &slot, handle);
+    fn step(&mut self, now: Time, calls: impl IntoIterator<Item = (NewCall, Ending)>) {
+        let calls = calls.into_iter().map(|(call, ending)| {
+            self.meter.call_began(&call, &ending);
+            (call, ending.started())
+        });
+        let mut cancelled = Vec::new();
+        self.express.step(now, calls, |ending, handle| {
+            let _ = ending.slot().handle.set(handle);
+            cancelled.extend(ending.slot().is_cancelled().then_some(handle));
+        });
+        cancelled.into_iter().for_each(|handle| self.express.cancel(now, handle));
     }
 
     /// A call that was cancelled on its way here had no handle to be cancelled by.

@@ -108,8 +108,9 @@ impl Session {
             }
             _ if next == 0 => return Vec::new(),
             Act::Repeat => (1, old, self.requests[old as usize].fields(old)),
-            Act::Probe => (2, old, vec![0, 0, 0xff, 0xff, dice.u8(..)]),
-            Act::Cancel => (3, old, Vec::new()),
+            // A PROBE or a FETCH.
+            Act::Probe => (if dice.u8(..) == 0 { 2 } else { 10 }, old, vec![0, 0, 0xff, 0xff, 0, 0, 0, 0]),
+            Act::Cancel => (3, old, vec![0; 4]),
             Act::Ack => (4, old, next.to_be_bytes().into()),
         };
         [&[kind][..], &seq.to_be_bytes(), &fields].concat()
@@ -132,7 +133,8 @@ impl Request {
             ((above_floor as u32).to_be_bytes(), Method::named(method).0.to_be_bytes());
         let piece =
             [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 6], &sent.to_be_bytes()].concat();
-        [&above_floor[..], &method, &1_900_000_u32.to_be_bytes(), &piece, &vec![0; sent.into()]].concat()
+        [&[0; 4][..], &above_floor, &method, &1_900_000_u32.to_be_bytes(), &piece, &vec![0; sent.into()]]
+            .concat()
     }
 }
 

@@ -12,18 +12,17 @@ use super::pool::Pool;
 use crate::handoff::{Leg, Order};
 use crate::parts::Parts;
 use crate::ranges::Ranges;
-use crate::units::{Priority, Rate, Seq, Time};
+use crate::units::{Priority, Seq, Time};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
 use crate::wire::{Dropped, Terms};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
+/// So much of a head costs little more to send again than to ask after, so a timeout is reason enough (rule R2).
+pub(super) const CHEAP_BYTES: usize = 512;
 /// A copy, or a frame that can lead to one, rides the top level only once the first try is this old (rule M3). Passing
 /// first tries which are merely queued would hold those up, until every head was sent twice.
-const STARVED_AFTER: Duration = Duration::from_millis(10);
-/// On a slow link the wait is instead as long as a queue of this size takes, up to a limit.
-const QUEUE_BYTES: usize = 1_000_000;
-const MAX_STARVED_AFTER: Duration = Duration::from_millis(40);
+const STARVED_AFTER: Duration = Duration::from_millis(40);
 
 /// A head that is kept until the other end is known to have it.
 #[derive(Debug)]
@@ -63,10 +62,6 @@ impl Outgoing {
         self.data.len() < self.length
     }
 
-    pub fn ready_at(&self) -> Time {
-        self.ready_at
-    }
-
     /// Queues the head for the first time, or again what a peer lacks of it.
     /// `frame` makes the frame that says where the data belongs.
     pub fn send<T>(
@@ -85,7 +80,7 @@ impl Outgoing {
             age: now - self.ready_at,
             again: lacking.is_some(),
         };
-        let priority = self.level(now, channel, shared.config.link);
+        let priority = self.level(now, channel);
         shared.counters.heads_resent += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }
@@ -93,12 +88,11 @@ impl Outgoing {
     /// Queues a frame that can lead to a copy. It follows the head at its level, so that it finds the head missing
     /// only if that is lost, and not if it is merely queued.
     pub fn follow<T>(&self, now: Time, frame: Frame, channel: &Channel, shared: &mut Shared<T>) {
-        shared.outbox.push(channel, frame, Bytes::new(), self.level(now, channel, shared.config.link), None);
+        shared.outbox.push(channel, frame, Bytes::new(), self.level(now, channel), None);
     }
 
-    fn level(&self, now: Time, channel: &Channel, link: Option<Rate>) -> Priority {
-        let queue = link.map_or(STARVED_AFTER, |link| link.time_for(QUEUE_BYTES));
-        let may_be_starved = now >= self.left_at + queue.clamp(STARVED_AFTER, MAX_STARVED_AFTER);
+    fn level(&self, now: Time, channel: &Channel) -> Priority {
+        let may_be_starved = now >= self.left_at + STARVED_AFTER;
         if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) }
     }
 }

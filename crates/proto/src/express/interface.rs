@@ -27,8 +27,6 @@ pub struct NewCall {
     pub timeout: Duration,
     /// Tells the server that the caller waits only for the handler to start.
     pub one_way: bool,
-    /// How many calls its step has, or 1. A wide step lets narrow ones go first.
-    pub fan_out: u16,
     /// Where to put the response, instead of memory of the endpoint's own.
     pub into: Option<Box<dyn Buffer>>,
 }

@@ -62,9 +62,24 @@ impl<T> Express<T> {
         }
     }
 
-    /// Starts a call. `token` comes back in [`Event::Ended`].
+    /// Starts the calls of one step; a lone call is a step of one. Each call's token comes back in
+    /// [`Event::Ended`], and `started` is shown it beside the call's handle.
+    ///
+    /// Under congestion a step waits whole. In an overload it may be shed whole, before any of its calls has left.
+    pub fn step(
+        &mut self,
+        now: Time,
+        calls: impl IntoIterator<Item = (NewCall, T)>,
+        started: impl FnMut(&T, CallHandle),
+    ) {
+        self.caller.step(now, calls, started, &mut self.shared);
+    }
+
+    /// Starts a step of one call.
     pub fn call(&mut self, now: Time, call: NewCall, token: T) -> CallHandle {
-        self.caller.call(now, call, token, &mut self.shared)
+        let mut handle = CallHandle::default();
+        self.step(now, [(call, token)], |_, started| handle = started);
+        handle
     }
 
     /// Opens or checks the session with `peer` ahead of need. It ends like a call with an empty response.
@@ -95,7 +110,7 @@ impl<T> Express<T> {
 
     /// Ends every call of our own at once, and tells our callers that we are going.
     pub fn close(&mut self, now: Time) {
-        self.caller.close(now, &mut self.shared);
+        self.caller.close(&mut self.shared);
         self.server.close(now, &mut self.shared);
     }
 
@@ -121,7 +136,9 @@ impl<T> Express<T> {
                 self.in_demand_until = now + IN_DEMAND_FOR;
                 self.server.handle_frames(now, (from, to, waited), packet, &mut self.scratch, shared)
             }
-            Some(kind::FROM_SERVER) => self.caller.handle_frames(now, packet, &mut self.scratch, shared),
+            Some(kind::FROM_SERVER) => {
+                self.caller.handle_frames((now, waited), packet, &mut self.scratch, shared)
+            }
             Some(kind::HELLO) => self.server.handle_hello(now, (from, to), packet, shared),
             Some(kind::WELCOME) => self.caller.handle_welcome(now, packet, shared),
             Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(packet),

@@ -96,9 +96,9 @@ impl Backlog {
 /// `None` behind so that the others need not move. The first entry is never `None`.
 type Queue = VecDeque<(Time, Option<Waiting>)>;
 
-/// When a request that could leave `now` is due, if its step has `fan_out` calls.
-pub(super) fn due(now: Time, fan_out: u16) -> Time {
-    now + (SLACK_PER_CALL * fan_out.into()).min(MAX_SLACK)
+/// When a request that could leave `now` is due, if its step has so many calls.
+pub(super) fn due(now: Time, step_calls: usize) -> Time {
+    now + (SLACK_PER_CALL * step_calls.try_into().unwrap_or(u32::MAX)).min(MAX_SLACK)
 }
 
 #[derive(Default)]
@@ -196,10 +196,13 @@ impl Outbox {
         let queue = &mut self.frames[priority.level()][side as usize];
         let owner = (channel.side, channel.id);
         let mut batch = Batch::new(channel, buffer);
-        let (mut others, mut freed) = (0, 0);
+        let (mut others, mut freed, mut has_answer) = (0, 0, false);
         for (_, slot) in queue.iter_mut() {
-            match slot.take_if(|waiting| waiting.owner == owner) {
+            // The notice of an answer must not be lost with it (rule R3).
+            let is_notice = |waiting: &Waiting| matches!(waiting.frame.says, Says::Answered(_));
+            match slot.take_if(|waiting| waiting.owner == owner && !(has_answer && is_notice(waiting))) {
                 Some(waiting) => {
+                    has_answer |= matches!(waiting.frame.says, Says::Response { .. } | Says::Verdict(_));
                     freed += self.backlog.remove(&waiting, priority);
                     batch.add(waiting.frame, waiting.data);
                 }

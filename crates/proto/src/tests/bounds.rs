@@ -4,15 +4,22 @@ use std::time::Duration;
 
 use super::hostile::member::{MEMBER, Member, usual_terms};
 use super::network::*;
-use crate::units::{Round, Seq};
-use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::units::Seq;
+use crate::wire::frame::{Frame, Gap, Piece, Says, Stamp};
 use crate::*;
 
 const HEAD_BYTES: usize = 8_000;
 
 fn request(seq: u64, floor: u64, method: Method, length: usize) -> Frame {
     let piece = Piece { length, offset: 0, age: Duration::ZERO, again: false };
-    let says = Says::Request { floor: Seq(floor), method, time_left: MAX_TIMEOUT, one_way: false, piece };
+    let says = Says::Request {
+        stamp: Stamp::default(),
+        floor: Seq(floor),
+        method,
+        time_left: MAX_TIMEOUT,
+        one_way: false,
+        piece,
+    };
     Frame { seq: Seq(seq), says }
 }
 
@@ -34,7 +41,11 @@ fn however_often_a_response_is_asked_for_one_copy_of_it_waits() {
     for _ in 0..2 {
         network.hosts[0].cannot_send = true;
         for seq in (0..10).cycle().take(2_000) {
-            member.say(&mut network, Frame { seq: Seq(seq), says: Says::Probe(Gap::ALL, Round(1)) }, &[]);
+            member.say(
+                &mut network,
+                Frame { seq: Seq(seq), says: Says::Fetch(Gap::ALL, Stamp::default()) },
+                &[],
+            );
             network.run(20 * US);
         }
         assert_eq!(backlog(&mut network) / (10 * HEAD_BYTES), 1);

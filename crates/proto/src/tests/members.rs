@@ -7,7 +7,7 @@ use super::network::*;
 use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::Grant;
-use crate::wire::frame::{Frame, Piece, Says};
+use crate::wire::frame::{Frame, Piece, Says, Stamp};
 use crate::wire::{Terms, kind};
 use crate::*;
 
@@ -16,7 +16,14 @@ fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
     let piece = Piece { length, offset: 0, age: Duration::ZERO, again: false };
     Frame {
         seq: Seq(seq),
-        says: Says::Request { floor: Seq(0), method: ECHO, time_left, one_way: false, piece },
+        says: Says::Request {
+            stamp: Stamp::default(),
+            floor: Seq(0),
+            method: ECHO,
+            time_left,
+            one_way: false,
+            piece,
+        },
     }
 }
 
@@ -153,7 +160,7 @@ fn a_grant_that_comes_again_is_not_served_again() {
 fn a_cancellation_alone_keeps_a_later_request_from_running() {
     let mut network = Network::new(1);
     let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
-    member.say(&mut network, Frame { seq: Seq(0), says: Says::Cancel }, &[]);
+    member.say(&mut network, Frame { seq: Seq(0), says: Says::Cancel(Stamp::default()) }, &[]);
     for wait in [MS, 5_000 * MS] {
         network.run(wait);
         member.say(&mut network, request(0, 0, MAX_TIMEOUT), &[]);

@@ -125,7 +125,6 @@ impl Network {
             issued: self.now,
             timeout: MAX_TIMEOUT,
             one_way: false,
-            fan_out: 1,
             into: None,
         }
     }

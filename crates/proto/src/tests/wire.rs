@@ -10,9 +10,9 @@ use zerocopy::IntoBytes;
 use super::network::{MS, US, address};
 use crate::crypto::{Purpose, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
-use crate::units::{Chunk, Chunks, GrantNumber, Round, Seq, SessionId};
+use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::{Grant, Header};
-use crate::wire::frame::{Frame, Gap, MAX_FRAME_BYTES, Piece, Says};
+use crate::wire::frame::{Echo, Frame, Gap, MAX_FRAME_BYTES, Piece, Says, Stamp};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, SessionHeader, kind};
 use crate::*;
@@ -44,10 +44,21 @@ fn written(frame: Frame, data: &[u8]) -> Vec<u8> {
     out[..length].to_vec()
 }
 
+fn echo() -> Echo {
+    Echo { stamp: Stamp::of(Time(3)), waited: 5 * US, held: 6 * US }
+}
+
 fn request() -> Vec<u8> {
     let piece = Piece { length: 5, offset: 0, age: 3 * US, again: false };
     let method = Method::named("echo");
-    let says = Says::Request { floor: Seq(5), method, time_left: 1_000 * MS, one_way: true, piece };
+    let says = Says::Request {
+        stamp: echo().stamp,
+        floor: Seq(5),
+        method,
+        time_left: 1_000 * MS,
+        one_way: true,
+        piece,
+    };
     written(Frame { seq: Seq(7), says }, b"hello")
 }
 
@@ -89,15 +100,16 @@ fn handshakes_match_the_vectors() {
 fn frames_match_the_vectors() {
     assert_vector("frame.request", &request());
     let piece = Piece { length: 9_000, offset: 2, age: 4 * US, again: true };
-    let response = Says::Response { held: 6 * US, failed: true, piece };
+    let response = Says::Response { echo: echo(), failed: true, piece };
     assert_vector("frame.response", &written(Frame { seq: Seq(7), says: response }, b"no"));
     for (name, says) in [
-        ("probe", Says::Probe(Gap::ALL, Round(3))),
-        ("cancel", Says::Cancel),
+        ("probe", Says::Probe(Gap::ALL, echo().stamp)),
+        ("fetch", Says::Fetch(Gap::new(10..20), echo().stamp)),
+        ("cancel", Says::Cancel(echo().stamp)),
         ("ack", Says::Ack { end: Seq(9) }),
-        ("missing", Says::Missing(Gap::new(10..20), Round(3))),
-        ("working", Says::Working),
-        ("answered", Says::Answered(Round(3))),
+        ("missing", Says::Missing(Gap::new(10..20), echo())),
+        ("working", Says::Working(echo())),
+        ("answered", Says::Answered(echo())),
     ] {
         assert_vector(&format!("frame.{name}"), &written(Frame { seq: Seq(7), says }, &[]));
     }
@@ -110,7 +122,7 @@ fn frames_match_the_vectors() {
 #[test]
 fn express_packets_match_the_vectors() {
     for_both_modes(|mode, _, secret| {
-        let working = written(Frame { seq: Seq(7), says: Says::Working }, &[]);
+        let working = written(Frame { seq: Seq(7), says: Says::Working(echo()) }, &[]);
         for (name, kind, number, purpose, body) in [
             ("from_caller", kind::FROM_CALLER, 3, Purpose::FromCaller(0), request()),
             ("from_server", kind::FROM_SERVER, (1 << 24) + 3, Purpose::FromServer(1), working),
@@ -183,21 +195,24 @@ fn each_verdict_says_what_its_code_promises() {
 prop_compose! {
     fn any_frame()(
         (seq, behind, method) in (0..1_u64 << 61, any::<u32>(), any::<u64>()),
-        (kind, flags, micros) in (0..9_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
+        (kind, flags, micros) in (0..10_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
         (offset, beyond, data) in (0..40_000_usize, 0..1_usize << 27, prop::collection::vec(any::<u8>(), 0..50)),
     ) -> (Frame, Vec<u8>) {
         let (span, gap) = (Duration::from_micros(micros), Gap::new(offset..offset + data.len()));
         let piece = Piece { length: offset + data.len() + beyond, offset, age: span, again: flags[0] };
         let floor = Seq(seq.saturating_sub(behind.into()));
+        let stamp = Stamp::of(Time(method));
+        let echo = Echo { stamp, waited: span.min(Echo::MAX_WAITED), held: span };
         let says = [
-            Says::Request { floor, method: Method(method), time_left: span, one_way: flags[1], piece },
-            Says::Response { held: span, failed: flags[1], piece },
-            Says::Probe(gap, Round(behind as u8)),
-            Says::Cancel,
+            Says::Request { stamp, floor, method: Method(method), time_left: span, one_way: flags[1], piece },
+            Says::Response { echo, failed: flags[1], piece },
+            Says::Probe(gap, stamp),
+            Says::Fetch(gap, stamp),
+            Says::Cancel(stamp),
             Says::Ack { end: Seq(seq + u64::from(behind)) },
-            Says::Missing(gap, Round(behind as u8)),
-            Says::Working,
-            Says::Answered(Round(behind as u8)),
+            Says::Missing(gap, echo),
+            Says::Working(echo),
+            Says::Answered(echo),
             Says::Verdict(verdicts()[offset % 11]),
         ][kind];
         (Frame { seq: Seq(seq), says }, if kind < 2 { data } else { Vec::new() })

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{Dropped, SessionHeader, from_micros, put, to_micros};
 use crate::crypto::TRAILER_BYTES;
 use crate::failure::Verdict;
-use crate::units::{Method, Round, Seq};
+use crate::units::{Method, Seq, Time};
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
 
 const PADDING: u8 = 0;
@@ -22,6 +22,7 @@ const MISSING: u8 = 6;
 const WORKING: u8 = 7;
 const ANSWERED: u8 = 8;
 const VERDICT: u8 = 9;
+const FETCH: u8 = 10;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -49,24 +50,80 @@ pub(crate) struct Frame {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Says {
     /// Caller: here is some of the request. Every call below `floor` has ended.
-    Request { floor: Seq, method: Method, time_left: Duration, one_way: bool, piece: Piece },
-    /// Caller: what became of it? I lack this of the response's head.
-    Probe(Gap, Round),
+    Request { stamp: Stamp, floor: Seq, method: Method, time_left: Duration, one_way: bool, piece: Piece },
+    /// Caller: what became of it? I lack this of the response's head, so send that if it is small.
+    Probe(Gap, Stamp),
+    /// Caller: this of the response's head was lost, so send it again.
+    Fetch(Gap, Stamp),
     /// Caller: stop it if you can, and tell me what happened.
-    Cancel,
+    Cancel(Stamp),
     /// Caller: the calls from this one up to `end` have ended.
     Ack { end: Seq },
-    /// Server: here is some of the response, or of the handler's error. The request was here for `held`.
-    Response { held: Duration, failed: bool, piece: Piece },
-    /// Server: I lacked this of the request's head after your probe of this round came.
-    Missing(Gap, Round),
+    /// Server: here is some of the response, or of the handler's error.
+    Response { echo: Echo, failed: bool, piece: Piece },
+    /// Server: I lacked this of the request's head when your probe came.
+    Missing(Gap, Echo),
     /// Server: I have the head, and the answer will take a while.
-    Working,
-    /// Server: I had sent the answer before your probe of this round came. It also follows a slow call's
-    /// answer unasked, as round 0 (rule R4).
-    Answered(Round),
+    Working(Echo),
+    /// Server: I have sent the answer, ahead of this.
+    Answered(Echo),
     /// Server: there will be no response.
     Verdict(Verdict),
+}
+
+impl Says {
+    /// The stamp of a caller's frame that asks for an answer.
+    pub fn stamp(self) -> Option<Stamp> {
+        match self {
+            Self::Request { stamp, .. }
+            | Self::Probe(_, stamp)
+            | Self::Fetch(_, stamp)
+            | Self::Cancel(stamp) => Some(stamp),
+            _ => None,
+        }
+    }
+
+    /// The echo in a server's frame.
+    pub fn echo(self) -> Option<Echo> {
+        match self {
+            Self::Response { echo, .. }
+            | Self::Missing(_, echo)
+            | Self::Working(echo)
+            | Self::Answered(echo) => Some(echo),
+            _ => None,
+        }
+    }
+}
+
+/// When a frame left its caller, as in RFC 7323. It is the low bits of the caller's nanoseconds, which come round
+/// after 4.3 s: more than two calls' lives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Stamp(U32);
+
+impl Stamp {
+    pub fn of(time: Time) -> Self {
+        Self((time.0 as u32).into())
+    }
+
+    /// The latest time with this stamp that is not after `now`.
+    pub fn before(self, now: Time) -> Time {
+        now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get()).into())
+    }
+}
+
+/// Says which of its caller's frames a server had last, so that every answer times a round trip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Echo {
+    pub stamp: Stamp,
+    /// How long that frame lay in the server's socket, up to [`Self::MAX_WAITED`].
+    pub waited: Duration,
+    /// The time from reading that frame to sending this one.
+    pub held: Duration,
+}
+
+impl Echo {
+    pub const MAX_WAITED: Duration = Duration::from_micros(u16::MAX as u64);
 }
 
 /// The part of a head from its first missing byte to its last.
@@ -100,7 +157,7 @@ pub(crate) struct Piece {
     pub offset: usize,
     /// How long the message had been ready when this left.
     pub age: Duration,
-    /// Something was sent twice on the way here, so this does not time a round trip.
+    /// Something was sent twice on the way here, so this repairs a loss.
     pub again: bool,
 }
 
@@ -114,6 +171,7 @@ struct RawStart {
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 struct RawRequest {
+    stamp: Stamp,
     above_floor: U32,
     method: U64,
     time_left_us: U32,
@@ -129,11 +187,12 @@ struct RawPiece {
     data_bytes: U16,
 }
 
-#[derive(IntoBytes, Immutable)]
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
-struct RawAsking {
-    gap: Gap,
-    round: u8,
+struct RawEcho {
+    stamp: Stamp,
+    waited_us: U16,
+    held_us: U32,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -166,21 +225,26 @@ impl Frame {
     pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes, piece) = match self.says {
-            Says::Request { floor, method, time_left, one_way, piece } => {
+            Says::Request { stamp, floor, method, time_left, one_way, piece } => {
                 let above_floor = u32::try_from(self.seq.0 - floor.0).unwrap_or(u32::MAX).into();
-                let raw =
-                    RawRequest { above_floor, method: method.0.into(), time_left_us: to_micros(time_left) };
+                let raw = RawRequest {
+                    stamp,
+                    above_floor,
+                    method: method.0.into(),
+                    time_left_us: to_micros(time_left),
+                };
                 (REQUEST, put(fields, &raw), Some((piece, if one_way { ONE_WAY } else { 0 })))
             }
-            Says::Response { held, failed, piece } => {
-                (RESPONSE, put(fields, &to_micros(held)), Some((piece, if failed { FAILED } else { 0 })))
+            Says::Response { echo, failed, piece } => {
+                (RESPONSE, put(fields, &RawEcho::from(echo)), Some((piece, if failed { FAILED } else { 0 })))
             }
-            Says::Probe(gap, Round(round)) => (PROBE, put(fields, &RawAsking { gap, round }), None),
-            Says::Cancel => (CANCEL, 0, None),
+            Says::Probe(gap, stamp) => (PROBE, put_after(gap, &stamp, fields), None),
+            Says::Fetch(gap, stamp) => (FETCH, put_after(gap, &stamp, fields), None),
+            Says::Cancel(stamp) => (CANCEL, put(fields, &stamp), None),
             Says::Ack { end } => (ACK, put(fields, &U64::new(end.0)), None),
-            Says::Missing(gap, Round(round)) => (MISSING, put(fields, &RawAsking { gap, round }), None),
-            Says::Working => (WORKING, 0, None),
-            Says::Answered(Round(round)) => (ANSWERED, put(fields, &round), None),
+            Says::Missing(gap, echo) => (MISSING, put_after(gap, &RawEcho::from(echo), fields), None),
+            Says::Working(echo) => (WORKING, put(fields, &RawEcho::from(echo)), None),
+            Says::Answered(echo) => (ANSWERED, put(fields, &RawEcho::from(echo)), None),
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
         };
         let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
@@ -218,6 +282,7 @@ impl Frame {
                 let raw: RawRequest = take(body)?;
                 let (piece, flags) = read_piece(body, &mut data)?;
                 Says::Request {
+                    stamp: raw.stamp,
                     floor: Seq(seq.0.checked_sub(raw.above_floor.get().into()).ok_or(Dropped::Malformed)?),
                     method: Method(raw.method.get()),
                     time_left: from_micros(raw.time_left_us).min(MAX_TIMEOUT),
@@ -226,16 +291,17 @@ impl Frame {
                 }
             }
             RESPONSE => {
-                let held = from_micros(take(body)?);
+                let echo = take_echo(body)?;
                 let (piece, flags) = read_piece(body, &mut data)?;
-                Says::Response { held, failed: flags & FAILED != 0, piece }
+                Says::Response { echo, failed: flags & FAILED != 0, piece }
             }
-            PROBE => Says::Probe(take(body)?, Round(take(body)?)),
-            CANCEL => Says::Cancel,
+            PROBE => Says::Probe(take(body)?, take(body)?),
+            FETCH => Says::Fetch(take(body)?, take(body)?),
+            CANCEL => Says::Cancel(take(body)?),
             ACK => Says::Ack { end: checked_seq(take(body)?)?.max(seq) },
-            MISSING => Says::Missing(take(body)?, Round(take(body)?)),
-            WORKING => Says::Working,
-            ANSWERED => Says::Answered(Round(take(body)?)),
+            MISSING => Says::Missing(take(body)?, take_echo(body)?),
+            WORKING => Says::Working(take_echo(body)?),
+            ANSWERED => Says::Answered(take_echo(body)?),
             VERDICT => {
                 let raw: RawVerdict = take(body)?;
                 let known = verdicts(from_micros(raw.retry_after_us));
@@ -259,6 +325,23 @@ impl From<Verdict> for RawVerdict {
             retry_after_us: to_micros(retry_after),
         }
     }
+}
+
+impl From<Echo> for RawEcho {
+    fn from(Echo { stamp, waited, held }: Echo) -> Self {
+        let waited_us = (waited.min(Echo::MAX_WAITED).as_micros() as u16).into();
+        Self { stamp, waited_us, held_us: to_micros(held) }
+    }
+}
+
+fn take_echo(body: &mut &[u8]) -> Result<Echo, Dropped> {
+    let RawEcho { stamp, waited_us, held_us } = take(body)?;
+    Ok(Echo { stamp, waited: Duration::from_micros(waited_us.get().into()), held: from_micros(held_us) })
+}
+
+/// Writes a gap and then `field`, and returns their length.
+fn put_after(gap: Gap, field: &(impl IntoBytes + Immutable), out: &mut [u8]) -> usize {
+    put(out, &gap) + put(&mut out[size_of::<Gap>()..], field)
 }
 
 fn take<T: FromBytes>(body: &mut &[u8]) -> Result<T, Dropped> {

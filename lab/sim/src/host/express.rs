@@ -19,9 +19,16 @@ use crate::script::Quirk;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Chore {
     Connect(Host),
-    Issue { row: usize, fan_out: u16 },
+    /// A step is named by its first row.
+    Issue {
+        step: usize,
+        row: usize,
+    },
     Cancel(CallHandle),
-    Answer { row: usize, id: RequestId },
+    Answer {
+        row: usize,
+        id: RequestId,
+    },
 }
 
 pub(super) struct ExpressLane {
@@ -45,23 +52,39 @@ impl ExpressLane {
         }
     }
 
-    fn issue(&mut self, row: usize, fan_out: u16, due_ns: u64, context: &mut Context) {
-        let (quirk, issued_ns) = (context.script.quirk(row), due_ns.max(context.running_since_ns));
-        let call = NewCall {
-            peer: address_of(context.script.workload.trace[row].dst),
-            method: Method(row as u64),
-            preface: Box::default(),
-            body: context.recorder.issue(issued_ns, row),
-            issued: context.clock.read(issued_ns),
-            timeout: if let Some(Quirk::Timeout(timeout)) = quirk { timeout } else { MAX_TIMEOUT },
-            one_way: false,
-            fan_out,
-            into: None,
-        };
-        let handle = self.protocol.call(context.now, call, Some(row));
-        if let Some(Quirk::CancelledAfter { ns }) = quirk {
-            self.chores.insert((issued_ns + ns, Chore::Cancel(handle)));
+    /// Starts `first` and the rest of its step, which the chores that follow it name.
+    fn issue(&mut self, step: usize, first: usize, due_ns: u64, context: &mut Context) {
+        let mut rows = vec![first];
+        while let Some(&(_, Chore::Issue { step: of, row })) = self.chores.first()
+            && of == step
+        {
+            self.chores.pop_first();
+            rows.push(row);
         }
+        let Context { script, clock, now, running_since_ns, .. } = *context;
+        let issued_ns = due_ns.max(running_since_ns);
+        let calls = rows.into_iter().map(|row| {
+            let call = NewCall {
+                peer: address_of(script.workload.trace[row].dst),
+                method: Method(row as u64),
+                preface: Box::default(),
+                body: context.recorder.issue(issued_ns, row),
+                issued: clock.read(issued_ns),
+                timeout: if let Some(Quirk::Timeout(timeout)) = script.quirk(row) {
+                    timeout
+                } else {
+                    MAX_TIMEOUT
+                },
+                one_way: false,
+                into: None,
+            };
+            (call, Some(row))
+        });
+        self.protocol.step(now, calls, |row, handle| {
+            if let Some(Quirk::CancelledAfter { ns }) = row.and_then(|row| script.quirk(row)) {
+                self.chores.insert((issued_ns + ns, Chore::Cancel(handle)));
+            }
+        });
     }
 
     fn serve(&mut self, request: Request, context: &mut Context) {
@@ -107,7 +130,7 @@ impl Lane for ExpressLane {
             self.chores.pop_first();
             match chore {
                 Chore::Connect(peer) => _ = self.protocol.connect(context.now, address_of(peer), None),
-                Chore::Issue { row, fan_out } => self.issue(row, fan_out, due_ns, context),
+                Chore::Issue { step, row } => self.issue(step, row, due_ns, context),
                 Chore::Cancel(handle) => self.protocol.cancel(context.now, handle),
                 Chore::Answer { row, id } => self.answer(row, id, context),
             }

@@ -56,13 +56,15 @@ fn busy_cores_put_ticks_into_the_tail_of_either_kind_of_host() {
 
 #[test]
 fn a_host_works_no_faster_than_its_cores() {
-    let finish_us = |host_cores| {
-        let mut workload = short_calls(2_000, 0);
+    let finish_us = |host_cores, gap_ns| {
+        let mut workload = short_calls(2_000, gap_ns);
         workload.topology = Topology { host_cores, link_gbps: 100.0, ..workload.topology };
         percentile_us(&workload, Hosts::Plain, 100)
     };
     // Each call is two tasks of 2 us, whatever its packets cost.
-    assert!(finish_us(1) > 8_000 && finish_us(1) > finish_us(4));
+    assert!(finish_us(1, 0) > 8_000);
+    // The tasks have one thread, so further cores help only where calls come in packets of their own.
+    assert!(finish_us(1, 8 * US) > finish_us(4, 8 * US));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod conditions;
 mod model;
 mod overload;
 mod paths;
+mod recovery;
 mod scenarios;
 mod stalls;
 mod swarm;

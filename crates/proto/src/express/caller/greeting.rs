@@ -2,13 +2,18 @@
 //!
 //! One exchange serves for first contact, for checking a silent session and for confirming a restart: a hello
 //! names the session that we have, if any, and the welcome names the one to use (rules S1 to S6).
+//!
+//! A hello is a try like any other: it takes a slot in the window, and repeating it costs a token.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::budget::Earning;
+use super::peers::{Overdue, Peer, PeerKey};
+use super::rto::{MAX_BACKOFF, Rto};
 use super::session::Session;
+use super::window::Slot;
 use super::{Caller, Timer};
 use crate::crypto::KeyId;
 use crate::express::Shared;
@@ -17,9 +22,6 @@ use crate::failure::{Doubt, Failure, Refusal};
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
-
-/// The wait for a welcome when the round trip is not known.
-const FIRST_WAIT: Duration = Duration::from_millis(2);
 
 /// A copy of our hello that comes from another address can reach another of the server's threads, which names
 /// a new session. Believing that would end the old session's calls in doubt. So the right thread gets this long, or the first wait if that
@@ -39,67 +41,115 @@ pub(super) struct Greeting {
     key: KeyId,
     previous: Option<SessionId>,
     began: Time,
-    first_wait: Duration,
-    tries: u32,
+    /// A welcome to a new session in place of `previous` is ignored until this time.
+    vouch_by: Time,
+    sent_at: Time,
+    hellos: u32,
+    slot: Slot,
+    /// Its timeout has passed, and it waits for its turn to retry.
+    is_overdue: bool,
+}
+
+impl Greeting {
+    /// A hello has no tail-loss probe, since a server takes longer over one than over a call.
+    fn timeout_at(&self, rto: &Rto) -> Time {
+        rto.due(rto.timeout(), self.sent_at, self.hellos)
+    }
 }
 
 impl<T> Caller<T> {
-    /// Starts greeting a peer, unless that is under way.
-    pub(super) fn greet(&mut self, now: Time, address: SocketAddr, shared: &mut Shared<T>) {
-        let Some(peer) = self.peers.get_mut(&address).filter(|peer| peer.greeting.is_none()) else { return };
-        let key = shared.keys.first().id;
-        let session = peer.session.and_then(|id| self.sessions.get(&id));
-        let nonce = Nonce(u128::from_be_bytes(self.last_nonce.0).wrapping_add(1).to_be_bytes());
-        self.last_nonce = nonce;
-        peer.greeting = Some(Box::new(Greeting {
-            due: Time::NEVER,
-            trouble: Refusal::Unreachable,
-            nonce,
-            key,
-            previous: session.filter(|session| session.channel.key == key).map(|session| session.channel.id),
-            first_wait: session.map_or(FIRST_WAIT, |session| self.patience.before_probe(session.rtt, 0)),
-            began: now,
-            tries: 0,
-        }));
-        self.greetings.insert(nonce, address);
-        self.send_hello(now, address, shared);
-    }
-
-    /// Repeats a hello that has had no welcome, unless no call needs it any more or the key has changed.
-    pub(super) fn greet_again(&mut self, now: Time, nonce: Nonce, shared: &mut Shared<T>) {
-        let Some(&address) = self.greetings.get(&nonce) else { return };
-        let Some(peer) = self.peers.get_mut(&address) else { return };
-        let session = peer.session.and_then(|id| self.sessions.get(&id));
-        let wanted = !peer.waiting.is_empty() || session.is_some_and(|session| session.calls().len() > 0);
-        if wanted && peer.greeting.as_ref().is_some_and(|greeting| greeting.key == shared.keys.first().id) {
-            return self.send_hello(now, address, shared);
+    /// Greets a peer, unless a hello is on its way. If one is overdue, the next is the first try of the call that
+    /// needs it, and so does not wait for the budget.
+    pub(super) fn greet(&mut self, now: Time, key: PeerKey, bypasses: bool, shared: &mut Shared<T>) {
+        let peer = &mut self.peers[key];
+        let cluster_key = shared.keys.first().id;
+        match &peer.greeting {
+            Some(greeting) if greeting.key == cluster_key && !greeting.is_overdue => return,
+            Some(greeting) if greeting.key == cluster_key => {}
+            _ => {
+                let session = peer.session.and_then(|id| self.sessions.get(&id));
+                let previous =
+                    peer.session.filter(|_| session.is_some_and(|it| it.channel.key == cluster_key));
+                self.end_greeting(key);
+                self.last_nonce = Nonce(u128::from_be_bytes(self.last_nonce.0).wrapping_add(1).to_be_bytes());
+                self.greetings.insert(self.last_nonce, key);
+                self.peers[key].greeting = Some(Box::new(Greeting {
+                    due: Time::NEVER,
+                    trouble: Refusal::Unreachable,
+                    nonce: self.last_nonce,
+                    key: cluster_key,
+                    previous,
+                    began: now,
+                    vouch_by: now + self.rto.timeout().clamp(TIME_TO_VOUCH, MAX_BACKOFF),
+                    sent_at: now,
+                    hellos: 0,
+                    slot: Slot::default(),
+                    is_overdue: false,
+                }));
+            }
         }
-        peer.greeting = None;
-        self.greetings.remove(&nonce);
-        self.launch_waiting(now, address, shared);
-        self.tidy_peer(address);
+        self.send_hello(now, key, !bypasses && !self.peers[key].is_silent(), shared);
     }
 
-    fn send_hello(&mut self, now: Time, address: SocketAddr, shared: &mut Shared<T>) {
-        let Some(greeting) = self.peers.get_mut(&address).and_then(|peer| peer.greeting.as_mut()) else {
-            return;
-        };
+    /// Puts a greeting in line to retry, if its timeout has not grown meanwhile.
+    pub(super) fn review_greeting(&mut self, now: Time, key: PeerKey) {
+        let Some(greeting) = &mut self.peers[key].greeting else { return };
+        let at = greeting.timeout_at(&self.rto);
+        if now < at {
+            return self.timers.set(Timer::Greeting(key), &mut greeting.due, at);
+        }
+        (greeting.due, greeting.is_overdue) = (Time::NEVER, true);
+        self.window.release(&mut greeting.slot);
+        let deadline = self.peers[key]
+            .waiting
+            .iter()
+            .find_map(|&call| self.calls.get(call))
+            .map_or(now, |call| call.deadline);
+        self.peers.push_overdue(key, deadline, Overdue::Hello);
+    }
+
+    /// Repeats a hello that is overdue, unless no call needs it any more. Returns whether it did.
+    pub(super) fn retry_hello(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) -> bool {
+        let peer = &self.peers[key];
+        if peer.greeting.as_ref().is_none_or(|greeting| !greeting.is_overdue) {
+            return false;
+        }
+        let is_needed = peer.calls > 0;
+        match is_needed {
+            true => self.greet(now, key, false, shared),
+            false => self.end_greeting(key),
+        }
+        is_needed
+    }
+
+    fn end_greeting(&mut self, key: PeerKey) {
+        if let Some(mut greeting) = self.peers[key].greeting.take() {
+            self.window.release(&mut greeting.slot);
+            self.greetings.remove(&greeting.nonce);
+        }
+    }
+
+    fn send_hello(&mut self, now: Time, key: PeerKey, takes_slot: bool, shared: &mut Shared<T>) {
+        let Peer { address, greeting: Some(greeting), .. } = &mut self.peers[key] else { return };
         let hello = Hello {
             preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: greeting.nonce.0 },
             key: greeting.key.0.into(),
             sent_at: now.0.into(),
             previous: greeting.previous.map_or(0, |id| id.0).into(),
-            terms: shared.config.terms_for(address),
+            terms: shared.config.terms_for(*address),
             waited_us: to_micros(now - greeting.began),
-            server: address.into(),
+            server: (*address).into(),
         };
         let trailer = shared.keys.first().sign(hello.as_bytes());
         // A full queue loses the hello as the network might.
-        let _ = shared.outbox.push_handshake(None, address, &[hello.as_bytes(), &trailer]);
+        let _ = shared.outbox.push_handshake(None, *address, &[hello.as_bytes(), &trailer]);
         shared.counters.hellos_sent += 1;
-        let wait = self.patience.back_off(greeting.first_wait, greeting.tries);
-        self.timers.set(Timer::Greeting(greeting.nonce), &mut greeting.due, now + wait);
-        greeting.tries += 1;
+        (greeting.sent_at, greeting.hellos, greeting.is_overdue) = (now, greeting.hellos + 1, false);
+        if takes_slot {
+            self.window.take(&mut greeting.slot);
+        }
+        let at = greeting.timeout_at(&self.rto);
+        self.timers.set(Timer::Greeting(key), &mut greeting.due, at);
     }
 
     pub fn handle_welcome(
@@ -110,55 +160,62 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let welcome = Sealed::<Welcome>::parse(packet)?.header;
         let nonce = Nonce(welcome.preamble.nonce);
-        let address = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
-        let peer = self.peers.get_mut(&address).ok_or(Dropped::Stray)?;
-        let greeting = peer.greeting.as_deref_mut().ok_or(Dropped::Stray)?;
-        let Greeting { key, previous, began, first_wait, .. } = *greeting;
+        let peer = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
+        let address = self.peers[peer].address;
+        let greeting = self.peers[peer].greeting.as_deref_mut().ok_or(Dropped::Stray)?;
+        let Greeting { key, previous, began, vouch_by, .. } = *greeting;
         let credential = shared.keys.find(key).filter(|credential| credential.verify(packet));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
-        let (id, sent_at) = (SessionId(welcome.session.get()), Time(welcome.sent_at.get()).min(now));
+        let (id, sent_at) =
+            (SessionId(welcome.session.get()), Time(welcome.sent_at.get()).clamp(began, now.max(began)));
         welcome.terms.validate()?;
         if previous != Some(id) && (id.0 == 0 || self.sessions.contains_key(&id)) {
             return Err(Dropped::Malformed);
         }
-        let believed_at = began + TIME_TO_VOUCH.max(first_wait);
-        if previous.is_some_and(|previous| previous != id) && now < believed_at {
-            self.timers.set(Timer::Greeting(nonce), &mut greeting.due, believed_at);
+        if previous.is_some_and(|previous| previous != id) && now < vouch_by {
+            // The peer is there, so the hello that follows is no retry of a lost one.
+            self.budget.earn(if sent_at > began { Earning::StillWorking } else { Earning::FirstTry });
+            self.peers.on_answer(peer);
+            self.dispatch(now, shared);
             return Ok(());
         }
-        peer.greeting = None;
-        self.greetings.remove(&nonce);
+        self.rto.sample(now - sent_at);
+        self.budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
+        self.peers.on_answer(peer);
 
         if previous == Some(id) {
             // If we have forgotten the session meanwhile, we no longer know its next number and cannot use
             // it. Any call that waits then starts another greeting, which asks for a new session.
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.prove(sent_at);
+                session.rtt = now - sent_at;
                 shared.counters.sessions_confirmed += 1;
             }
         } else {
             let keyed = (key, credential.secret(address.into(), &nonce.0, &welcome.incarnation, id.0));
             let ours = shared.config.terms_for(address);
             let channel = Channel::new(Side::Caller, id, (None, address), keyed, ours, welcome.terms);
-            let session = Box::new(Session::new(now, channel, sent_at, shared.config.link));
+            let session = Box::new(Session::new(now, channel, sent_at));
             let session = self.sessions.entry(id).or_insert(session);
             session.touch(now, &mut self.timers);
-            peer.session = Some(id);
+            self.peers[peer].session = Some(id);
             shared.counters.sessions_opened += 1;
             if let Some(lost) = previous {
-                self.lose_session(now, lost, shared);
+                self.lose_session(lost, shared);
             }
         }
-        self.launch_waiting(now, address, shared);
-        self.tidy_peer(address);
+        self.end_greeting(peer);
+        self.release_waiting(now, peer, shared);
+        self.peers.tidy(peer);
+        self.dispatch(now, shared);
         Ok(())
     }
 
     /// Nobody can say any more what became of this session's calls, and they never move to another (rule O1).
-    fn lose_session(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
+    fn lose_session(&mut self, id: SessionId, shared: &mut Shared<T>) {
         let Some(session) = self.sessions.get(&id) else { return };
         for handle in session.calls().collect::<Vec<_>>() {
-            self.end(now, handle, Err(Failure::Unknown(Doubt::SessionLost)), shared);
+            self.end(handle, Err(Failure::Unknown(Doubt::SessionLost)), shared);
         }
         self.sessions.remove(&id);
         shared.counters.sessions_lost += 1;
@@ -167,9 +224,8 @@ impl<T> Caller<T> {
     /// Anyone could forge a reject, so it only changes the error that waiting calls get at their deadlines.
     pub fn handle_reject(&mut self, packet: &[u8]) -> Result<(), Dropped> {
         let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
-        let address = self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
-        let greeting =
-            self.peers.get_mut(address).and_then(|peer| peer.greeting.as_mut()).ok_or(Dropped::Stray)?;
+        let peer = *self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
+        let greeting = self.peers[peer].greeting.as_mut().ok_or(Dropped::Stray)?;
         greeting.trouble = match (reject.kind, reject.version) {
             (kind::MISDIRECTED, _) => Refusal::UnknownAddress,
             (_, VERSION) => Refusal::KeyMismatch,
@@ -184,9 +240,9 @@ impl<T> Caller<T> {
         let id = SessionId(reset.session.get());
         let session = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?;
         session.proven_at = None;
-        let (address, in_use) = (session.channel.peer, session.calls().len() > 0);
-        if in_use && self.peers.get(&address).is_some_and(|peer| peer.session == Some(id)) {
-            self.greet(now, address, shared);
+        let peer = self.peers.find(session.channel.peer).filter(|_| session.calls().len() > 0);
+        if let Some(peer) = peer.filter(|&peer| self.peers[peer].session == Some(id)) {
+            self.greet(now, peer, true, shared);
         }
         Ok(())
     }

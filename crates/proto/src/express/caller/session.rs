@@ -5,16 +5,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::news::News;
-use super::window::Window;
 use super::{CallHandle, Timer};
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
 use crate::express::outbox::Outbox;
-use crate::rtt::Rtt;
+use crate::rtt::drift_over;
 use crate::timers::Timers;
-use crate::units::{Rate, Seq, Time};
-use crate::wire::frame::Says;
+use crate::units::{Seq, Time};
+use crate::wire::frame::{Echo, Says};
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
@@ -29,10 +27,11 @@ const ACK_RANGES: usize = 64;
 
 pub(super) struct Session {
     pub channel: Channel,
-    pub rtt: Rtt,
-    pub news: News,
+    /// The latest round trip, without the time spent in either host.
+    pub rtt: Duration,
+    /// How long the latest call that lost nothing took, with its handler.
+    pub response_time: Duration,
     pub due: Time,
-    pub window: Window,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
     used_at: Time,
@@ -45,15 +44,14 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time, link: Option<Rate>) -> Self {
+    pub fn new(now: Time, mut channel: Channel, hello_sent_at: Time) -> Self {
         let round_trip = now - hello_sent_at;
         channel.on_round_trip(round_trip);
         Self {
             channel,
-            rtt: Rtt::new(round_trip),
-            news: News::default(),
+            rtt: round_trip,
+            response_time: Duration::ZERO,
             due: Time::NEVER,
-            window: Window::new(link, round_trip),
             proven_at: Some(hello_sent_at),
             used_at: now,
             next: Seq(0),
@@ -70,6 +68,23 @@ impl Session {
     /// The server has answered something that we sent at `sent_at`.
     pub fn prove(&mut self, sent_at: Time) {
         self.proven_at = self.proven_at.max(Some(sent_at));
+    }
+
+    /// Takes the answer to a frame that left at `sent_at`, and returns the round trip that a timeout must allow for.
+    ///
+    /// That includes the wait in the server's socket, but not the wait in ours, which is read before any timer
+    /// fires. Neither wait is congestion if a thread that lacked a core can explain it.
+    pub fn time_round_trip(
+        &mut self,
+        (now, waited): (Time, Duration),
+        sent_at: Time,
+        echo: Echo,
+    ) -> Duration {
+        let whole = (now - sent_at).saturating_sub(echo.held);
+        self.prove(sent_at);
+        self.channel.on_round_trip(whole + drift_over(echo.held));
+        self.rtt = whole.saturating_sub(echo.waited + waited.min(Echo::MAX_WAITED));
+        whole.saturating_sub(waited)
     }
 
     /// Notes that the session is in use, which puts off forgetting it.
@@ -104,11 +119,6 @@ impl Session {
         Some(self.open[self.position(seq)?].1)
     }
 
-    /// Takes the oldest call whose probe was held back (rule R6).
-    pub fn release_probe(&mut self) -> Option<CallHandle> {
-        self.news.release().and_then(|seq| self.find(seq))
-    }
-
     pub fn calls(&self) -> impl ExactSizeIterator<Item = CallHandle> {
         self.open.iter().map(|&(_, call)| call)
     }
@@ -117,7 +127,6 @@ impl Session {
     /// sent only if a slow call holds the floor below many that have ended (rule O6).
     pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
         self.position(seq).and_then(|position| self.open.remove(position));
-        self.news.forget(seq);
         self.ended_since_ack += 1;
         let ended_above_floor = self.next.0 - self.floor().0 - self.open.len() as u64;
         if self.ended_since_ack.min(ended_above_floor) >= ACK_AFTER_CALLS {

@@ -1,147 +1,129 @@
-//! Policy: how many of a session's calls may be on their way at once (rule R8). A call counts from when it
-//! leaves until its server shows that it has it. Further calls wait at the caller.
+//! The congestion window (rule R6): how many tries, to all peers together, may be unanswered.
 //!
-//! When callers together offer more than a link carries, their calls should wait at the callers. In the
-//! link's port they would crowd out each other's calls, and the probes for those. So the window shrinks after
-//! a loss, and also for a standing queue, before that overflows.
+//! A step should leave at once, so the window binds only under congestion: when a good part of the answers have
+//! been late or repaired, as DCTCP's alpha measures, for a whole interval, as in CoDel. Random loss and a passing
+//! hiccup do neither. From then on it is AIMD by the answer, until the congestion and the backlog are both gone.
 //!
-//! If all callers backed off alike, the unluckiest would be left with the whole backlog. So the longer a
-//! session's calls have waited to leave, the longer a queue it bears, and the others give way first.
+//! The longer a caller's steps have waited, the less it yields. Thus callers that share a bottleneck share its
+//! backlog, and a delay or loss that a smaller window does not cure stops shrinking the window.
+//!
+//! The window is for the bottleneck. A peer that answers much sooner than the congested ones is not behind it.
 
 use std::time::Duration;
 
-use crate::rtt::MAX_RTT;
-use crate::units::{Rate, Seq};
+use crate::units::Time;
 
-/// The largest window, which is too little to overrun the server's socket.
-const MAX_BYTES: usize = 256 << 10;
-/// On a slow link the largest window is what the link carries in this time and two round trips. More would
-/// only wait in this host's own queue.
-const MAX_TIME: Duration = Duration::from_millis(10);
-/// A queue shrinks the window as far as this. A 1 MB port holds over a hundred such windows.
-const MIN_BYTES: usize = 8 << 10;
-/// A loss may come from a bad link, which a smaller window would not mend. So losses shrink the window only
-/// to this size, or to what gives this rate if that is more.
-const LOSS_FLOOR_BYTES: usize = 16 << 10;
-const LOSS_FLOOR_GBPS: f64 = 0.1;
-/// The window grows by about this much each time that a whole window of calls has reached the server.
-const STEP_BYTES: usize = 2 << 10;
-/// If that takes longer than this, it grows by a step for each such time.
-const STEP_TIME: Duration = Duration::from_millis(10);
-/// What a call is charged beyond the length of its head.
-const CALL_OVERHEAD_BYTES: usize = 256;
-/// A call is also charged the length of the latest response, up to this, since responses can fill a port too.
-const MAX_RESPONSE_CHARGE_BYTES: usize = 2_048;
+/// The window while there is no congestion, which holds several of the widest steps, and the least window.
+const MAX_TRIES: f32 = 1_024.0;
+const MIN_TRIES: f32 = 4.0;
+/// An answer is late if it has queued for this long. Without loss, less may well be jitter, and does little harm.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
+const LOSSY_TARGET_DELAY: Duration = Duration::from_millis(2);
+/// The target grows by this part of the backlog's wait.
+const WAIT_PARTS: u32 = 12;
+/// What a late answer takes off the window, and what a loss does.
+const LATE_CUT: f32 = 0.5;
+const LOSS_CUT: f32 = 4.0;
+/// A backlog with this wait halves the cut for a loss.
+const HALF_CUT_WAIT: Duration = Duration::from_millis(250);
+/// The weight of one answer in the averages.
+const GAIN_PARTS: u32 = 32;
+/// Congestion is this share of answers, for this long.
+const CONGESTED_SHARE: f32 = 0.25;
+const INTERVAL: Duration = Duration::from_millis(10);
+/// The averages start again after this long without a sign of a queue.
+const MEMORY: Duration = Duration::from_millis(250);
 
-/// The tolerance is the queueing delay that a session bears without shrinking its window, while none of its
-/// calls has to wait. This is its usual value.
-const TOLERANCE: Duration = Duration::from_millis(2);
-/// A link that empties a port of this size within `TOLERANCE` cannot have so long a queue. Such delays then
-/// come from busy hosts, and are not heeded unless there is loss too.
-const PORT_BYTES: usize = 1_000_000;
-/// A loss suggests that the port overflows before the delay reaches the tolerance. So losses lower the
-/// tolerance, as far as this.
-const MIN_TOLERANCE: Duration = Duration::from_micros(500);
-/// Each call that reaches the server raises the tolerance again, by one part in this many.
-const TOLERANCE_RETURNS: u32 = 1_024;
-/// A session whose calls wait this long to leave bears twice its tolerance, and more in proportion.
-const WAIT_PER_TOLERANCE: Duration = Duration::from_millis(40);
-/// Whatever calls wait beyond this, they may as well wait in the queue. A delay that is not the session's own
-/// doing, as on a busy host, would otherwise keep them back for twenty times its length.
-const LONG_WAIT: Duration = Duration::from_millis(100);
+/// A try's place in the window, which must be given back.
+#[derive(Debug, Default)]
+pub(super) struct Slot(bool);
 
+/// What one answer shows of the network.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Signal {
+    /// Without the time spent in either host.
+    pub rtt: Duration,
+    pub least_rtt: Duration,
+    /// When a try left that is now known to be lost.
+    pub lost_at: Option<Time>,
+    /// Some try has been lost lately.
+    pub is_lossy: bool,
+    /// The call went past the window, so only bad news of it concerns the window.
+    pub bypassed: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Window {
-    bytes: usize,
-    max_bytes: usize,
-    step_bytes: usize,
-    /// Charged for calls that the server has not shown it has.
-    unread_bytes: usize,
-    /// The length of the latest response.
-    pub response_bytes: usize,
-    /// The first call to leave since the window last shrank.
-    first_since_shrink: Seq,
-    /// The next call to leave.
-    next: Seq,
-    /// How long the latest call to leave had waited.
-    waited: Duration,
-    tolerance: Duration,
-    max_tolerance: Duration,
+    in_flight: u32,
+    /// `None` while there is no congestion.
+    limit: Option<f32>,
+    /// When it last began to bind.
+    bound_at: Time,
+    /// The share of recent answers that showed congestion.
+    alpha: f32,
+    /// The latest answer that left `alpha` below [`CONGESTED_SHARE`], and the latest that showed a queue.
+    calm_at: Time,
+    queued_at: Time,
+    /// The mean round trip of the answers that showed a queue.
+    bottleneck_rtt: Duration,
 }
 
 impl Window {
-    pub fn new(link: Option<Rate>, round_trip: Duration) -> Self {
-        let max_bytes = link.map_or(MAX_BYTES, |link| {
-            link.bytes_in(MAX_TIME + round_trip * 2).clamp(LOSS_FLOOR_BYTES, MAX_BYTES)
-        });
-        let is_slow = link.is_some_and(|link| link.time_for(PORT_BYTES) > TOLERANCE);
-        let max_tolerance = if is_slow { TOLERANCE } else { MAX_RTT };
-        Self {
-            bytes: max_bytes,
-            max_bytes,
-            step_bytes: STEP_BYTES,
-            unread_bytes: 0,
-            response_bytes: 0,
-            first_since_shrink: Seq(0),
-            next: Seq(0),
-            waited: Duration::ZERO,
-            tolerance: max_tolerance,
-            max_tolerance,
-        }
-    }
-
     pub fn has_room(&self) -> bool {
-        self.unread_bytes < self.bytes
+        self.in_flight < self.limit.unwrap_or(MAX_TRIES) as u32
     }
 
-    /// Takes room for call `seq`, which has `waited` to leave. Returns the bytes to refund later.
-    pub fn charge(&mut self, seq: Seq, head_bytes: usize, waited: Duration) -> usize {
-        let bytes = head_bytes + CALL_OVERHEAD_BYTES + self.response_bytes.min(MAX_RESPONSE_CHARGE_BYTES);
-        self.unread_bytes += bytes;
-        (self.next, self.waited) = (seq.next(), waited);
-        bytes
+    pub fn is_empty(&self) -> bool {
+        self.in_flight == 0
     }
 
-    /// The server has shown that it has a call, or the call no longer matters.
-    pub fn refund(&mut self, bytes: usize) {
-        self.unread_bytes -= bytes;
-        if self.bytes < self.max_bytes {
-            self.bytes = self.max_bytes.min(self.bytes + self.step_bytes * bytes / self.bytes);
-        }
-        if self.tolerance < self.max_tolerance {
-            self.tolerance = self.max_tolerance.min(self.tolerance + self.tolerance / TOLERANCE_RETURNS);
-        }
+    /// Whether calls may go past the window to a peer that took `rtt` to answer what left at `sent_at`. What left
+    /// before the congestion began says nothing of that.
+    pub fn is_clear(&self, rtt: Duration, sent_at: Time) -> bool {
+        2 * rtt < self.bottleneck_rtt && sent_at + INTERVAL >= self.bound_at
     }
 
-    /// Something of call `seq` had to be sent again. `least` is the path's least round trip.
-    pub fn on_loss(&mut self, seq: Seq, least: Duration) {
-        if self.shrink(seq, Rate::from_gbps(LOSS_FLOOR_GBPS).bytes_in(least).max(LOSS_FLOOR_BYTES)) {
-            self.tolerance = (self.tolerance * 2 / 3).clamp(MIN_TOLERANCE, TOLERANCE);
-        }
+    pub fn take(&mut self, slot: &mut Slot) {
+        self.in_flight += u32::from(!std::mem::replace(&mut slot.0, true));
     }
 
-    /// Call `seq` has been answered. `round_trip` is the smaller of its own and the session's smoothed round
-    /// trip, so that one slow call does not pass for a standing queue.
-    pub fn on_round_trip(&mut self, seq: Seq, round_trip: Duration, least: Duration) {
-        self.step_bytes = (STEP_BYTES as f32 * round_trip.div_duration_f32(STEP_TIME).max(1.0)) as usize;
-        // A session with only a few calls out has no part in a queue.
-        if self.unread_bytes > MIN_BYTES && round_trip > self.tolerance {
-            let borne = self.tolerance.mul_f32(1.0 + self.waited.div_duration_f32(WAIT_PER_TOLERANCE))
-                + self.waited.saturating_sub(LONG_WAIT);
-            if round_trip > least * 2 + borne {
-                self.shrink(seq, MIN_BYTES);
-            }
-        }
+    /// The try has been answered, has timed out, or no longer matters.
+    pub fn release(&mut self, slot: &mut Slot) {
+        self.in_flight -= u32::from(std::mem::take(&mut slot.0));
     }
 
-    /// Takes a third off, but only once for calls that were under way together. Returns whether `seq`
-    /// counted.
-    fn shrink(&mut self, seq: Seq, floor_bytes: usize) -> bool {
-        let counts = seq >= self.first_since_shrink;
-        if counts {
-            self.first_since_shrink = self.next;
-            self.bytes = floor_bytes.clamp(self.bytes - self.bytes / 3, self.bytes);
+    /// Takes an answer. `backlog` is how long the oldest of what waits for the window has done so.
+    pub fn on_answer(&mut self, now: Time, signal: Signal, backlog: Option<Duration>) {
+        let wait = backlog.unwrap_or_default();
+        // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
+        let is_lost = signal.lost_at.is_some_and(|at| self.limit.is_none() || at >= self.bound_at);
+        let target = signal.least_rtt + if signal.is_lossy { LOSSY_TARGET_DELAY } else { TARGET_DELAY };
+        let is_late = signal.rtt > target + wait / WAIT_PARTS;
+        if now > self.queued_at + MEMORY {
+            (self.alpha, self.bottleneck_rtt) = (0.0, Duration::ZERO);
         }
-        counts
+        if is_lost || signal.rtt > target {
+            self.queued_at = now;
+            self.bottleneck_rtt = (self.bottleneck_rtt * (GAIN_PARTS - 1) + signal.rtt) / GAIN_PARTS;
+        }
+        if is_lost || is_late || !signal.bypassed {
+            self.alpha += (f32::from(is_lost || is_late) - self.alpha) / GAIN_PARTS as f32;
+            self.limit = self.limit.map(|limit| {
+                let change = if is_lost {
+                    -LOSS_CUT / (1.0 + wait.div_duration_f32(HALF_CUT_WAIT))
+                } else if is_late && self.alpha >= CONGESTED_SHARE {
+                    -LATE_CUT
+                } else {
+                    limit.recip()
+                };
+                (limit + change).clamp(MIN_TRIES, MAX_TRIES)
+            });
+        }
+        if self.alpha < CONGESTED_SHARE {
+            (self.calm_at, self.limit) = (now, self.limit.filter(|_| backlog.is_some()));
+        } else if self.limit.is_none() && now >= self.calm_at + INTERVAL {
+            (self.bound_at, self.limit) = (now, Some((self.in_flight as f32).max(MIN_TRIES)));
+        }
     }
 }
 

@@ -1,82 +1,102 @@
-use std::collections::VecDeque;
-
 use super::*;
 
+const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
-const NEAR: Duration = Duration::from_micros(20);
+const GOOD: Signal = Signal { rtt: US, least_rtt: US, lost_at: None, is_lossy: false, bypassed: false };
+const LATE: Signal = Signal { rtt: Duration::from_millis(80), ..GOOD };
 
-/// Fills the window with calls that have `waited`, ten times, and has each answered after `round_trip`.
-/// Returns how many calls it held at the end.
-fn calls_that_fit(window: &mut Window, waited: Duration, round_trip: Duration) -> usize {
-    let mut calls = Vec::new();
-    for _ in 0..10 {
-        calls.clear();
-        while window.has_room() {
-            calls.push((window.next, window.charge(window.next, 2_048 - CALL_OVERHEAD_BYTES, waited)));
-        }
-        for &(seq, bytes) in &calls {
-            window.on_round_trip(seq, round_trip, NEAR);
-            window.refund(bytes);
-        }
+/// A window with a hundred tries out, whose answers come 100 µs apart.
+struct Trial {
+    window: Window,
+    now: Time,
+    backlog: Option<Duration>,
+}
+
+impl Trial {
+    fn new() -> Self {
+        let mut trial = Self { window: Window::default(), now: Time(1 << 32), backlog: None };
+        (0..100).for_each(|_| trial.window.take(&mut Slot::default()));
+        trial.answer(1, |_, _| GOOD);
+        trial
     }
-    calls.len()
-}
 
-fn window(gbps: f64) -> Window {
-    Window::new(Some(Rate::from_gbps(gbps)), NEAR)
-}
+    fn congested() -> Self {
+        let mut trial = Self::new();
+        trial.answer(150, |_, _| LATE);
+        trial.backlog = Some(Duration::ZERO);
+        trial
+    }
 
-/// Rule R8.
-#[test]
-fn of_two_sessions_in_one_queue_the_one_whose_calls_have_waited_less_gives_way() {
-    assert!(calls_that_fit(&mut window(1.0), MS, 3 * MS) < 10);
-    assert_eq!(calls_that_fit(&mut window(1.0), 40 * MS, 3 * MS), 128);
-}
-
-#[test]
-fn on_a_fast_link_delay_counts_only_beside_loss() {
-    let mut window = window(10.0);
-    assert_eq!(calls_that_fit(&mut window, MS, 10 * MS), 128);
-    window.on_loss(window.next, NEAR);
-    assert!(calls_that_fit(&mut window, MS, 10 * MS) < 10);
+    fn answer(&mut self, count: u32, signal: impl Fn(u32, Time) -> Signal) -> Option<f32> {
+        for number in 0..count {
+            self.now = self.now + 100 * US;
+            self.window.on_answer(self.now, signal(number, self.now), self.backlog);
+        }
+        self.window.limit
+    }
 }
 
 #[test]
-fn losses_leave_more_on_a_long_path() {
-    let [near, far] = [NEAR, 5 * MS].map(|least| {
-        let mut window = window(10.0);
-        (0..20).for_each(|_| window.on_loss(window.next, least));
-        window.bytes
+fn neither_random_loss_nor_jitter_nor_a_hiccup_makes_it_bind() {
+    let lossy = |number, now| Signal { lost_at: (number % 10 == 0).then_some(now), is_lossy: true, ..GOOD };
+    assert_eq!(Trial::new().answer(5_000, lossy), None);
+    assert_eq!(Trial::new().answer(5_000, |_, _| Signal { rtt: 40 * MS, ..GOOD }), None);
+    let mut trial = Trial::new();
+    for number in 0..1_000 {
+        assert_eq!(trial.answer(1, |_, _| if number < 40 { LATE } else { GOOD }), None);
+    }
+}
+
+#[test]
+fn a_standing_queue_shrinks_it_to_the_least() {
+    let mut trial = Trial::congested();
+    assert!(!trial.window.has_room());
+    assert_eq!(trial.answer(200, |_, _| LATE), Some(MIN_TRIES));
+}
+
+#[test]
+fn after_a_loss_a_short_queue_counts_too() {
+    assert!(Trial::new().answer(150, |_, _| Signal { rtt: 3 * MS, is_lossy: true, ..GOOD }).is_some());
+}
+
+#[test]
+fn it_grows_by_one_for_each_window_of_answers_and_lets_go_only_with_the_backlog() {
+    let mut trial = Trial::congested();
+    let before = trial.window.limit.unwrap();
+    let after = trial.answer(10 * before as u32, |_, _| GOOD).unwrap();
+    assert!((9.0..10.5).contains(&(after - before)), "{before} to {after}");
+    trial.backlog = None;
+    assert_eq!(trial.answer(1, |_, _| GOOD), None);
+}
+
+#[test]
+fn only_what_was_lost_since_it_bound_shrinks_it() {
+    let mut trial = Trial::congested();
+    let before = trial.window.limit;
+    assert!(trial.answer(10, |_, _| Signal { lost_at: Some(Time(0)), ..GOOD }) > before);
+    assert!(trial.answer(1, |_, now| Signal { lost_at: Some(now), ..GOOD }) < before);
+}
+
+#[test]
+fn a_caller_whose_steps_have_waited_long_yields_less() {
+    let [patient, pressed] = [Duration::ZERO, 1_000 * MS].map(|wait| {
+        let mut trial = Trial { backlog: Some(wait), ..Trial::congested() };
+        [trial.answer(20, |_, _| LATE), trial.answer(5, |_, now| Signal { lost_at: Some(now), ..GOOD })]
+            .map(Option::unwrap)
     });
-    assert!(far > 3 * near);
+    assert!(patient[0] < pressed[0] && patient[0] - patient[1] > 4.0 * (pressed[0] - pressed[1]));
 }
 
-/// Rule R8. On a busy virtual machine, calls take 50 ms whether the window is large or small.
 #[test]
-fn a_delay_that_a_smaller_window_does_not_cure_keeps_no_call_waiting_for_long() {
-    const LEAST: Duration = Duration::from_millis(2);
-    const ROUND_TRIP_MS: u32 = 50;
-    const CALL_EVERY_MS: u32 = 2;
-    let mut window = Window::new(None, LEAST);
-    let (mut under_way, mut longest_wait) = (VecDeque::<(u32, Seq, usize)>::new(), Duration::ZERO);
-    for now_ms in 0..5_000_u32 {
-        while let Some(&(back_ms, seq, bytes)) = under_way.front()
-            && back_ms == now_ms
-        {
-            under_way.pop_front();
-            if seq.0 % 1_000 == 100 {
-                window.on_loss(seq, LEAST);
-            }
-            window.on_round_trip(seq, ROUND_TRIP_MS * MS, LEAST);
-            window.refund(bytes);
-        }
-        while let Some(waited_ms) = now_ms.checked_sub(window.next.0 as u32 * CALL_EVERY_MS)
-            && window.has_room()
-        {
-            longest_wait = longest_wait.max(waited_ms * MS);
-            let seq = window.next;
-            under_way.push_back((now_ms + ROUND_TRIP_MS, seq, window.charge(seq, 2_048, waited_ms * MS)));
-        }
-    }
-    assert!(longest_wait < 200 * MS, "{longest_wait:?}");
+fn a_peer_is_clear_of_the_bottleneck_if_it_has_answered_quickly_during_the_congestion() {
+    let Trial { window, now, .. } = Trial::congested();
+    assert!(window.is_clear(MS, now));
+    assert!(!window.is_clear(60 * MS, now) && !window.is_clear(MS, now - 100 * MS));
+    assert!(!Trial::new().window.is_clear(Duration::ZERO, now));
+}
+
+#[test]
+fn answers_from_peers_that_are_clear_do_not_hide_the_congestion() {
+    let mixed = |number, _| if number % 10 == 0 { LATE } else { Signal { bypassed: true, ..GOOD } };
+    assert!(Trial::new().answer(300, mixed).is_some());
 }

@@ -4,7 +4,6 @@
 //! opens sessions, and `session` serves the calls of one.
 
 mod greeting;
-mod invitations;
 mod marks;
 mod served;
 mod session;
@@ -17,14 +16,13 @@ use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use self::greeting::HelloId;
-use self::invitations::Invitations;
 use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
 use crate::handoff::{MessageId, Report};
 use crate::timers::{TIMERS_PER_TURN, Timers};
-use crate::units::{Round, SessionId, Time};
+use crate::units::{SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader};
@@ -44,9 +42,6 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 struct Common {
     tally: Tally,
     draining: bool,
-    /// Slow calls that have just been answered, and when to tell their callers so (rule R4).
-    notices: VecDeque<(Time, RequestId)>,
-    invitations: Invitations,
 }
 
 pub(super) struct Server {
@@ -113,24 +108,11 @@ impl Server {
                 *time_left = time_left.saturating_sub(waited);
                 self.timers.advance(id, &mut session.due, now + MIN_SWEEP_GAP.max(*time_left));
             }
-            if let Err(dropped) = session.handle_frame(frame, data, &mut turn) {
+            if let Err(dropped) = session.handle_frame(frame, data, waited, &mut turn) {
                 dropped.count(&mut turn.shared.counters);
             }
         }
-        self.invite(now, shared);
         Ok(())
-    }
-
-    /// Tells as many callers as there is room for that their requests are missing.
-    fn invite<T>(&mut self, now: Time, shared: &mut Shared<T>) {
-        for _ in 0..TIMERS_PER_TURN {
-            let Some((id, round)) = self.common.invitations.open_one(now) else { return };
-            let session = self.sessions.get(&id.session);
-            match session.and_then(|session| Some((&session.channel, session.lacks(id.seq)?))) {
-                Some((channel, gap)) => shared.outbox.say(channel, id.seq, Says::Missing(gap, round)),
-                None => self.common.invitations.close_one(now),
-            }
-        }
     }
 
     pub fn answer<T>(&mut self, now: Time, id: RequestId, answer: Answer, shared: &mut Shared<T>) {
@@ -158,26 +140,14 @@ impl Server {
     }
 
     pub fn handle_timeout<T>(&mut self, now: Time, shared: &mut Shared<T>) {
-        self.invite(now, shared);
         for _ in 0..TIMERS_PER_TURN {
-            if let Some(&(_, id)) = self.common.notices.front().filter(|&&(at, _)| at <= now) {
-                self.common.notices.pop_front();
-                if let Some(session) = self.sessions.get(&id.session) {
-                    let mut turn = Turn { now, shared, common: &mut self.common };
-                    session.say_answered(id.seq, Round::default(), &mut turn);
-                }
-            } else if let Some(id) = self.timers.pop(now, |id| Some(self.sessions.get(&id)?.due)) {
-                self.review_session(now, id, shared);
-            } else {
-                return;
-            }
+            let Some(id) = self.timers.pop(now, |id| Some(self.sessions.get(&id)?.due)) else { return };
+            self.review_session(now, id, shared);
         }
     }
 
     pub fn next_timeout(&mut self) -> Time {
-        let notice = self.common.notices.front().map_or(Time::NEVER, |&(at, _)| at);
-        let review = self.timers.next(|id| Some(self.sessions.get(&id)?.due));
-        notice.min(review).min(self.common.invitations.due())
+        self.timers.next(|id| Some(self.sessions.get(&id)?.due))
     }
 
     /// Frees a session's expired calls and sets its timer again, or forgets it if it has long been silent.

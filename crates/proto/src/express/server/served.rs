@@ -1,22 +1,38 @@
 //! What a server keeps of one call, from its mark until the caller no longer cares.
 
 use std::ops::{AddAssign, SubAssign};
+use std::time::Duration;
 
 use crate::express::channel::Channel;
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
 use crate::units::{Method, Seq, Time};
+use crate::wire::frame::{Echo, Stamp};
 
 pub(super) struct Served {
     pub seq: Seq,
     pub deadline: Time,
-    /// When the piece came that completed the request's head.
-    pub arrived: Time,
-    /// That piece was a copy, so the response must not be taken to time a round trip.
+    /// The caller's latest frame about it.
+    pub asked: Asked,
+    /// The piece that completed the request's head was a copy.
     pub again: bool,
     /// The caller has been told to be patient, so it will not notice soon if the answer is lost.
     pub told_working: bool,
     pub stage: Stage,
+}
+
+/// A frame of the caller's, as it is kept for the answer to echo.
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    pub stamp: Stamp,
+    pub waited: Duration,
+    pub read_at: Time,
+}
+
+impl Asked {
+    pub fn echo(self, now: Time) -> Echo {
+        Echo { stamp: self.stamp, waited: self.waited, held: now - self.read_at }
+    }
 }
 
 /// A call only ever moves down this list, so it enters `Running` at most once.
@@ -33,8 +49,6 @@ pub(super) enum Stage {
         failed: bool,
         /// The bulk lane is still sending the rest of it.
         sending: bool,
-        /// When its head was last sent.
-        sent_at: Time,
     },
     /// There will be no response.
     Judged(Verdict),

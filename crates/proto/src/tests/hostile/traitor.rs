@@ -11,9 +11,9 @@ use super::member::{self, MEMBER, Member, usual_terms};
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::handoff::MessageId;
 use crate::tests::network::{ECHO, HOLD, MS, Network};
-use crate::units::{Chunk, Chunks, GrantNumber, Priority, Round, Seq, SessionId};
+use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId, Time};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
-use crate::wire::frame::{Frame, Gap, Piece, Says};
+use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
 use crate::wire::handshake::Reset;
 use crate::wire::{Terms, kind};
 use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
@@ -128,13 +128,14 @@ impl Attack<'_> {
         let piece = Piece { length, offset, age: input.micros(), again: input.flag() };
         let says = match session.is_caller() {
             true => Says::Request {
+                stamp: echo(input).stamp,
                 floor: Seq(seq.0 * u64::from(input.flag())),
                 method: input.pick(&[ECHO, HOLD]),
                 time_left: if input.flag() { input.micros() } else { MAX_TIMEOUT },
                 one_way: false,
                 piece,
             },
-            false => Says::Response { held: input.micros(), failed: input.flag(), piece },
+            false => Says::Response { echo: echo(input), failed: input.flag(), piece },
         };
         self.announced.entry(session.message(seq, true)).or_insert(length);
         session.say(&mut self.network, Frame { seq, says }, &ZEROS[..bytes]);
@@ -203,16 +204,22 @@ fn remark(input: &mut Input<'_>) -> Says {
         if input.flag() { Gap::new(input.number(16) as usize..input.number(16) as usize) } else { Gap::ALL };
     let verdict = Says::Verdict(input.pick(&[Verdict::Cancelled, Verdict::Forgotten, Verdict::Panicked]));
     let end = input.number(63);
-    let (ack, round) = (Says::Ack { end: Seq(end) }, Round(end as u8));
+    let (ack, echo) = (Says::Ack { end: Seq(end) }, echo(input));
     input.pick(&[
-        Says::Probe(gap, round),
-        Says::Cancel,
+        Says::Probe(gap, echo.stamp),
+        Says::Fetch(gap, echo.stamp),
+        Says::Cancel(echo.stamp),
         ack,
-        Says::Missing(gap, round),
-        Says::Working,
-        Says::Answered(round),
+        Says::Missing(gap, echo),
+        Says::Working(echo),
+        Says::Answered(echo),
         verdict,
     ])
+}
+
+/// Any times at all, which the victim's timeout and window are then given.
+fn echo(input: &mut Input<'_>) -> Echo {
+    Echo { stamp: Stamp::of(Time(input.number(32))), waited: input.micros(), held: input.micros() }
 }
 
 fn grant(input: &mut Input<'_>) -> Grant {

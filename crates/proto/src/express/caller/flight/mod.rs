@@ -1,39 +1,44 @@
-//! A call that has left: its request, kept for copies, and what its server has said so far (rules R1 to R6).
+//! A call that has left: its request, kept for copies, and what its server has said so far (rules R1 to R3).
 //!
-//! A flight belongs to one session and one number in it, from launch to landing. It is charged to that session's
-//! window for exactly as long as its reply is [`Reply::Silence`]. Whatever it has asked of the bulk lane is
-//! finished or called off by the time it has landed.
+//! A flight belongs to one session and one number in it, from launch to landing, and that session outlives it.
+//! Whatever it has asked of the bulk lane is finished or called off by the time it has landed.
 //!
-//! This file holds a flight's state, its start and its end. `replies` takes what the server says, `probes` asks
-//! when it says nothing, and `events` finds the flight that each input concerns.
+//! This file holds a flight's state, its start and its end. `replies` takes what the server says, and `probes`
+//! asks when it says nothing.
 
-mod events;
 mod probes;
 mod replies;
 
-use super::CallHandle;
-use super::inquiry::Inquiry;
+use std::time::Duration;
+
+pub(super) use self::replies::Heard;
 use super::session::Session;
+use super::window::Slot;
+use super::{CallHandle, CallResult};
 use crate::bulk::Buffer;
 use crate::express::head::{Incoming, Outgoing};
 use crate::express::{NewCall, Shared, outbox};
-use crate::failure::Refusal;
+use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, Order};
 use crate::parts::Parts;
 use crate::units::{Method, Seq, SessionId, Time};
-use crate::wire::frame::{Gap, Says};
+use crate::wire::frame::{Gap, Says, Stamp};
 
 pub(super) struct Flight {
     pub session: SessionId,
+    pub slot: Slot,
+    /// It left without a slot, since its peer was clear of the bottleneck.
+    pub bypassed: bool,
+    /// Its timeout has passed, and it waits for its turn to retry.
+    pub is_overdue: bool,
+    /// When the latest try that went unanswered had left.
+    pub timed_out_try_at: Time,
     seq: Seq,
     method: Method,
     one_way: bool,
-    fan_out: u16,
     deadline: Time,
-    sent_at: Time,
+    launched_at: Time,
     request: Outgoing,
-    /// What it takes of its session's window until the server is heard from.
-    charge_bytes: usize,
     /// The bulk lane has the rest of the request.
     sending: bool,
     reply: Reply,
@@ -41,17 +46,18 @@ pub(super) struct Flight {
     into: Option<Box<dyn Buffer>>,
     /// There was such a buffer, and the caller has taken it back.
     into_withdrawn: bool,
-    /// How many probes have fallen due, sent or spared, since the server last showed progress.
+    /// When something of it was last sent or heard.
+    active_at: Time,
+    /// Probes sent since the server last said anything of it.
     probes: u32,
-    /// A probe is out, and the server has not said since that it is working.
-    asked: bool,
-    inquiry: Inquiry,
-    /// Some of the request or of the response has had to be sent again.
-    was_lost: bool,
+    /// The most that its timeout need be.
+    ceiling: Duration,
+    /// When a loss was last repaired. Only the answer to a later probe can show that the repair was lost too.
+    repaired_at: Option<Time>,
+    /// A copy has got through, and the retry budget has been paid for it.
+    is_repaired: bool,
     /// Set once we want the call stopped: what to report if it did not run.
     cancelled: Option<Refusal>,
-    /// The server has said that the call has its answer, or sent some of that. It is then too late to cancel.
-    is_answered: bool,
 }
 
 /// How far the server has got, for all we know.
@@ -60,18 +66,14 @@ enum Reply {
     Silence,
     /// It has, and has not answered yet.
     Working,
-    /// Its answer is due, but none of that has arrived.
-    Overdue,
+    /// It has the whole of a long request, or is asked to stop a call that it has, so its answer is due.
+    Expected,
+    /// It has sent its answer, but none of that has arrived.
+    Answered,
     /// Some of the response's head has.
     Arriving(Incoming),
     /// The bulk lane is fetching the rest of the response, or of the handler's error if that `failed`.
     InBulk { failed: bool },
-}
-
-impl Reply {
-    fn response_has_begun(&self) -> bool {
-        matches!(self, Self::Arriving(_) | Self::InBulk { .. })
-    }
 }
 
 impl Flight {
@@ -81,6 +83,7 @@ impl Flight {
         handle: CallHandle,
         call: NewCall,
         deadline: Time,
+        step_calls: usize,
         session: &mut Session,
         shared: &mut Shared<T>,
     ) -> Self {
@@ -90,26 +93,28 @@ impl Flight {
             Outgoing::new(now, parts, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
         let flight = Self {
             session: session.channel.id,
+            slot: Slot::default(),
+            bypassed: false,
+            is_overdue: false,
             seq,
             method: call.method,
             one_way: call.one_way,
-            fan_out: call.fan_out,
             deadline,
-            sent_at: now,
-            charge_bytes: session.window.charge(seq, request.bytes(), now - call.issued),
+            launched_at: now,
             sending: request.is_long(),
             request,
             reply: Reply::Silence,
             into: call.into,
             into_withdrawn: false,
+            active_at: now,
+            timed_out_try_at: now,
             probes: 0,
-            asked: false,
-            inquiry: Inquiry::default(),
-            was_lost: false,
+            ceiling: Duration::MAX,
+            repaired_at: None,
+            is_repaired: false,
             cancelled: None,
-            is_answered: false,
         };
-        flight.send_request(now, None, session, shared);
+        flight.send_request(now, None, Some(outbox::due(now, step_calls)), session, shared);
         flight
     }
 
@@ -124,14 +129,40 @@ impl Flight {
             // The server may be holding something large, or still running the handler.
             shared.outbox.say(&session.channel, self.seq, Says::Ack { end: self.seq.next() });
         }
-        self.refund_if_silent(session);
         session.close(self.seq, &mut shared.outbox);
+    }
+
+    /// Asks the server to stop the call. One whose response is already in the bulk lane has run, and ends at once.
+    pub fn cancel<T>(
+        &mut self,
+        now: Time,
+        why: Refusal,
+        session: &Session,
+        shared: &mut Shared<T>,
+    ) -> Option<CallResult> {
+        match self.reply {
+            Reply::InBulk { .. } => return Some(Err(Failure::Executed(Fault::Interrupted))),
+            _ if self.cancelled.is_some() => return None,
+            Reply::Working => self.reply = Reply::Expected,
+            _ => {}
+        }
+        self.stop_sending(session, shared);
+        self.cancelled = Some(why);
+        self.probe(now, session, shared);
+        self.probes = 0;
+        None
     }
 
     /// Lets go of the caller's memory without waiting for the server's verdict, which may never come.
     pub fn let_go<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
         self.stop_sending(session, shared);
         self.into_withdrawn |= self.into.take().is_some();
+    }
+
+    /// Whether the call is with its handler or the bulk lane, so that nothing of it is in the express lane's
+    /// network, and silence does not suggest loss.
+    pub fn is_parked(&self) -> bool {
+        matches!(self.reply, Reply::Working | Reply::InBulk { .. })
     }
 
     fn stop_sending<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
@@ -141,24 +172,17 @@ impl Flight {
     }
 
     /// Queues the request's head: all of it for the first time, or again the part that the server is `lacking`.
-    fn send_request<T>(&self, now: Time, lacking: Option<Gap>, session: &Session, shared: &mut Shared<T>) {
-        let (floor, method, one_way, time_left) =
-            (session.floor(), self.method, self.one_way, self.deadline - now);
-        let frame = |piece| Says::Request { floor, method, time_left, one_way, piece };
-        let due = lacking.is_none().then(|| outbox::due(now, self.fan_out));
+    fn send_request<T>(
+        &self,
+        now: Time,
+        lacking: Option<Gap>,
+        due: Option<Time>,
+        session: &Session,
+        shared: &mut Shared<T>,
+    ) {
+        let (floor, method, one_way) = (session.floor(), self.method, self.one_way);
+        let (stamp, time_left) = (Stamp::of(now), self.deadline - now);
+        let frame = |piece| Says::Request { stamp, floor, method, time_left, one_way, piece };
         self.request.send(now, (self.seq, lacking), due, frame, &session.channel, shared);
-    }
-
-    /// Moves on from what the server had said before. Nothing else may end [`Reply::Silence`].
-    fn advance(&mut self, reply: Reply, session: &mut Session) {
-        self.refund_if_silent(session);
-        self.reply = reply;
-    }
-
-    /// Gives the window its charge back, unless an earlier reply has done that.
-    fn refund_if_silent(&self, session: &mut Session) {
-        if let Reply::Silence = self.reply {
-            session.window.refund(self.charge_bytes);
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! What a flight makes of its server's frames: a response, a verdict, or word of how the call stands (rule R3).
+//! What a flight makes of its server's frames and of the bulk lane's reports (rules R2 and R3).
 //!
 //! Frames may come twice and in any order, so each is judged against the [`Reply`] so far. That never returns to
 //! silence, and once a response has begun only the response moves it on. A result ends the call.
@@ -11,120 +11,122 @@ use super::{Flight, Reply};
 use crate::bulk::Buffer;
 use crate::express::Shared;
 use crate::express::caller::CallResult;
-use crate::express::caller::news::Cause;
-use crate::express::caller::patience::{Lesson, Patience, restart_if_stale};
+use crate::express::caller::budget::Earning;
+use crate::express::caller::rto::Rto;
 use crate::express::caller::session::Session;
 use crate::express::head::Incoming;
 use crate::failure::{Failure, Fault, Refusal, Verdict};
-use crate::handoff::{Leg, Order};
-use crate::rtt::drift_over;
+use crate::handoff::{Leg, Order, Report};
 use crate::units::Time;
 use crate::wire::Dropped;
-use crate::wire::frame::{Piece, Says};
+use crate::wire::frame::{Echo, Piece, Says, Stamp};
+
+/// What a frame shows beyond its own call.
+pub(in crate::express::caller) struct Heard {
+    /// A sample for the timeout.
+    pub rtt: Option<Duration>,
+    /// `None` if the call has got no further.
+    pub earning: Option<Earning>,
+}
 
 impl Flight {
-    /// Takes one frame about this call. Returns the call's result if that is now known.
-    pub(super) fn handle_frame<T>(
-        &mut self,
-        now: Time,
-        (says, data): (Says, &[u8]),
-        session: &mut Session,
-        patience: &mut Patience,
-        shared: &mut Shared<T>,
-    ) -> Result<Option<CallResult>, Dropped> {
-        self.inform_session(now, says, session);
-        self.is_answered |= matches!(says, Says::Answered(_) | Says::Response { .. });
-        let Says::Response { held, failed, piece } = says else {
-            return Ok(self.handle_status(now, says, session, shared));
+    /// Restarts the flight's timeout for a frame that has `waited` in the socket, and times the path by it.
+    pub fn hear(&mut self, (now, waited): (Time, Duration), says: Says, session: &mut Session) -> Heard {
+        let was_retried = self.probes > u32::from(self.is_parked());
+        let earning = match says {
+            Says::Response { piece: Piece { again: true, .. }, .. } => {
+                (was_retried || !self.is_repaired).then_some(Earning::Repair)
+            }
+            Says::Response { .. } => (!self.response_has_begun()).then_some(Earning::FirstTry),
+            // The loss is not repaired yet.
+            Says::Missing(..) | Says::Answered(_) if !self.is_parked() => None,
+            _ if was_retried || self.repaired_at.is_some() && !self.is_parked() => {
+                Some(Earning::StillWorking)
+            }
+            _ => (!self.is_parked()).then_some(Earning::FirstTry),
         };
-        if let Some(lesson) = self.time_round_trip(now, held, piece, session) {
-            patience.learn(lesson);
+        self.is_repaired |= earning == Some(Earning::Repair);
+        let is_later_piece = matches!(says, Says::Response { .. }) && earning.is_none();
+        let echo = says.echo().filter(|_| !is_later_piece);
+        (self.active_at, self.probes, self.is_overdue) = (now, 0, false);
+        session.prove(self.launched_at);
+        let rtt = echo.map(|echo| session.time_round_trip((now, waited), self.sent_at(now, echo), echo));
+        self.ceiling = rtt.map_or(self.ceiling, Rto::ceiling);
+        if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
+            session.response_time = now - waited - self.launched_at;
         }
-        self.probes = 0;
-        session.window.response_bytes = piece.length;
-        self.add_response(now, (piece, data, failed), session, shared)
+        // A server that was paused says nothing of how long the next answer will take.
+        let rtt = rtt.filter(|_| echo.is_some_and(|echo| echo.waited < Echo::MAX_WAITED));
+        Heard { rtt, earning }
     }
 
-    /// Passes on what a frame shows beyond this call: that the session lives, and of losses and queues on its path.
-    fn inform_session(&mut self, now: Time, says: Says, session: &mut Session) {
-        session.prove(self.sent_at);
-        if matches!(says, Says::Missing(..) | Says::Response { piece: Piece { again: true, .. }, .. }) {
-            self.was_lost = true;
-            session.window.on_loss(self.seq, session.channel.least_round_trip());
-        }
-        // Only a response tells whether it answers the first copy or a probe.
-        let may_answer_probe = self.asked && !matches!(says, Says::Response { .. });
-        let cause = if self.was_lost || may_answer_probe { Cause::Recovery } else { Cause::FirstCopy };
-        session.news.hear(now, self.seq, cause);
+    /// When we sent the frame that `echo` answers.
+    fn sent_at(&self, now: Time, echo: Echo) -> Time {
+        echo.stamp.before(now).max(self.launched_at)
     }
 
-    /// Takes anything that a server says but a response.
-    fn handle_status<T>(
+    /// Takes one frame about this call. Returns the call's result if that is now known.
+    pub fn handle_frame<T>(
         &mut self,
         now: Time,
         says: Says,
-        session: &mut Session,
+        data: &[u8],
+        session: &Session,
         shared: &mut Shared<T>,
-    ) -> Option<CallResult> {
+    ) -> Result<Option<CallResult>, Dropped> {
+        let is_news = |echo| Some(self.sent_at(now, echo)) > self.repaired_at;
         match (says, &self.reply) {
-            (Says::Missing(gap, round), Reply::Silence) if self.cancelled.is_none() => {
-                if let Some(took) = self.inquiry.end_round(now, round) {
-                    restart_if_stale(&mut session.rtt, took);
-                    self.send_request(now, Some(gap), session, shared);
-                }
-            }
-            (Says::Working, Reply::Silence | Reply::Working | Reply::Overdue) => {
-                self.asked = false;
-                self.inquiry.allow_copy();
-                self.advance(Reply::Working, session);
-            }
-            (Says::Answered(_), Reply::Working) => {
-                self.inquiry.allow_copy();
-                (self.reply, self.probes) = (Reply::Overdue, 0);
-                self.send_probe(now, session, shared);
-            }
-            (Says::Answered(round), Reply::Silence | Reply::Overdue | Reply::Arriving(_)) => {
-                if let Some(took) = self.inquiry.end_round(now, round) {
-                    restart_if_stale(&mut session.rtt, took);
-                    if let Reply::Silence = self.reply {
-                        self.advance(Reply::Overdue, session);
-                    }
-                    self.send_probe(now, session, shared);
-                }
+            (Says::Response { failed, piece, .. }, _) => {
+                return self.add_response(now, (piece, data, failed), session, shared);
             }
             (Says::Verdict(Verdict::Cancelled), _) => {
-                return Some(Err(Failure::NotExecuted(self.cancelled.take().unwrap_or(Refusal::Cancelled))));
+                let why = self.cancelled.take().unwrap_or(Refusal::Cancelled);
+                return Ok(Some(Err(Failure::NotExecuted(why))));
             }
-            (Says::Verdict(verdict), _) => return Some(Err(verdict.into())),
+            (Says::Verdict(verdict), _) => return Ok(Some(Err(verdict.into()))),
+            (Says::Working(_), Reply::Silence | Reply::Expected) => self.reply = Reply::Working,
+            (Says::Missing(gap, echo), Reply::Silence) if is_news(echo) && self.cancelled.is_none() => {
+                self.repaired_at = Some(now);
+                self.send_request(now, Some(gap), None, session, shared);
+            }
+            (Says::Answered(_), Reply::InBulk { .. }) => {}
+            (Says::Answered(echo), _) if is_news(echo) => {
+                self.repaired_at = Some(now);
+                if !self.response_has_begun() {
+                    self.reply = Reply::Answered;
+                }
+                shared.outbox.say(&session.channel, self.seq, Says::Fetch(self.lacking(), Stamp::of(now)));
+            }
             _ => {}
         }
-        None
+        Ok(None)
     }
 
-    /// Times the path by a response's first piece, unless that is a copy. Returns what a piece shows of our probing.
-    fn time_round_trip(
-        &self,
-        now: Time,
-        held: Duration,
-        piece: Piece,
-        session: &mut Session,
-    ) -> Option<Lesson> {
-        if piece.again {
-            return Some(Lesson::Loss);
+    /// Takes the bulk lane's word on the request or the response. Returns the call's result if that is now known.
+    pub fn handle_report(&mut self, now: Time, report: Report) -> Option<CallResult> {
+        match report {
+            Report::Sent => {
+                // The server has the whole request, so from here on the call is like a short one.
+                self.sending = false;
+                if let Reply::Working = self.reply {
+                    (self.reply, self.active_at, self.probes) = (Reply::Expected, now, 0);
+                }
+                None
+            }
+            Report::Withdrawn { .. } => {
+                self.sending = false;
+                None
+            }
+            Report::Received(response) => {
+                Some(conclude(response, matches!(self.reply, Reply::InBulk { failed: true })))
+            }
+            Report::Refused { .. } => Some(Err(Failure::Executed(Fault::ResponseRefused))),
+            Report::TooLarge => Some(Err(Failure::Executed(Fault::ResponseTooLarge))),
         }
-        if self.reply.response_has_begun() {
-            return None;
-        }
-        let round_trip = (now - self.sent_at).saturating_sub(held);
-        session.rtt.sample(round_trip);
-        session.channel.on_round_trip(round_trip + drift_over(held));
-        let standing = round_trip.min(session.rtt.smoothed());
-        session.window.on_round_trip(self.seq, standing, session.channel.least_round_trip());
-        match self.probes {
-            0 => Some(Lesson::NoProbe),
-            // Waiting longer would not have spared a slow handler its probe.
-            _ => (held < round_trip).then_some(Lesson::NeedlessProbe),
-        }
+    }
+
+    fn response_has_begun(&self) -> bool {
+        matches!(self.reply, Reply::Arriving(_) | Reply::InBulk { .. })
     }
 
     /// Adds a piece to the response's head.
@@ -132,11 +134,11 @@ impl Flight {
         &mut self,
         now: Time,
         (piece, data, failed): (Piece, &[u8], bool),
-        session: &mut Session,
+        session: &Session,
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
-        if !self.reply.response_has_begun() {
-            self.advance(Reply::Arriving(Incoming::new(now, piece, &session.channel.ours)), session);
+        if !self.response_has_begun() {
+            self.reply = Reply::Arriving(Incoming::new(now, piece, &session.channel.ours));
         }
         let Reply::Arriving(incoming) = &mut self.reply else { return Ok(None) };
         let progress = incoming.add(now, piece, data, &mut shared.pool)?;
@@ -180,6 +182,6 @@ fn fill(mut buffer: Box<dyn Buffer>, message: &[u8]) -> Bytes {
 }
 
 /// A whole response is the handler's error if that `failed`.
-pub(super) fn conclude(response: Bytes, failed: bool) -> CallResult {
+fn conclude(response: Bytes, failed: bool) -> CallResult {
     if failed { Err(Failure::Executed(Fault::handler(&response))) } else { Ok(response) }
 }

@@ -1,7 +1,5 @@
 //! Saves what became of a call, a response or a verdict, and sends it to the caller.
 
-use std::time::Duration;
-
 use super::{Session, Turn};
 use crate::MAX_MESSAGE_BYTES;
 use crate::express::Answer;
@@ -11,9 +9,6 @@ use crate::failure::{MAX_ERROR_BYTES, Verdict};
 use crate::handoff::Leg;
 use crate::units::Seq;
 use crate::wire::frame::{Gap, Piece, Says};
-
-/// How long after a slow call's answer its caller is told that there has been one (rule R4).
-const NOTICE_AFTER: Duration = Duration::from_micros(150);
 
 impl Session {
     /// Takes the application's answer to a request. Gives it back if it is no longer wanted.
@@ -37,20 +32,20 @@ impl Session {
         let times = (turn.now, self.calls[at].deadline);
         let response =
             Outgoing::new(turn.now, message.into(), (seq, Leg::Response), times, &self.channel, turn.shared);
-        let stage = Stage::Responded { sending: response.is_long(), response, failed, sent_at: turn.now };
-        self.conclude(at, stage, turn);
+        let stage = Stage::Responded { sending: response.is_long(), response, failed };
+        self.set_stage(at, stage, turn);
         self.send_response(at, None, turn);
+        self.notify(at, turn);
         None
     }
 
     /// Sends the response's head for the first time, or again what the caller is `lacking` of it.
-    pub(super) fn send_response<T>(&mut self, at: usize, lacking: Option<Gap>, turn: &mut Turn<'_, T>) {
-        let Served { seq, arrived, again, stage, .. } = &mut self.calls[at];
-        let Stage::Responded { response, failed, sent_at, .. } = stage else { return };
-        *sent_at = turn.now;
-        let (held, failed) = (response.ready_at() - *arrived, *failed);
+    pub(super) fn send_response<T>(&self, at: usize, lacking: Option<Gap>, turn: &mut Turn<'_, T>) {
+        let Served { seq, asked, again, stage, .. } = &self.calls[at];
+        let Stage::Responded { response, failed, .. } = stage else { return };
+        let (echo, failed) = (asked.echo(turn.now), *failed);
         let frame = |piece: Piece| Says::Response {
-            held,
+            echo,
             failed,
             piece: Piece { again: piece.again || *again, ..piece },
         };
@@ -60,16 +55,16 @@ impl Session {
     /// Ends a call with a verdict, and tells its caller.
     pub(super) fn judge<T>(&mut self, at: usize, verdict: Verdict, turn: &mut Turn<'_, T>) {
         self.stop_bulk(&self.calls[at], turn);
-        self.conclude(at, Stage::Judged(verdict), turn);
+        self.set_stage(at, Stage::Judged(verdict), turn);
         self.tell(self.calls[at].seq, Gap::NONE, turn);
+        self.notify(at, turn);
     }
 
-    /// Saves a call's answer. A caller that was told `Working` seldom probes, and would be slow to find out
-    /// if the answer were lost. So a notice follows the answer (rule R4).
-    fn conclude<T>(&mut self, at: usize, stage: Stage, turn: &mut Turn<'_, T>) {
-        self.set_stage(at, stage, turn);
+    /// A caller that was told `Working` seldom probes, and would be slow to find out if the answer were lost. So a
+    /// notice follows the answer, in a packet of its own (rule R3).
+    fn notify<T>(&self, at: usize, turn: &mut Turn<'_, T>) {
         if self.calls[at].told_working {
-            turn.common.notices.push_back((turn.now + NOTICE_AFTER, self.request_id(self.calls[at].seq)));
+            self.say_answered(at, turn);
         }
     }
 }

@@ -12,10 +12,11 @@ mod requests;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::Common;
 use super::marks::Marks;
-use super::served::{Served, Stage, Tally, Target};
+use super::served::{Asked, Served, Stage, Tally, Target};
 use crate::express::channel::Channel;
 use crate::express::head::Incoming;
 use crate::express::{Event, RequestId, Shared};
@@ -65,11 +66,16 @@ impl Session {
         &mut self,
         frame: Frame,
         data: &[u8],
+        waited: Duration,
         turn: &mut Turn<'_, T>,
     ) -> Result<(), Dropped> {
         let Frame { seq, says } = frame;
+        let asked = Asked { stamp: says.stamp().unwrap_or_default(), waited, read_at: turn.now };
+        if let Some(at) = says.stamp().and_then(|_| self.position(seq)) {
+            self.calls[at].asked = asked;
+        }
         match says {
-            Says::Request { floor, method, time_left, one_way, piece } => {
+            Says::Request { floor, method, time_left, one_way, piece, .. } => {
                 if floor > self.marks.floor() {
                     self.marks.raise_floor(floor);
                     self.release(Seq(0)..floor, turn);
@@ -80,12 +86,18 @@ impl Session {
                         true => Stage::Judged(Verdict::Draining),
                         false => Stage::Arriving(Target { method, one_way }, head),
                     };
-                    self.admit(seq, time_left, stage, turn)?;
+                    self.admit(seq, asked, time_left, stage, turn)?;
                 }
                 self.add_request(seq, piece, data, turn)?;
             }
-            Says::Probe(gap, round) => self.answer_probe(seq, gap, round, turn),
-            Says::Cancel => self.cancel(seq, turn)?,
+            Says::Probe(gap, _) => match self.lacks(seq) {
+                Some(lacking) => {
+                    turn.shared.outbox.say(&self.channel, seq, Says::Missing(lacking, asked.echo(turn.now)))
+                }
+                None => self.answer_probe(seq, gap, turn),
+            },
+            Says::Fetch(gap, _) => self.tell(seq, gap, turn),
+            Says::Cancel(_) => self.cancel(seq, asked, turn)?,
             Says::Ack { end } => {
                 self.marks.mark(seq..end)?;
                 self.release(seq..end, turn);

@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use super::{Session, Turn};
 use crate::MAX_TIMEOUT;
-use crate::express::server::served::{Served, Stage, Target};
+use crate::express::server::served::{Asked, Served, Stage, Target};
 use crate::express::{Event, Request};
 use crate::failure::Verdict;
 use crate::handoff::{Leg, Order};
-use crate::units::{Round, Seq};
+use crate::units::Seq;
 use crate::wire::Dropped;
 use crate::wire::frame::{Gap, Piece};
 
@@ -27,6 +27,7 @@ impl Session {
     pub(super) fn admit<T>(
         &mut self,
         seq: Seq,
+        asked: Asked,
         time_left: Duration,
         stage: Stage,
         turn: &mut Turn<'_, T>,
@@ -39,8 +40,8 @@ impl Session {
         self.marks.mark(seq..seq.next())?;
         self.tally += stage.tally(&self.channel);
         turn.common.tally += stage.tally(&self.channel);
-        let (arrived, deadline) = (turn.now, turn.now + time_left);
-        let served = Served { seq, arrived, deadline, again: false, told_working: false, stage };
+        let served =
+            Served { seq, asked, deadline: turn.now + time_left, again: false, told_working: false, stage };
         self.calls.insert(self.calls.partition_point(|call| call.seq < seq), served);
         Ok(())
     }
@@ -60,7 +61,7 @@ impl Session {
             // The head is not wanted any more. A copy of it counts as one probe, however many pieces it has.
             if piece.offset == 0 {
                 turn.shared.counters.requests_repeated += u64::from(piece.again);
-                self.answer_probe(seq, Gap::ALL, Round::default(), turn);
+                self.answer_probe(seq, Gap::ALL, turn);
             }
             return Ok(());
         };
@@ -69,10 +70,7 @@ impl Session {
         turn.shared.stalled(self.channel.peer, progress.waited);
         let Some(head) = progress.whole_head else { return Ok(()) };
 
-        (self.calls[at].arrived, self.calls[at].again) = (turn.now, piece.again);
-        if piece.again {
-            turn.common.invitations.close_one(turn.now);
-        }
+        self.calls[at].again = piece.again;
         if head.len() == piece.length {
             self.dispatch(at, target, head, turn);
         } else {
@@ -101,7 +99,7 @@ impl Session {
         }
         // The caller of a long request was told `Working`, but its own bulk lane now tells it that the
         // request has arrived. It then probes as for a short call, and needs no notice of the answer
-        // (rule R4).
+        // (rule R3).
         self.calls[at].told_working = false;
         self.set_stage(at, Stage::Running { cancelled: false }, turn);
         let request =
@@ -111,9 +109,14 @@ impl Session {
     }
 
     /// A cancellation may overtake its request, so it marks the number as the request would have (rule O4).
-    pub(super) fn cancel<T>(&mut self, seq: Seq, turn: &mut Turn<'_, T>) -> Result<(), Dropped> {
+    pub(super) fn cancel<T>(
+        &mut self,
+        seq: Seq,
+        asked: Asked,
+        turn: &mut Turn<'_, T>,
+    ) -> Result<(), Dropped> {
         if !self.marks.is_marked(seq) {
-            self.admit(seq, MAX_TIMEOUT, Stage::Judged(Verdict::Cancelled), turn)?;
+            self.admit(seq, asked, MAX_TIMEOUT, Stage::Judged(Verdict::Cancelled), turn)?;
             turn.shared.counters.cancels_early += 1;
         }
         match self.position(seq).map(|at| (at, &mut self.calls[at].stage)) {
@@ -126,7 +129,7 @@ impl Session {
                 self.tell(seq, Gap::ALL, turn);
             }
             // A caller repeats its cancellation until it hears something, so that must not cost a large copy.
-            _ => self.answer_probe(seq, Gap::ALL, Round::default(), turn),
+            _ => self.answer_probe(seq, Gap::ALL, turn),
         }
         Ok(())
     }

@@ -1,0 +1,56 @@
+//! The retry budget (rule R5): a token bucket that answers refill, as in gRPC and Finagle.
+//!
+//! Whatever a timer sends costs a token. So however wrong the timeout is, retries that were not needed add only a
+//! tenth to the load. Retries that were needed pay for the next, so real losses are repaired as fast as the
+//! repairs are answered.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// Tokens are kept as the time in which they would trickle in by themselves, at 100 a second.
+const TOKEN: Duration = Duration::from_millis(10);
+const CAPACITY: u32 = 64;
+/// Silent peers may not take these, so that a dead rack does not slow the repair of others' losses.
+const RESERVE: u32 = CAPACITY / 2;
+
+/// What an answer shows about the tries before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Earning {
+    /// The first try was enough. Earns a tenth of a token.
+    FirstTry,
+    /// Nothing was lost, but only a retry could tell: the handler is slow. Earns its token back.
+    StillWorking,
+    /// A retry repaired a loss. Earns two, as in slow start, since some repairs are lost too.
+    Repair,
+}
+
+#[derive(Default)]
+pub(super) struct Budget {
+    /// When the bucket will be full if nothing is spent or earned.
+    full_at: Time,
+}
+
+impl Budget {
+    pub fn earn(&mut self, earning: Earning) {
+        self.full_at = self.full_at
+            - match earning {
+                Earning::FirstTry => TOKEN / 10,
+                Earning::StillWorking => TOKEN,
+                Earning::Repair => 2 * TOKEN,
+            };
+    }
+
+    /// When there will be a token for a retry, unless an answer earns one sooner.
+    pub fn ready_at(&self, peer_is_silent: bool) -> Time {
+        self.full_at - TOKEN * (CAPACITY - 1 - if peer_is_silent { RESERVE } else { 0 })
+    }
+
+    pub fn spend(&mut self, now: Time) {
+        self.full_at = self.full_at.max(now) + TOKEN;
+    }
+}
+
+#[cfg(test)]
+#[path = "budget_tests.rs"]
+mod tests;

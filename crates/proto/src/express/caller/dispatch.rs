@@ -1,0 +1,191 @@
+//! Lets steps, calls and retries leave, as the congestion window and the retry budget allow (rules R5 to R7).
+//!
+//! Retries go first, then the calls of steps that have been admitted, then the next step. A call that waits for
+//! its peer's greeting waits aside, and holds up nothing else.
+
+use std::time::Duration;
+
+use super::backlog::StepId;
+use super::flight::Flight;
+use super::peers::{Overdue, PeerKey};
+use super::{CallHandle, Caller, Stage, Timer};
+use crate::express::Shared;
+use crate::failure::{Failure, Refusal};
+use crate::units::{Seq, Time};
+use crate::wire::frame::Says;
+
+/// What a step that is shed is told about when to try again.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+impl<T> Caller<T> {
+    /// Sends what it can of a new step, or queues all of it.
+    pub(super) fn start(&mut self, now: Time, step: &[CallHandle], shared: &mut Shared<T>) {
+        let is_admitted = self.backlog.is_empty() && self.window.has_room()
+            || step.iter().all(|&call| self.may_bypass(call));
+        let queued = (!is_admitted).then(|| self.backlog.push_step(now, step));
+        for &handle in step {
+            if let Stage::Unsent(unsent) = &mut self.calls[handle].stage {
+                (unsent.step, unsent.step_calls) = (queued, step.len());
+            }
+            if is_admitted {
+                self.admit(now, handle, false, shared);
+            }
+            self.set_timer(handle);
+        }
+        self.dispatch(now, shared);
+    }
+
+    /// Sends a call of an admitted step if it may go, and otherwise queues it ahead of all other steps.
+    fn admit(&mut self, now: Time, handle: CallHandle, has_slot: bool, shared: &mut Shared<T>) {
+        let bypasses = self.may_bypass(handle);
+        match bypasses || has_slot || self.window.has_room() {
+            true => self.launch(now, handle, bypasses, shared),
+            false => self.backlog.push_admitted(now, handle),
+        }
+    }
+
+    /// Whether a call's peer is clear of the bottleneck that the window is for.
+    fn may_bypass(&self, call: CallHandle) -> bool {
+        let peer = &self.peers[self.calls[call].peer];
+        let session = peer.session.and_then(|id| self.sessions.get(&id)).filter(|_| !peer.is_silent());
+        session
+            .is_some_and(|session| self.window.is_clear(session.rtt, session.proven_at.unwrap_or_default()))
+    }
+
+    /// Sends all that waits and may now go.
+    pub(super) fn dispatch(&mut self, now: Time, shared: &mut Shared<T>) {
+        loop {
+            self.shed_hopeless_steps(now, shared);
+            if !self.window.has_room() {
+                return;
+            }
+            if self.retry_next(now, shared) {
+                continue;
+            }
+            let Some(handle) = self.backlog.pop() else { return };
+            if self.calls.contains_key(handle) {
+                self.launch(now, handle, false, shared);
+                self.set_timer(handle);
+            }
+        }
+    }
+
+    /// Sheds steps from the front of the backlog, until one is left that may still be admitted.
+    fn shed_hopeless_steps(&mut self, now: Time, shared: &mut Shared<T>) {
+        while let Some((step, first)) = self.backlog.next_step(|call| self.calls.contains_key(call))
+            && let call = &self.calls[first.call]
+            && let Stage::Unsent(unsent) = &call.stage
+        {
+            let (waited, timeout) = (now - first.since, unsent.timeout);
+            let is_too_late =
+                waited > timeout / 2 && now + self.rto.timeout() >= unsent.expires_at(call.deadline);
+            if !is_too_late && !self.backlog.should_shed(waited, timeout) {
+                return;
+            }
+            self.shed(now, step, timeout, shared);
+        }
+    }
+
+    /// Ends all the calls of a step, unless it has been admitted.
+    pub(super) fn shed(&mut self, now: Time, step: StepId, timeout: Duration, shared: &mut Shared<T>) {
+        let calls = self.backlog.shed(now, step, timeout);
+        shared.counters.steps_shed += u64::from(!calls.is_empty());
+        for call in calls {
+            self.end(
+                call,
+                Err(Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER })),
+                shared,
+            );
+        }
+    }
+
+    /// Sends an admitted call, or has it wait for a session that can be trusted.
+    fn launch(&mut self, now: Time, handle: CallHandle, bypasses: bool, shared: &mut Shared<T>) {
+        let call = &mut self.calls[handle];
+        let Stage::Unsent(unsent) = &mut call.stage else { return };
+        let (key, peer) = (call.peer, &mut self.peers[call.peer]);
+        let session = peer.session.and_then(|id| self.sessions.get_mut(&id));
+        let Some(session) = session.filter(|session| session.is_trusted(now, &shared.keys)) else {
+            while peer.waiting.front().is_some_and(|&first| !self.calls.contains_key(first)) {
+                peer.waiting.pop_front();
+            }
+            peer.waiting.push_back(handle);
+            return self.greet(now, key, bypasses, shared);
+        };
+        session.touch(now, &mut self.timers);
+        if now >= unsent.expires_at(call.deadline) {
+            return self.end(handle, Err(Failure::NotExecuted(Refusal::Expired)), shared);
+        }
+        let Some(request) = unsent.request.take() else {
+            // No request follows this greeting. An empty ack confirms the session instead (rule S4).
+            shared.outbox.say(&session.channel, Seq(0), Says::Ack { end: Seq(0) });
+            return self.end(handle, Ok(Default::default()), shared);
+        };
+        let mut flight =
+            Flight::launch(now, handle, request, call.deadline, unsent.step_calls, session, shared);
+        flight.bypassed = bypasses;
+        if !bypasses {
+            self.window.take(&mut flight.slot);
+        }
+        call.stage = Stage::Sent(flight);
+    }
+
+    /// Lets the calls that waited for a greeting go on. The first takes the place that the hello had in the window.
+    pub(super) fn release_waiting(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
+        let mut is_first = true;
+        for handle in std::mem::take(&mut self.peers[peer].waiting) {
+            if self.calls.contains_key(handle) {
+                self.admit(now, handle, std::mem::take(&mut is_first), shared);
+                self.set_timer(handle);
+            }
+        }
+    }
+
+    /// Gives a peer its turn to retry, if the budget allows. Returns whether a line has moved.
+    ///
+    /// Silent peers go first while there are tokens to spare. After an outage that finds out at once who is back,
+    /// so that the backlog can be worked off by deadline.
+    fn retry_next(&mut self, now: Time, shared: &mut Shared<T>) -> bool {
+        for (peer, is_silent) in [(self.peers.first_silent(), true), (self.peers.first_answering(), false)] {
+            let (Some(peer), ready_at) = (peer, self.budget.ready_at(is_silent)) else { continue };
+            if now < ready_at {
+                self.timers.advance(Timer::Budget, &mut self.budget_due, ready_at);
+                continue;
+            }
+            let has_retried = self.retry(now, peer, shared);
+            self.peers.end_turn(peer, has_retried);
+            if has_retried {
+                self.budget.spend(now);
+                shared.counters.retries_sent += 1;
+            } else {
+                self.peers.tidy(peer);
+            }
+            return true;
+        }
+        false
+    }
+
+    /// Retries the most urgent of what is still overdue at a peer. Returns whether there was anything.
+    fn retry(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) -> bool {
+        while let Some(overdue) = self.peers.pop_overdue(peer) {
+            let Overdue::Call(handle) = overdue else {
+                if self.retry_hello(now, peer, shared) {
+                    return true;
+                }
+                continue;
+            };
+            if let Some(Stage::Sent(flight)) = self.calls.get_mut(handle).map(|call| &mut call.stage)
+                && flight.is_overdue
+            {
+                flight.probe(now, &self.sessions[&flight.session], shared);
+                // What is sent to a silent peer is most likely lost, and would hold its slot for a whole backoff.
+                if !self.peers[peer].is_silent() {
+                    self.window.take(&mut flight.slot);
+                }
+                self.set_timer(handle);
+                return true;
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,175 @@
+//! Brings each frame, report, cancellation and timer to the call that it concerns, and tells the policies what
+//! each answer shows.
+//!
+//! A call's timer is only ever brought forward. When it fires, the time that it should have is worked out anew,
+//! so a timeout that has grown meanwhile applies to the calls that are already out.
+
+use std::time::Duration;
+
+use super::budget::Earning;
+use super::flight::Heard;
+use super::peers::Overdue;
+use super::window::Signal;
+use super::{CallHandle, Caller, Stage, Timer};
+use crate::express::Shared;
+use crate::failure::{Doubt, Failure, Refusal};
+use crate::handoff::{MessageId, Report};
+use crate::units::{SessionId, Time};
+use crate::wire::frame::Frame;
+use crate::wire::{Dropped, Sealed, SessionHeader};
+
+impl<T> Caller<T> {
+    /// Takes a packet from a server, which has `waited` in the socket.
+    pub fn handle_frames(
+        &mut self,
+        (now, waited): (Time, Duration),
+        packet: &[u8],
+        scratch: &mut [u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let packet = Sealed::<SessionHeader>::parse(packet)?;
+        let id = SessionId(packet.header.session.get());
+        let mut body = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel.open(&packet, scratch)?;
+        let mut read_frames = || {
+            while let Some((frame, data)) = Frame::read(&mut body)? {
+                self.handle_frame((now, waited), id, frame, data, shared)?;
+            }
+            Ok(())
+        };
+        let handled = read_frames();
+        self.dispatch(now, shared);
+        handled
+    }
+
+    fn handle_frame(
+        &mut self,
+        (now, waited): (Time, Duration),
+        id: SessionId,
+        Frame { seq, says }: Frame,
+        data: &[u8],
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        let Some(handle) = session.find(seq) else { return Ok(()) };
+        let call = &mut self.calls[handle];
+        let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
+        // Under heavy loss the budget lets few repairs show it. That live peers wait for tokens is then the sign.
+        let is_starved = now < self.budget.ready_at(false) && self.peers.first_answering().is_some();
+        self.peers.on_answer(call.peer);
+        let Heard { rtt, earning } = flight.hear((now, waited), says, session);
+        if let Some(rtt) = rtt {
+            self.rto.sample(rtt);
+        }
+        if let Some(earning) = earning {
+            self.budget.earn(earning);
+            let lost_at = (earning == Earning::Repair).then_some(flight.timed_out_try_at);
+            if lost_at.is_some() {
+                self.rto.on_loss();
+            }
+            let signal = Signal {
+                rtt: session.rtt,
+                least_rtt: session.channel.least_round_trip(),
+                lost_at: if is_starved { Some(now) } else { lost_at },
+                is_lossy: self.rto.is_lossy(),
+                bypassed: flight.bypassed,
+            };
+            let backlog = self.backlog.wait(now).or(self.peers.first_answering().map(|_| Duration::ZERO));
+            self.window.on_answer(now, signal, backlog);
+        }
+        let result = flight.handle_frame(now, says, data, session, shared);
+        if flight.is_parked() {
+            self.window.release(&mut flight.slot);
+        }
+        match result {
+            Ok(Some(result)) => self.end(handle, result, shared),
+            Ok(None) | Err(_) => {
+                self.set_timer(handle);
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the bulk lane's word on a long request or response.
+    pub fn handle_report(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
+        let handle = self.sessions.get(&id.session).and_then(|session| session.find(id.seq));
+        let Some((handle, Stage::Sent(flight))) =
+            handle.map(|handle| (handle, &mut self.calls[handle].stage))
+        else {
+            if let Report::Received(response) = report {
+                shared.discard(response);
+            }
+            return;
+        };
+        let withdrawn = match report {
+            Report::Withdrawn { retry_after } => Some(Refusal::Overloaded { retry_after }),
+            _ => None,
+        };
+        match (flight.handle_report(now, report), withdrawn) {
+            (Some(result), _) => self.end(handle, result, shared),
+            // The server may have had all of it. Only the server can say "not executed" (rule O4).
+            (None, Some(why)) => self.cancel_flight(now, handle, why, shared),
+            (None, None) => self.set_timer(handle),
+        }
+        self.dispatch(now, shared);
+    }
+
+    /// Asks the server to stop a call, which ends as `why` says if it did not run.
+    pub(super) fn cancel_flight(
+        &mut self,
+        now: Time,
+        handle: CallHandle,
+        why: Refusal,
+        shared: &mut Shared<T>,
+    ) {
+        let Stage::Sent(flight) = &mut self.calls[handle].stage else { return };
+        match flight.cancel(now, why, &self.sessions[&flight.session], shared) {
+            Some(result) => self.end(handle, result, shared),
+            None => self.set_timer(handle),
+        }
+    }
+
+    /// Does what a call's timer was set for, if that is still due.
+    pub(super) fn review_call(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+        let call = &mut self.calls[handle];
+        call.due = Time::NEVER;
+        let flight = match &mut call.stage {
+            Stage::Sent(flight) if now < call.deadline => flight,
+            Stage::Sent(_) => return self.end(handle, Err(Failure::Unknown(Doubt::TimedOut)), shared),
+            Stage::Unsent(unsent) => {
+                let greeting = self.peers[call.peer].greeting.as_ref();
+                let refusal = greeting.map_or(Refusal::Expired, |greeting| greeting.trouble.clone());
+                if let (Some(step), timeout) = (unsent.step, unsent.timeout) {
+                    self.shed(now, step, timeout, shared);
+                }
+                return self.end(handle, Err(Failure::NotExecuted(refusal)), shared);
+            }
+        };
+        let session = &self.sessions[&flight.session];
+        if now >= flight.last_chance() {
+            return self.cancel_flight(now, handle, Refusal::Expired, shared);
+        }
+        if now >= flight.probe_at(&self.rto, session) {
+            self.window.release(&mut flight.slot);
+            if flight.may_poll() {
+                flight.probe(now, session, shared);
+            } else {
+                flight.is_overdue = true;
+                self.peers.push_overdue(call.peer, call.deadline, Overdue::Call(handle));
+            }
+        }
+        self.set_timer(handle);
+    }
+
+    /// Makes sure that a call's timer fires in time for the next thing that it has to do, if the call has not ended.
+    pub(super) fn set_timer(&mut self, handle: CallHandle) {
+        let Some(call) = self.calls.get_mut(handle) else { return };
+        let at = match &call.stage {
+            Stage::Unsent(unsent) => unsent.expires_at(call.deadline),
+            Stage::Sent(flight) => {
+                flight.probe_at(&self.rto, &self.sessions[&flight.session]).min(flight.last_chance())
+            }
+        };
+        self.timers.advance(Timer::Call(handle), &mut call.due, at.min(call.deadline));
+    }
+}

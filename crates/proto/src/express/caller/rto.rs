@@ -1,0 +1,105 @@
+//! The retransmission timeout (rule R4): RFC 6298's estimator, shared among all sessions as in RFC 9040.
+//!
+//! A session is nearly idle, and would learn of a queue long after its calls had begun to repeat themselves into
+//! it. The caller as a whole learns within a few answers.
+//!
+//! While the network is lossy, the first retry is a tail-loss probe (RFC 8985), which goes after two round trips.
+//! Otherwise a late answer is far likelier than a lost one, and the caller waits for [`MIN_RTO`] at least.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// The least timeout, and the first. Threads are now and then this late.
+const MIN_RTO: Duration = Duration::from_millis(2);
+/// The least wait before a tail-loss probe.
+const MIN_PTO: Duration = Duration::from_micros(100);
+/// The timeout follows a queue this far, which still leaves a call seven tries.
+const MAX_RTO: Duration = Duration::from_millis(250);
+/// Backing off stops here, so that a healed path is noticed soon. It is the retry budget that bounds the load.
+pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(40);
+/// The network counts as lossy for this many answers after a loss, and for a few before anything is known of it.
+const LOSSY_AFTER_LOSS: u32 = 2_048;
+const LOSSY_AT_FIRST: u32 = 32;
+
+pub(super) struct Rto {
+    /// The smoothed round trip and its variation, in nanoseconds.
+    estimate: Option<(u64, u64)>,
+    probe_timeout: Duration,
+    /// Replaces the estimate, in experiments.
+    fixed: Option<Duration>,
+    /// For how many more answers the network counts as lossy.
+    lossy_for: u32,
+    seed: u64,
+}
+
+impl Rto {
+    pub fn new(fixed: Option<Duration>, seed: u64) -> Self {
+        Self {
+            estimate: None,
+            probe_timeout: fixed.unwrap_or(MIN_RTO),
+            fixed,
+            lossy_for: LOSSY_AT_FIRST,
+            seed,
+        }
+    }
+
+    /// Takes a round trip. None counts for more than two timeouts, so that one late answer moves the estimate
+    /// little, while a queue that all peers share doubles it every few answers.
+    pub fn sample(&mut self, rtt: Duration) {
+        let nanos = |time: Duration| time.min(MAX_RTO).as_nanos() as u64;
+        let (smoothed, variation) = match self.estimate {
+            None => (nanos(rtt), nanos(rtt) / 4),
+            Some((smoothed, variation)) => {
+                let rtt = nanos(rtt.min(2 * self.probe_timeout));
+                ((7 * smoothed + rtt) / 8, (3 * variation + smoothed.abs_diff(rtt)) / 4)
+            }
+        };
+        self.estimate = Some((smoothed, variation));
+        let timeout = Duration::from_nanos(smoothed + smoothed.max(4 * variation));
+        self.probe_timeout = self.fixed.unwrap_or(timeout.clamp(MIN_PTO, MAX_RTO));
+        self.lossy_for = self.lossy_for.saturating_sub(1);
+    }
+
+    /// A retry has turned out to be needed.
+    pub fn on_loss(&mut self) {
+        self.lossy_for = LOSSY_AFTER_LOSS;
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.lossy_for > 0
+    }
+
+    /// How long an answer may take.
+    pub fn timeout(&self) -> Duration {
+        self.probe_timeout.max(MIN_RTO)
+    }
+
+    /// The first wait of a call, if the latest of its session had this round trip and took so long in all. A far
+    /// peer or a slow handler is slower than most.
+    pub fn timeout_for(&self, rtt: Duration, response_time: Duration) -> Duration {
+        let (shared, own) =
+            if self.is_lossy() { (self.probe_timeout, rtt) } else { (self.timeout(), response_time) };
+        shared.max((2 * own).min(MAX_BACKOFF))
+    }
+
+    /// The most that the timeout need be for a call that has itself been answered in `rtt`. After a long queue the
+    /// estimate is far too long, and a caller with one call has few samples to bring it down.
+    pub fn ceiling(rtt: Duration) -> Duration {
+        (2 * rtt).max(MIN_RTO)
+    }
+
+    /// When to follow a try that left at `sent_at`, if `retries` in a row have been sent. The jitter keeps callers
+    /// that lost together from retrying together, but not the calls that one caller sent together.
+    pub fn due(&self, timeout: Duration, sent_at: Time, retries: u32) -> Time {
+        let Some(doublings) = retries.checked_sub(1) else { return sent_at + timeout };
+        let backoff = timeout.max(MIN_RTO) * (1 << doublings.min(8));
+        let random = ((sent_at.0 ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u32;
+        let jittered = (backoff + backoff * random / 512).min(MAX_BACKOFF - MAX_BACKOFF * random / 1_024);
+        sent_at + timeout.max(jittered)
+    }
+}
+
+#[cfg(test)]
+#[path = "rto_tests.rs"]
+mod tests;
