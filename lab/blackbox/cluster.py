@@ -93,7 +93,7 @@ class Cluster:
         return process
 
     def start(self, host):
-        listen = ["--listen", self.address(host)]
+        listen = ["--listen", self.address(host), "--alias", self.address(host, 17402)]
         command = {
             "python": [PYTHON, CLIENTS / "python_host.py"],
             "grpc": [CLI, "proxy", "out", *listen, "--upstream", self.address(host, 17410)],
