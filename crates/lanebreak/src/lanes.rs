@@ -45,8 +45,7 @@ impl Lanes {
         let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
         let ledger = Arc::new(Ledger::new(&settings.config));
-        let express =
-            ExpressLane::new(ports, &settings, keys, (routes, &ledger), clock).map_err(BindError::Threads)?;
+        let express = ExpressLane::new(ports, &settings, keys, (routes, &ledger), clock);
         let way_back = Arc::new(OnceLock::new());
         let reports = Reports(way_back.clone());
         let bulk = BulkLane::start(bulk_port, &settings, clock, workers.clone(), move |report| {

@@ -26,10 +26,9 @@ mod sync {
     pub(super) use std::sync::{Mutex, MutexGuard};
 }
 
-use std::io;
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress};
@@ -39,7 +38,7 @@ pub(crate) use self::partition::{BATCH_TIME, Partition};
 pub(crate) use self::port::Port;
 pub(crate) use self::readers::{Polls, Summons};
 pub(crate) use self::state::Command;
-use self::{partition::Shared, readers::Readers, state::State, threads::Threads};
+use self::{partition::Shared, state::State, threads::Threads};
 use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::lanes::Lanes;
@@ -59,8 +58,8 @@ pub(crate) struct ExpressLane {
     callers_in_use: AtomicUsize,
     hellos: Port,
     pub threads: Threads,
-    /// The hash of the last Tokio runtime that turned out unable to wait for sockets.
-    unfit_runtime: AtomicU64,
+    /// The hashes of the Tokio runtimes that turned out unable to wait for sockets.
+    unfit_runtimes: Mutex<Vec<u64>>,
     cores: usize,
     polls: bool,
 }
@@ -80,7 +79,7 @@ impl ExpressLane {
         keys: &Keys,
         (routes, ledger): (&Routes, &Arc<Ledger>),
         clock: Clock,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let (each, hellos) = (ports.len() / 2, ports.pop().expect("the last is for hellos"));
         let partition = |(index, port)| {
             let config =
@@ -94,19 +93,19 @@ impl ExpressLane {
                 ),
                 Meter::new(latencies.clone(), clock),
             );
-            Ok(Shared::new(port, state, Readers::new()?, latencies).into())
+            Shared::new(port, state, latencies).into()
         };
         let polls = settings.express_polling != Polling::Briefly;
-        Ok(Self {
-            partitions: ports.into_iter().enumerate().map(partition).collect::<io::Result<_>>()?,
+        Self {
+            partitions: ports.into_iter().enumerate().map(partition).collect(),
             each,
             callers_in_use: 1.into(),
             hellos,
-            threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls)?,
-            unfit_runtime: 0.into(),
+            threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls),
+            unfit_runtimes: Mutex::default(),
             cores: settings.cores,
             polls,
-        })
+        }
     }
 
     /// Whether the lane's own threads never sleep. They then do all of the reading.

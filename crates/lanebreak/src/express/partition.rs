@@ -73,7 +73,7 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(port: Port, state: State, readers: Readers, latencies: Arc<Latencies>) -> Self {
+    pub fn new(port: Port, state: State, latencies: Arc<Latencies>) -> Self {
         Self {
             port,
             state: TurnLock::new(Ok(state)),
@@ -81,7 +81,7 @@ impl Shared {
             jobs: SegQueue::new(),
             sender: Sender::default(),
             presence: Presence::default(),
-            readers,
+            readers: Readers::default(),
             deadlines: Deadlines::default(),
             latencies,
             due: Time::NEVER.0.into(),

@@ -8,11 +8,10 @@
 
 use std::future::poll_fn;
 use std::hash::BuildHasher;
-use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -35,7 +34,10 @@ const POLL_FOR: Duration = Duration::from_micros(200);
 const MAX_BACKOFF: u32 = 1_024;
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
+/// So many runtimes that cannot wait for sockets are remembered.
+const MAX_UNFIT_RUNTIMES: usize = 256;
 
+#[derive(Default)]
 pub(super) struct Readers {
     /// Somebody polls until this time. It is a lease, since a future may never be polled again.
     polled_until: AtomicU64,
@@ -43,8 +45,8 @@ pub(super) struct Readers {
     backoff: AtomicU32,
     waits_to_skip: AtomicU32,
     has_leader: AtomicBool,
-    /// Wakes the leader.
-    doorbell: Doorbell,
+    /// Wakes the leader. The first makes it.
+    doorbell: OnceLock<Doorbell>,
     /// A hash of the runtime that has a task here, and that task's waker.
     runtime: AtomicU64,
     task: AtomicWaker,
@@ -57,22 +59,6 @@ pub(super) struct Readers {
 }
 
 impl Readers {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self {
-            polled_until: 0.into(),
-            backoff: 0.into(),
-            waits_to_skip: 0.into(),
-            has_leader: false.into(),
-            doorbell: Doorbell::new()?,
-            runtime: NO_RUNTIME.into(),
-            task: AtomicWaker::new(),
-            readiness: Mutex::default(),
-            guests: Guests::default(),
-            summons: 0.into(),
-            own_thread_reads: true.into(),
-        })
-    }
-
     pub fn is_summoned(&self) -> bool {
         self.summons.load(SeqCst) > 0
     }
@@ -88,7 +74,7 @@ impl Readers {
     pub fn dismiss(&self) {
         *self.readiness() = None;
         self.recall();
-        self.doorbell.ring();
+        self.doorbell.get().inspect(|doorbell| doorbell.ring());
         (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| std::thread::sleep(POLL_FOR));
     }
 
@@ -156,13 +142,18 @@ impl Partition {
 
     /// Makes this thread the leader, unless there is one or the lane polls.
     pub fn lead(&self) -> Option<Leader<'_>> {
-        let taken = self.lanes().express.polls || self.shared().readers.has_leader.swap(true, SeqCst);
-        (!taken).then(|| Leader(self))
+        let Readers { doorbell, has_leader, .. } = &self.shared().readers;
+        if self.lanes().express.polls {
+            return None;
+        }
+        let doorbell =
+            doorbell.get().or_else(|| Doorbell::new().ok().map(|new| doorbell.get_or_init(|| new)))?;
+        (!has_leader.swap(true, SeqCst)).then(|| Leader(self, doorbell))
     }
 
     /// Wakes the leader.
     pub fn ring_leader(&self) {
-        self.shared().readers.doorbell.ring();
+        self.shared().readers.doorbell.get().inspect(|doorbell| doorbell.ring());
     }
 
     /// Has the endpoint's own thread read the socket for as long as the result is held.
@@ -177,10 +168,11 @@ impl Partition {
 
     /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
     pub fn read_on(&self, runtime: &Handle) -> bool {
-        let (current, unfit) = (&self.shared().readers.runtime, &self.lanes().express.unfit_runtime);
+        let (current, unfit) = (&self.shared().readers.runtime, &self.lanes().express.unfit_runtimes);
+        let unfit = || unfit.lock().unwrap_or_else(PoisonError::into_inner);
         let id = FxBuildHasher.hash_one(runtime.id()) | 1;
         if current.load(Relaxed) == NO_RUNTIME
-            && unfit.load(Relaxed) != id
+            && !unfit().contains(&id)
             && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
         {
             let task = ReadingTask(self.clone());
@@ -190,7 +182,9 @@ impl Partition {
                 tracing::warn!(
                     "a Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
                 );
-                unfit.store(id, Relaxed);
+                let mut unfit = unfit();
+                unfit.truncate(MAX_UNFIT_RUNTIMES - 1);
+                unfit.insert(0, id);
             }
         }
         current.load(Relaxed) == id
@@ -206,7 +200,7 @@ impl Drop for Summons {
 }
 
 /// The blocking thread that reads a partition's socket.
-pub(crate) struct Leader<'a>(&'a Partition);
+pub(crate) struct Leader<'a>(&'a Partition, &'a Doorbell);
 
 impl Leader<'_> {
     /// Sleeps until there is something to read, a timer is due, the doorbell rings or `timeout` has passed.
@@ -215,7 +209,7 @@ impl Leader<'_> {
         self.0.leave_signs(ATTENDED | VISITED);
         // A timer that is due already is waiting for the lock, so there is no use in hurrying.
         let timeout = timeout.min((shared.due().max(now) - now).max(POLL_FOR));
-        lanebreak_udp::wait_to_read([shared.port.socket.as_fd()], &shared.readers.doorbell, Some(timeout));
+        lanebreak_udp::wait_to_read([shared.port.socket.as_fd()], self.1, Some(timeout));
     }
 
     pub fn read(&self) {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use lanebreak_udp::Doorbell;
@@ -16,8 +16,8 @@ use crate::lanes::Lanes;
 thread_local!(static BELONGS_TO: Cell<*const Threads> = const { Cell::new(std::ptr::null()) });
 
 pub(crate) struct Threads {
-    /// One for each thread that there may ever be.
-    doorbells: Box<[Doorbell]>,
+    /// One for each thread that there may ever be, made when it starts.
+    doorbells: Box<[OnceLock<Doorbell>]>,
     /// How many threads the partitions are divided among.
     running: AtomicUsize,
     /// Threads that poll need no waking.
@@ -27,15 +27,9 @@ pub(crate) struct Threads {
 }
 
 impl Threads {
-    pub(super) fn new(most: usize, running: usize, polls: bool) -> io::Result<Self> {
-        let doorbells = (0..most).map(|_| Doorbell::new()).collect::<io::Result<_>>()?;
-        Ok(Self {
-            doorbells,
-            running: running.into(),
-            polls,
-            stopping: false.into(),
-            handles: Mutex::default(),
-        })
+    pub(super) fn new(most: usize, running: usize, polls: bool) -> Self {
+        let doorbells = (0..most).map(|_| OnceLock::new()).collect();
+        Self { doorbells, running: running.into(), polls, stopping: false.into(), handles: Mutex::default() }
     }
 
     pub fn start(&self, lanes: &Arc<Lanes>) -> io::Result<()> {
@@ -53,7 +47,7 @@ impl Threads {
         {
             handles.push(handle);
             self.running.store(threads + 1, SeqCst);
-            self.doorbells.iter().for_each(Doorbell::ring);
+            self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
         }
     }
 
@@ -62,13 +56,13 @@ impl Threads {
     }
 
     pub(super) fn doorbell(&self, number: usize) -> &Doorbell {
-        &self.doorbells[number]
+        self.doorbells[number].get().expect("a thread has its doorbell before it starts")
     }
 
     /// Wakes the thread that has this partition.
     pub(super) fn wake(&self, partition: usize) {
         if !self.polls {
-            self.doorbells[partition % self.doorbells.len() % self.running()].ring();
+            self.doorbell(partition % self.doorbells.len() % self.running()).ring();
         }
     }
 
@@ -78,7 +72,7 @@ impl Threads {
 
     pub fn ask_to_stop(&self) {
         self.stopping.store(true, SeqCst);
-        self.doorbells.iter().for_each(Doorbell::ring);
+        self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
     }
 
     /// Returns once the threads have ended, unless it is one of them that calls this.
@@ -106,7 +100,7 @@ fn spawn(lanes: &Arc<Lanes>, number: usize) -> io::Result<JoinHandle<()>> {
             }
         }
     }
-    let lanes = lanes.clone();
+    let (lanes, _) = (lanes.clone(), lanes.express.threads.doorbells[number].set(Doorbell::new()?));
     thread::Builder::new().name("lb-express".into()).spawn(move || {
         BELONGS_TO.set(&lanes.express.threads);
         let _close = CloseAfter(lanes.clone(), number);
