@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use lanebreak_sim::{Options, simulate};
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, Workload, scenarios};
+use lanebreak_workload::{
+    Action, Fault, History, Host, MS, Outcome, Row, SECOND, Topology, Workload, scenarios,
+};
 use rayon::prelude::*;
 
 const FAN_OUT: usize = 6;
@@ -70,6 +72,33 @@ fn an_uplink_with_a_deep_or_a_shallow_buffer_comes_back_from_an_outage() {
             "{buffer_bytes}"
         );
     });
+}
+
+#[test]
+fn an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others() {
+    let mut workload = two_racks(4_000_000);
+    add_steps(&mut workload, 0..7 * SECOND, 0.3 * CAPACITY_PER_S, true);
+    add_steps(&mut workload, 0..7 * SECOND, 0.3 * CAPACITY_PER_S, false);
+    add_steps(&mut workload, SECOND..5 * SECOND, 3.0 * CAPACITY_PER_S, true);
+    let history = run(&workload);
+    let calls = Vec::from_iter(workload.trace.iter().zip(&history.calls));
+    let mut carried = 0;
+    for step in calls.chunk_by(|a, b| a.0.step == b.0.step) {
+        let (row, first) = step[0];
+        let crosses = (row.src.0 < 12) != (row.dst.0 < 12);
+        assert!(
+            step.iter().all(|(_, call)| call.outcome == first.outcome),
+            "step {:?} is not whole",
+            row.step
+        );
+        assert!(first.outcome == Outcome::Ok || crosses && first.outcome == Outcome::NotExecuted);
+        let counts = crosses
+            && first.outcome == Outcome::Ok
+            && (SECOND..5 * SECOND).contains(&first.ended_ns.unwrap());
+        carried += if counts { step.len() } else { 0 };
+    }
+    assert!(carried as f64 > 0.9 * 4.0 * CAPACITY_PER_S, "{carried}");
+    assert!(slowest_ms(&workload, &history, 5_500 * MS) < 50);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::backlog::StepId;
 use super::flight::Flight;
 use super::peers::{Overdue, PeerKey};
-use super::{CallHandle, Caller, Stage, Timer};
+use super::{Call, CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, Time};
@@ -44,12 +44,15 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Whether a call's peer is clear of the bottleneck that the window is for.
+    /// Whether a call's peer is clear of the bottleneck that the window is for. One that was clear before the
+    /// congestion began is tried with one call at a time.
     fn may_bypass(&self, call: CallHandle) -> bool {
         let peer = &self.peers[self.calls[call].peer];
         let session = peer.session.and_then(|id| self.sessions.get(&id)).filter(|_| !peer.is_silent());
-        session
-            .is_some_and(|session| self.window.is_clear(session.rtt, session.proven_at.unwrap_or_default()))
+        session.is_some_and(|session| {
+            let is_current = session.proven_at.is_some_and(|at| self.window.is_current(at));
+            self.window.is_clear(session.rtt) && (is_current || session.calls().len() == 0)
+        })
     }
 
     /// Sends all that waits and may now go.
@@ -86,10 +89,23 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Ends all the calls of a step, unless it has been admitted.
+    /// Ends all the calls of a step, unless it has been admitted, or its peers have turned out to be clear of the
+    /// bottleneck.
     pub(super) fn shed(&mut self, now: Time, step: StepId, timeout: Duration, shared: &mut Shared<T>) {
-        let calls = self.backlog.shed(now, step, timeout);
-        shared.counters.steps_shed += u64::from(!calls.is_empty());
+        let mut calls = self.backlog.shed(now, step, timeout);
+        calls.retain(|&call| self.calls.contains_key(call));
+        let may_leave = |&call: &CallHandle| {
+            let Call { stage: Stage::Unsent(unsent), deadline, .. } = &self.calls[call] else { return false };
+            now < unsent.expires_at(*deadline) && self.may_bypass(call)
+        };
+        if calls.iter().all(may_leave) {
+            for call in calls {
+                self.launch(now, call, true, shared);
+                self.set_timer(call);
+            }
+            return;
+        }
+        shared.counters.steps_shed += 1;
         for call in calls {
             self.end(
                 call,

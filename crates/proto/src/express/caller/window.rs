@@ -77,10 +77,14 @@ impl Window {
         self.in_flight == 0
     }
 
-    /// Whether calls may go past the window to a peer that took `rtt` to answer what left at `sent_at`. What left
-    /// before the congestion began says nothing of that.
-    pub fn is_clear(&self, rtt: Duration, sent_at: Time) -> bool {
-        2 * rtt < self.bottleneck_rtt && sent_at + INTERVAL >= self.bound_at
+    /// Whether calls may go past the window to a peer whose latest round trip was `rtt`.
+    pub fn is_clear(&self, rtt: Duration) -> bool {
+        2 * rtt < self.bottleneck_rtt
+    }
+
+    /// Whether what left at this time would have met the congestion.
+    pub fn is_current(&self, sent_at: Time) -> bool {
+        sent_at + INTERVAL >= self.bound_at
     }
 
     pub fn take(&mut self, slot: &mut Slot) {

@@ -90,9 +90,9 @@ fn a_caller_whose_steps_have_waited_long_yields_less() {
 #[test]
 fn a_peer_is_clear_of_the_bottleneck_if_it_has_answered_quickly_during_the_congestion() {
     let Trial { window, now, .. } = Trial::congested();
-    assert!(window.is_clear(MS, now));
-    assert!(!window.is_clear(60 * MS, now) && !window.is_clear(MS, now - 100 * MS));
-    assert!(!Trial::new().window.is_clear(Duration::ZERO, now));
+    assert!(window.is_clear(MS) && !window.is_clear(60 * MS));
+    assert!(window.is_current(now) && !window.is_current(now - 100 * MS));
+    assert!(!Trial::new().window.is_clear(Duration::ZERO));
 }
 
 #[test]
