@@ -11,7 +11,7 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
-TERMS = pack(">6H", 1472, 8192, 1397, 2048, 8192, 65535)
+TERMS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
 
 
 def expand(key, info, length):
@@ -42,18 +42,18 @@ def frame(kind, fields=b""):
     return pack(">BQ", kind, SEQ) + fields
 
 
-def piece(flags, length, age_us, offset, data):
-    return pack(">BIIHH", flags, length, age_us, offset, len(data)) + data
+def piece(flags, length, offset, data):
+    return pack(">BIHH", flags, length, offset, len(data)) + data
 
 
 STAMP = pack(">I", 3)
 ECHO = STAMP + pack(">HI", 5, 6)
 FRAMES = {
-    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 3, 0, b"hello")),
+    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 0, b"hello")),
     "probe": frame(2, pack(">HH", 0, 65535) + STAMP),
     "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
-    "response": frame(5, ECHO + piece(3, 9000, 4, 2, b"no")),
+    "response": frame(5, ECHO + piece(3, 9000, 2, b"no")),
     "missing": frame(6, pack(">HH", 10, 20) + ECHO),
     "working": frame(7, ECHO),
     "answered": frame(8, ECHO),

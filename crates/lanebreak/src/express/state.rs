@@ -192,10 +192,6 @@ impl Sink<Ending> for Events<'_> {
                 self.cancelled.extend(self.dispatcher.cancel(id));
                 None
             }
-            Event::Stall(stall) => {
-                (self.partition.lanes().settings.on_stall)(stall);
-                None
-            }
         };
         let (id, answer) = refusal.map(|(id, verdict)| (id, Answer::Verdict(verdict)))?;
         self.meter.request_answered(self.now, id, &answer);

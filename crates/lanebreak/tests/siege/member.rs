@@ -132,7 +132,7 @@ impl Request {
         let (above_floor, method) =
             ((above_floor as u32).to_be_bytes(), Method::named(method).0.to_be_bytes());
         let piece =
-            [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 6], &sent.to_be_bytes()].concat();
+            [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 2], &sent.to_be_bytes()].concat();
         [&[0; 4][..], &above_floor, &method, &1_900_000_u32.to_be_bytes(), &piece, &vec![0; sent.into()]]
             .concat()
     }

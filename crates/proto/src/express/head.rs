@@ -30,7 +30,6 @@ pub(super) struct Outgoing {
     data: Bytes,
     /// Of the whole message.
     length: usize,
-    ready_at: Time,
     left_at: Time,
 }
 
@@ -40,18 +39,18 @@ impl Outgoing {
         now: Time,
         message: Parts,
         (seq, leg): (Seq, Leg),
-        (ready_at, deadline): (Time, Time),
+        deadline: Time,
         channel: &Channel,
         shared: &mut Shared<T>,
     ) -> Self {
         let (length, head_bytes) = (message.len(), channel.theirs.head_bytes(message.len()));
         if head_bytes == length {
-            return Self { data: message.joined(), length, ready_at, left_at: now };
+            return Self { data: message.joined(), length, left_at: now };
         }
         // A copy, so that this lane never holds the last reference to something large.
         let data = shared.pool.copy(&message.get(0..head_bytes));
         shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
-        Self { data, length, ready_at, left_at: now }
+        Self { data, length, left_at: now }
     }
 
     pub fn bytes(&self) -> usize {
@@ -74,12 +73,7 @@ impl Outgoing {
         shared: &mut Shared<T>,
     ) {
         let part = lacking.unwrap_or(Gap::ALL).within(self.data.len());
-        let piece = Piece {
-            length: self.length,
-            offset: part.start,
-            age: now - self.ready_at,
-            again: lacking.is_some(),
-        };
+        let piece = Piece { length: self.length, offset: part.start, again: lacking.is_some() };
         let priority = self.level(now, channel);
         shared.counters.heads_resent += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
@@ -106,25 +100,16 @@ pub(super) struct Incoming {
     /// Stays empty if the head comes in one piece.
     buffer: BytesMut,
     have: Ranges,
-    progress_at: Time,
-}
-
-/// What one more piece did.
-pub(super) struct Progress {
-    /// How long the message had gone without a new byte, if the piece brought one.
-    pub waited: Duration,
-    pub whole_head: Option<Bytes>,
 }
 
 impl Incoming {
     /// Expects the head that `piece` is part of.
-    pub fn new(now: Time, piece: Piece, terms: &Terms) -> Self {
+    pub fn new(piece: Piece, terms: &Terms) -> Self {
         Self {
             length: piece.length,
             head_bytes: terms.head_bytes(piece.length),
             buffer: BytesMut::new(),
             have: Ranges::default(),
-            progress_at: now - piece.age,
         }
     }
 
@@ -139,24 +124,17 @@ impl Incoming {
     }
 
     /// Adds a piece. Once it has given the whole head, it must be dropped.
-    pub fn add(
-        &mut self,
-        now: Time,
-        piece: Piece,
-        data: &[u8],
-        pool: &mut Pool,
-    ) -> Result<Progress, Dropped> {
+    pub fn add(&mut self, piece: Piece, data: &[u8], pool: &mut Pool) -> Result<Option<Bytes>, Dropped> {
         let end = piece.offset + data.len();
         if piece.length != self.length || end > self.head_bytes || self.have.pieces() >= MAX_PIECES {
             return Err(Dropped::Malformed);
         }
-        let waited = now - self.progress_at;
         if data.len() == self.head_bytes {
-            return Ok(Progress { waited, whole_head: Some(pool.copy(data)) });
+            return Ok(Some(pool.copy(data)));
         }
         let range = piece.offset as u64..end as u64;
         if self.have.covers(&range) {
-            return Ok(Progress { waited: Duration::ZERO, whole_head: None });
+            return Ok(None);
         }
         if self.buffer.is_empty() {
             self.buffer = pool.take(self.head_bytes);
@@ -164,9 +142,6 @@ impl Incoming {
         }
         self.buffer[piece.offset..end].copy_from_slice(data);
         self.have.insert(range);
-        self.progress_at = now;
-        let whole_head =
-            self.have.covers(&(0..self.head_bytes as u64)).then(|| std::mem::take(&mut self.buffer).freeze());
-        Ok(Progress { waited, whole_head })
+        Ok(self.have.covers(&(0..self.head_bytes as u64)).then(|| std::mem::take(&mut self.buffer).freeze()))
     }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Stall;
 use crate::bulk::Buffer;
 use crate::failure::{Failure, Verdict};
 use crate::units::{Method, Seq, SessionId, Time};
@@ -93,6 +92,4 @@ pub enum Event<T> {
     Request(Request),
     /// The caller no longer wants this request, which has not been answered yet.
     Cancelled(RequestId),
-    /// A message was held up.
-    Stall(Stall),
 }

@@ -2,19 +2,17 @@
 //! bulk lane.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
-use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::Event;
 use super::outbox::Outbox;
 use super::pool::Pool;
+use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::Keys;
 use crate::handoff::{Order, ToBulk};
-use crate::{MAX_BATCH_BYTES, Stall};
 
 pub(super) struct Shared<T> {
     pub config: Config,
@@ -49,11 +47,5 @@ impl<T> Shared<T> {
         if message.len() > MAX_BATCH_BYTES {
             self.order(Order::Discard(message));
         }
-    }
-
-    /// Tells the application that a message from `peer` made no progress for `length`, if that is long
-    /// enough.
-    pub fn stalled(&mut self, peer: SocketAddr, length: Duration) {
-        self.events.extend(Stall::worth_telling(peer, length).map(Event::Stall));
     }
 }

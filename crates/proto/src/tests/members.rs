@@ -13,7 +13,7 @@ use crate::*;
 
 /// The start of a request of this length.
 fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
-    let piece = Piece { length, offset: 0, age: Duration::ZERO, again: false };
+    let piece = Piece { length, offset: 0, again: false };
     Frame {
         seq: Seq(seq),
         says: Says::Request {

@@ -225,7 +225,6 @@ impl Network {
                     self.executed.push((index, request));
                 }
                 Event::Cancelled(id) => self.cancelled.push(id),
-                Event::Stall(stall) => self.longest_stall = self.longest_stall.max(stall.length),
                 Event::Announced { .. } => {}
             }
         }

@@ -49,7 +49,7 @@ fn echo() -> Echo {
 }
 
 fn request() -> Vec<u8> {
-    let piece = Piece { length: 5, offset: 0, age: 3 * US, again: false };
+    let piece = Piece { length: 5, offset: 0, again: false };
     let method = Method::named("echo");
     let says = Says::Request {
         stamp: echo().stamp,
@@ -99,7 +99,7 @@ fn handshakes_match_the_vectors() {
 #[test]
 fn frames_match_the_vectors() {
     assert_vector("frame.request", &request());
-    let piece = Piece { length: 9_000, offset: 2, age: 4 * US, again: true };
+    let piece = Piece { length: 9_000, offset: 2, again: true };
     let response = Says::Response { echo: echo(), failed: true, piece };
     assert_vector("frame.response", &written(Frame { seq: Seq(7), says: response }, b"no"));
     for (name, says) in [
@@ -199,7 +199,7 @@ prop_compose! {
         (offset, beyond, data) in (0..40_000_usize, 0..1_usize << 27, prop::collection::vec(any::<u8>(), 0..50)),
     ) -> (Frame, Vec<u8>) {
         let (span, gap) = (Duration::from_micros(micros), Gap::new(offset..offset + data.len()));
-        let piece = Piece { length: offset + data.len() + beyond, offset, age: span, again: flags[0] };
+        let piece = Piece { length: offset + data.len() + beyond, offset, again: flags[0] };
         let floor = Seq(seq.saturating_sub(behind.into()));
         let stamp = Stamp::of(Time(method));
         let echo = Echo { stamp, waited: span.min(Echo::MAX_WAITED), held: span };

@@ -155,8 +155,6 @@ pub(crate) struct Piece {
     /// Of the whole message.
     pub length: usize,
     pub offset: usize,
-    /// How long the message had been ready when this left.
-    pub age: Duration,
     /// Something was sent twice on the way here, so this repairs a loss.
     pub again: bool,
 }
@@ -182,7 +180,6 @@ struct RawRequest {
 struct RawPiece {
     flags: u8,
     length: U32,
-    age_us: U32,
     offset: U16,
     data_bytes: U16,
 }
@@ -254,7 +251,6 @@ impl Frame {
         let raw = RawPiece {
             flags: flag | if piece.again { AGAIN } else { 0 },
             length: (piece.length as u32).into(),
-            age_us: to_micros(piece.age),
             offset: (piece.offset as u16).into(),
             data_bytes: (data.len() as u16).into(),
         };
@@ -361,5 +357,5 @@ fn read_piece<'a>(body: &mut &'a [u8], data: &mut &'a [u8]) -> Result<(Piece, u8
     if length > MAX_MESSAGE_BYTES || offset + data.len() > length {
         return Err(Dropped::Malformed);
     }
-    Ok((Piece { length, offset, age: from_micros(raw.age_us), again: raw.flags & AGAIN != 0 }, raw.flags))
+    Ok((Piece { length, offset, again: raw.flags & AGAIN != 0 }, raw.flags))
 }

@@ -164,7 +164,6 @@ impl Lane for ExpressLane {
                 Event::Request(request) => self.serve(request, context),
                 // A handler that has started runs to its end.
                 Event::Cancelled(_) => {}
-                Event::Stall(stall) => context.recorder.stall(context.now_ns, context.host, stall),
             }
         }
         self.to_bulk.extend(std::iter::from_fn(|| self.protocol.poll_handoff()));

@@ -14,6 +14,12 @@ fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> Histo
     assert!(history.calls.iter().all(|call| !call.outcome.is_error()));
     let stall_ms = history.counters.longest_stall_ms.unwrap();
     assert!(stall_ms <= limit_ms, "{stall_ms} ms with seed {seed}");
+    // These loads fit, so waiting at the caller is no excuse.
+    let short = workload.trace.iter().enumerate().filter(|(_, row)| row.is_short());
+    let mut ran_ns = vec![0; workload.trace.len()];
+    history.executions.iter().for_each(|execution| ran_ns[execution.row] = execution.at_ns);
+    let wait_ms = short.map(|(number, row)| ran_ns[number] - row.start_ns).max().unwrap_or(0) as f64 / 1e6;
+    assert!(wait_ms <= limit_ms, "a request took {wait_ms} ms with seed {seed}");
     history
 }
 

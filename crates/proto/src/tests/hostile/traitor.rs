@@ -125,7 +125,7 @@ impl Attack<'_> {
             true => (input.number(16) as usize, input.number(11) as usize),
             false => (0, usual_terms().head_bytes(length)),
         };
-        let piece = Piece { length, offset, age: input.micros(), again: input.flag() };
+        let piece = Piece { length, offset, again: input.flag() };
         let says = match session.is_caller() {
             true => Says::Request {
                 stamp: echo(input).stamp,

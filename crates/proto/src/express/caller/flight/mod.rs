@@ -89,8 +89,7 @@ impl Flight {
     ) -> Self {
         let seq = session.number(handle);
         let parts = Parts { preface: call.preface, body: call.body };
-        let request =
-            Outgoing::new(now, parts, (seq, Leg::Request), (call.issued, deadline), &session.channel, shared);
+        let request = Outgoing::new(now, parts, (seq, Leg::Request), deadline, &session.channel, shared);
         let flight = Self {
             session: session.channel.id,
             slot: Slot::default(),

@@ -77,7 +77,7 @@ impl Flight {
         let is_news = |echo| Some(self.sent_at(now, echo)) > self.repaired_at;
         match (says, &self.reply) {
             (Says::Response { failed, piece, .. }, _) => {
-                return self.add_response(now, (piece, data, failed), session, shared);
+                return self.add_response((piece, data, failed), session, shared);
             }
             (Says::Verdict(Verdict::Cancelled), _) => {
                 let why = self.cancelled.take().unwrap_or(Refusal::Cancelled);
@@ -132,18 +132,15 @@ impl Flight {
     /// Adds a piece to the response's head.
     fn add_response<T>(
         &mut self,
-        now: Time,
         (piece, data, failed): (Piece, &[u8], bool),
         session: &Session,
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
         if !self.response_has_begun() {
-            self.reply = Reply::Arriving(Incoming::new(now, piece, &session.channel.ours));
+            self.reply = Reply::Arriving(Incoming::new(piece, &session.channel.ours));
         }
         let Reply::Arriving(incoming) = &mut self.reply else { return Ok(None) };
-        let progress = incoming.add(now, piece, data, &mut shared.pool)?;
-        shared.stalled(session.channel.peer, progress.waited);
-        let Some(head) = progress.whole_head else { return Ok(None) };
+        let Some(head) = incoming.add(piece, data, &mut shared.pool)? else { return Ok(None) };
         Ok(self.take_head(head, (piece.length, failed), session, shared))
     }
 

@@ -29,9 +29,15 @@ impl Session {
             }
             (answer, _) => return Some(answer),
         };
-        let times = (turn.now, self.calls[at].deadline);
-        let response =
-            Outgoing::new(turn.now, message.into(), (seq, Leg::Response), times, &self.channel, turn.shared);
+        let deadline = self.calls[at].deadline;
+        let response = Outgoing::new(
+            turn.now,
+            message.into(),
+            (seq, Leg::Response),
+            deadline,
+            &self.channel,
+            turn.shared,
+        );
         let stage = Stage::Responded { sending: response.is_long(), response, failed };
         self.set_stage(at, stage, turn);
         self.send_response(at, None, turn);

@@ -81,7 +81,7 @@ impl Session {
                     self.release(Seq(0)..floor, turn);
                 }
                 if !self.marks.is_marked(seq) {
-                    let head = Incoming::new(turn.now, piece, &self.channel.ours);
+                    let head = Incoming::new(piece, &self.channel.ours);
                     let stage = match turn.common.draining {
                         true => Stage::Judged(Verdict::Draining),
                         false => Stage::Arriving(Target { method, one_way }, head),

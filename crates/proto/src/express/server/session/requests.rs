@@ -66,9 +66,7 @@ impl Session {
             return Ok(());
         };
         let target = *target;
-        let progress = incoming.add(turn.now, piece, data, &mut turn.shared.pool)?;
-        turn.shared.stalled(self.channel.peer, progress.waited);
-        let Some(head) = progress.whole_head else { return Ok(()) };
+        let Some(head) = incoming.add(piece, data, &mut turn.shared.pool)? else { return Ok(()) };
 
         self.calls[at].again = piece.again;
         if head.len() == piece.length {
