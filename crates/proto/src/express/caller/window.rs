@@ -59,6 +59,8 @@ pub(super) struct Window {
     limit: Option<f32>,
     /// When it last began to bind.
     bound_at: Time,
+    /// Holds while it binds. Else the callers that had been spared losses would crowd out the others.
+    is_lossy: bool,
     /// The share of recent answers that showed congestion.
     alpha: f32,
     /// The latest answer that left `alpha` below [`CONGESTED_SHARE`], and the latest that showed a queue.
@@ -101,7 +103,8 @@ impl Window {
         let wait = backlog.unwrap_or_default();
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
         let is_lost = signal.lost_at.is_some_and(|at| self.limit.is_none() || at >= self.bound_at);
-        let target = signal.least_rtt + if signal.is_lossy { LOSSY_TARGET_DELAY } else { TARGET_DELAY };
+        self.is_lossy = signal.is_lossy || self.is_lossy && self.limit.is_some();
+        let target = signal.least_rtt + if self.is_lossy { LOSSY_TARGET_DELAY } else { TARGET_DELAY };
         let is_late = signal.rtt > target + wait / WAIT_PARTS;
         if now > self.queued_at + MEMORY {
             (self.alpha, self.bottleneck_rtt) = (0.0, Duration::ZERO);

@@ -55,8 +55,10 @@ fn a_standing_queue_shrinks_it_to_the_least() {
 }
 
 #[test]
-fn after_a_loss_a_short_queue_counts_too() {
-    assert!(Trial::new().answer(150, |_, _| Signal { rtt: 3 * MS, is_lossy: true, ..GOOD }).is_some());
+fn after_a_loss_a_short_queue_counts_too_for_as_long_as_it_binds() {
+    let mut trial = Trial::new();
+    assert!(trial.answer(150, |_, _| Signal { rtt: 3 * MS, is_lossy: true, ..GOOD }).is_some());
+    assert_eq!(trial.answer(200, |_, _| Signal { rtt: 3 * MS, ..GOOD }), Some(MIN_TRIES));
 }
 
 #[test]
