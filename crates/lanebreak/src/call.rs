@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use lanebreak_proto::Time;
@@ -142,11 +142,34 @@ impl<T> Call<T> {
         if !will_read {
             self.summon();
         }
+        self.watch_deadline();
+        // Between two reads of the socket, the runtime's other tasks have their turn.
+        if polls_again { pin!(tokio::task::yield_now()).poll(context) } else { Poll::Pending }
+    }
+
+    /// For a waiter that will not poll this call. `is_read` says whether it reads the call's partition all the same.
+    pub(crate) fn wake_when_ended(&mut self, waker: Waker, is_read: bool) {
+        if self.slot.watch(&waker) {
+            return waker.wake();
+        }
+        if !is_read {
+            self.summon();
+        }
+        self.watch_deadline();
+    }
+
+    /// Like dropping it, but the endpoint's own thread sends the cancellation, together with any others.
+    pub(crate) fn drop_in_background(mut self) {
+        if std::mem::take(&mut self.cancel_on_drop) && !self.slot.has_ended() {
+            self.slot.cancel();
+            self.partition.post(Command::Cancel(self.slot.clone()));
+        }
+    }
+
+    fn watch_deadline(&mut self) {
         if !std::mem::replace(&mut self.deadline_is_watched, true) && self.slot.overdue_at() != Time::NEVER {
             self.partition.watch_deadline(&self.slot);
         }
-        // Between two reads of the socket, the runtime's other tasks have their turn.
-        if polls_again { pin!(tokio::task::yield_now()).poll(context) } else { Poll::Pending }
     }
 
     fn has_ended(&self) -> bool {

@@ -33,6 +33,29 @@ impl fmt::Debug for CallError {
     }
 }
 
+/// So many calls of a step have failed that its [quorum](crate::Step::quorum) cannot be reached. The calls that are not
+/// listed here have succeeded or been cancelled, so any of them may have run.
+#[derive(Clone, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "no quorum: {needed} of {calls} calls had to succeed, and {} failed{}",
+    errors.len(),
+    errors.first().map(|(_, error)| format!("; the first was the {error}")).unwrap_or_default()
+)]
+pub struct NoQuorum {
+    /// How many calls had to succeed.
+    pub needed: usize,
+    /// How many the step had.
+    pub calls: usize,
+    /// Those that failed, each with its index.
+    pub errors: Vec<(usize, CallError)>,
+}
+
+impl fmt::Debug for NoQuorum {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
 /// A handler's own error. The caller gets its first 1,024 bytes of text, as [`Fault::Handler`](crate::Fault).
 pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
 

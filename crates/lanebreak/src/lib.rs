@@ -21,6 +21,7 @@
 
 #![forbid(unsafe_code)]
 
+mod arrivals;
 mod builder;
 mod bulk;
 mod call;
@@ -35,6 +36,7 @@ mod memory;
 mod metrics;
 mod names;
 mod peer;
+mod quorum;
 mod serve;
 mod slot;
 mod spans;
@@ -53,13 +55,15 @@ pub use lanebreak_proto::{
     ParseKeyError, Refusal, Stall, Tuning,
 };
 
+pub use self::arrivals::Arrivals;
 pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role, read_keys};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
-pub use self::error::{BindError, CallError, HandlerError};
+pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
 pub use self::express::Reader;
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
+pub use self::quorum::Quorum;
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;
 pub use self::step::Step;

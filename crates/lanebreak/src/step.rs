@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 
 use crate::express::Polls;
-use crate::{Call, CallError, wait};
+use crate::{Arrivals, Call, CallError, Quorum, wait};
 
 /// Calls that end as one. It gives a result for each, in the order given: one failure does not stop the
 /// others.
@@ -24,6 +24,18 @@ impl<T> Step<T> {
     /// Blocks this thread until every call has ended.
     pub fn wait(self) -> Vec<Result<T, CallError>> {
         wait::block_on(self)
+    }
+
+    /// The results as they arrive, each with the index of its call.
+    #[must_use = "dropping the arrivals cancels their calls"]
+    pub fn arrivals(self) -> Arrivals<T> {
+        Arrivals::new(self.calls)
+    }
+
+    /// Ends as soon as `needed` calls have succeeded, or so many have failed that they cannot. The rest are then
+    /// cancelled. Await it, or [`wait`](Quorum::wait).
+    pub fn quorum(self, needed: usize) -> Quorum<T> {
+        Quorum::new(self.arrivals(), needed)
     }
 
     /// The calls, to wait for one by one.

@@ -10,6 +10,7 @@ mod memory;
 mod observing;
 mod operating;
 mod readers;
+mod steps;
 mod taking_over;
 
 use std::time::{Duration, Instant};
