@@ -50,7 +50,9 @@ impl<'a> Region<'a> {
         let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
         let rows = self.rows.iter().map(|&row| &script.workload.trace[row]);
         // Each host starts with the one after it, or all would greet host 0 together.
-        let mut pairs = Vec::from_iter(rows.map(|row| (row.src, row.dst.0.wrapping_sub(row.src.0))));
+        let pairs =
+            rows.flat_map(|row| row.servers().map(|server| (row.src, server.0.wrapping_sub(row.src.0))));
+        let mut pairs = Vec::from_iter(pairs);
         pairs.sort_unstable();
         pairs.dedup();
         recorder.connecting = pairs.len();

@@ -67,22 +67,32 @@ impl Field<'_> {
 pub(crate) fn read<T, const N: usize>(
     path: &Path,
     columns: [&'static str; N],
+    parse: impl FnMut([Field; N]) -> Result<T, String>,
+) -> Result<Vec<T>, FileError> {
+    read_some(path, columns, N, parse)
+}
+
+/// Like [`read`], but only the first `required` columns have to be there. The fields of a missing one are empty.
+pub(crate) fn read_some<T, const N: usize>(
+    path: &Path,
+    columns: [&'static str; N],
+    required: usize,
     mut parse: impl FnMut([Field; N]) -> Result<T, String>,
 ) -> Result<Vec<T>, FileError> {
     let unreadable = |error| describe(path, &error);
     let mut reader = csv::Reader::from_path(path).map_err(unreadable)?;
     let header = reader.headers().map_err(unreadable)?;
-    let mut places = [0; N];
-    for (place, column) in places.iter_mut().zip(columns) {
-        *place = header.iter().position(|name| name.trim() == column).ok_or_else(|| {
-            FileError::at(path, 1, format!("the header lacks `{column}`; write {}", columns.join(",")))
-        })?;
+    let places = columns.map(|column| header.iter().position(|name| name.trim() == column));
+    if let Some(missing) = places[..required].iter().position(Option::is_none) {
+        let (column, all) = (columns[missing], columns[..required].join(","));
+        return Err(FileError::at(path, 1, format!("the header lacks `{column}`; write {all}")));
     }
 
     let mut items = Vec::new();
     let mut record = csv::StringRecord::new();
     while reader.read_record(&mut record).map_err(unreadable)? {
-        let fields = std::array::from_fn(|i| Field { column: columns[i], text: record[places[i]].trim() });
+        let text = |i: usize| places[i].map_or("", |place| record[place].trim());
+        let fields = std::array::from_fn(|i| Field { column: columns[i], text: text(i) });
         let item = parse(fields).map_err(|problem| complaint(path, record.position(), problem));
         items.push(item?);
     }

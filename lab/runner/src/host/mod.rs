@@ -109,10 +109,11 @@ impl HostPlan {
 
     /// The hosts that this one calls.
     fn peers(&self, ledger: &Ledger, page: &Page) -> Vec<SocketAddr> {
-        let mut peers: Vec<u32> = page.rows.iter().map(|&number| ledger.row(number as usize).dst.0).collect();
+        let mut peers =
+            Vec::from_iter(page.rows.iter().flat_map(|&number| ledger.row(number as usize).servers()));
         peers.sort_unstable();
         peers.dedup();
-        peers.into_iter().map(|peer| self.address_of(Host(peer))).collect()
+        peers.into_iter().map(|peer| self.address_of(peer)).collect()
     }
 }
 

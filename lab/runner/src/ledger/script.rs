@@ -6,6 +6,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 /// How many short requests may wait to be compared, at one host.
 const MOST_COPIES: u64 = 4096;
 
+const NO_HOST: u32 = u32::MAX;
+
 /// The lengths of the ledger's first parts.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -22,7 +24,9 @@ pub struct PackedRow {
     start_ns: u64,
     service_ns: u64,
     step: i64,
-    in_step: u64,
+    in_step: u32,
+    /// [`NO_HOST`] if it has none.
+    backup: u32,
     src: u32,
     dst: u32,
     request_bytes: u32,
@@ -39,15 +43,28 @@ impl PackedRow {
             request_bytes,
             response_bytes,
             service_ns,
+            backup,
         } = row;
+        let backup = backup.map_or(NO_HOST, |host| host.0);
         let (step, in_step) = (step.unwrap_or(0), step.is_some().into());
-        Self { start_ns, service_ns, step, in_step, src, dst, request_bytes, response_bytes }
+        Self { start_ns, service_ns, step, in_step, backup, src, dst, request_bytes, response_bytes }
     }
 
     pub fn unpack(&self) -> Row {
-        let &Self { start_ns, service_ns, step, in_step, src, dst, request_bytes, response_bytes } = self;
+        let &Self { start_ns, service_ns, step, in_step, backup, src, dst, request_bytes, response_bytes } =
+            self;
         let step = (in_step != 0).then_some(step);
-        Row { start_ns, step, src: Host(src), dst: Host(dst), request_bytes, response_bytes, service_ns }
+        let backup = (backup != NO_HOST).then_some(Host(backup));
+        Row {
+            start_ns,
+            step,
+            src: Host(src),
+            dst: Host(dst),
+            request_bytes,
+            response_bytes,
+            service_ns,
+            backup,
+        }
     }
 }
 
@@ -71,9 +88,11 @@ impl Share {
         let mut shares = vec![Self::default(); workload.topology.hosts() as usize];
         for row in &workload.trace {
             shares[row.src.index()].issued += 1;
-            shares[row.dst.index()].served += 1;
-            shares[row.dst.index()].served_slowly += u64::from(row.service_ns > 0);
-            for host in [row.src, row.dst] {
+            for server in row.servers() {
+                shares[server.index()].served += 1;
+                shares[server.index()].served_slowly += u64::from(row.service_ns > 0);
+            }
+            for host in row.servers().chain([row.src]) {
                 let longest = &mut shares[host.index()].longest_bytes;
                 *longest = (*longest).max(row.size().into());
             }

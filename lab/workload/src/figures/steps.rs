@@ -32,6 +32,10 @@ pub struct StepFigures {
     pub at_wave_receivers_by_fan_out: Vec<Group>,
     /// The steps' single calls, by the number of calls in their step.
     pub calls_by_fan_out: Vec<Group>,
+    /// All flood steps that start before the first outage, if there is one.
+    pub before_outages: Option<Latency>,
+    /// All flood steps that start while some host has one.
+    pub during_outages: Option<Latency>,
     /// Flood steps that involve no host that ever has an outage, and start while some host has one.
     pub bystanders_during_outages: Option<Latency>,
     /// The same, while no host has one.
@@ -56,7 +60,7 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
     let outages: Vec<_> = run.history.events.iter().filter(|event| event.action.is_outage()).collect();
     let [mut all, mut from_issue, mut issue_delay, mut at_wave_receivers] = <[Tally; 4]>::default();
     let [mut by_fan_out, mut at_receivers_by_fan_out, mut calls_by_fan_out] = <[ByFanOut; 3]>::default();
-    let (mut during, mut otherwise) = (Vec::new(), Vec::new());
+    let [mut during, mut otherwise, mut all_before, mut all_during] = <[Vec<u64>; 4]>::default();
 
     let steps = gather(run, &outages);
     for (row, call) in run.calls() {
@@ -78,10 +82,17 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
             at_wave_receivers.add(stage, latency_ns);
             at_receivers_by_fan_out.entry(step.fan_out).or_default().add(stage, latency_ns);
         }
-        if stage == Stage::Flood && !step.touches_victim && !outages.is_empty() {
+        if stage == Stage::Flood && !outages.is_empty() {
             let in_outage =
                 outages.iter().any(|event| (event.began_ns..event.ended_ns).contains(&step.start_ns));
-            if in_outage { &mut during } else { &mut otherwise }.push(latency_ns);
+            if in_outage {
+                all_during.push(latency_ns);
+            } else if outages.iter().all(|event| step.start_ns < event.began_ns) {
+                all_before.push(latency_ns);
+            }
+            if !step.touches_victim {
+                if in_outage { &mut during } else { &mut otherwise }.push(latency_ns);
+            }
         }
     }
 
@@ -106,6 +117,8 @@ pub(super) fn measure(run: &Run) -> Option<StepFigures> {
         calls_by_fan_out: groups(calls_by_fan_out, |calls| format!("in steps of {calls}")),
         at_wave_receivers: at_wave_receivers.into_group("at the waves' receivers"),
         bystander_p99_rise: during.as_ref().zip(otherwise.as_ref()).map(|(a, b)| ratio(a.p99_us, b.p99_us)),
+        before_outages: Latency::of(all_before),
+        during_outages: Latency::of(all_during),
         bystanders_during_outages: during,
         bystanders_otherwise: otherwise,
     })

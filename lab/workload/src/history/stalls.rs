@@ -4,7 +4,8 @@
 //! A request is under way from its issue until its handler starts, and a response from its handler's end until its
 //! call ends. A short message stalls for all of that time. A long one stalls whenever no bulk passes from its sender to
 //! its receiver. So time that a message spends inside a host counts against it, but a long message is not seen to stall
-//! while another between the same hosts moves, or while its own bytes arrive twice.
+//! while another between the same hosts moves, or while its own bytes arrive twice. A hedged call moves if
+//! either of its legs does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -84,7 +85,10 @@ impl Waits {
 
 fn calls<'a>(workload: &'a Workload, history: &History) -> Vec<Call<'a>> {
     let mut ran_ns = vec![None; workload.trace.len()];
-    history.executions.iter().for_each(|execution| ran_ns[execution.row] = Some(execution.at_ns));
+    for execution in &history.executions {
+        let first_ns: &mut Option<u64> = &mut ran_ns[execution.row];
+        *first_ns = Some(first_ns.map_or(execution.at_ns, |at_ns| at_ns.min(execution.at_ns)));
+    }
     let calls = workload.trace.iter().zip(&history.calls).zip(ran_ns).filter_map(|((row, call), ran_ns)| {
         Some(Call {
             row,
@@ -122,7 +126,12 @@ impl Observer {
                     note_gaps(&mut self.stalls, (src, dst), held_back.clone(), &answers);
                     sent_ns = held_back.end;
                 }
-                self.watch_message((src, dst), request_bytes, sent_ns..call.request_over_ns());
+                self.watch_message(
+                    call.row,
+                    |server| (src, server),
+                    request_bytes,
+                    sent_ns..call.request_over_ns(),
+                );
             }
             // Calls that were awaited together end together, and only the last response to be ready tells anything.
             for ended_together in step.chunk_by(|a, b| a.ended_ns == b.ended_ns) {
@@ -132,7 +141,8 @@ impl Observer {
                     && let Some((ready_ns, ended_ns)) = call.response_ready_ns().zip(call.ended_ns)
                 {
                     self.watch_message(
-                        (call.row.dst, call.row.src),
+                        call.row,
+                        |server| (server, call.row.src),
                         call.row.response_bytes,
                         ready_ns..ended_ns,
                     );
@@ -141,9 +151,23 @@ impl Observer {
         }
     }
 
-    fn watch_message(&mut self, pair: (Host, Host), bytes: u32, under_way: Range<u64>) {
-        let moves = self.deliveries.get(&pair).filter(|_| bytes > Row::SHORT_BYTES);
-        note_gaps(&mut self.stalls, pair, under_way, moves.map_or(&[], Vec::as_slice));
+    /// `pair_with` gives the message's sender and receiver, for either of the row's servers.
+    fn watch_message(
+        &mut self,
+        row: &Row,
+        pair_with: impl Fn(Host) -> (Host, Host),
+        bytes: u32,
+        under_way: Range<u64>,
+    ) {
+        let servers = row.servers().filter(|_| bytes > Row::SHORT_BYTES);
+        let mut moves = Vec::new();
+        for times in servers.filter_map(|server| self.deliveries.get(&pair_with(server))) {
+            let [from, to] =
+                [under_way.start, under_way.end].map(|ns| times.partition_point(|&at_ns| at_ns < ns));
+            moves.extend(&times[from..to.max(from)]);
+        }
+        moves.sort_unstable();
+        note_gaps(&mut self.stalls, pair_with(row.dst), under_way, &moves);
     }
 }
 

@@ -122,3 +122,14 @@ fn a_payload_matches_its_own_row_and_direction_alone() {
     assert!(!payloads.is_request(0, &row, &request) && !payloads.is_response(1, &row, &request));
     assert!(!payloads.is_request(1, &row, &request[..99]));
 }
+
+#[test]
+fn a_trace_may_name_a_backup_for_some_rows() {
+    let header = format!("{},backup\n", TRACE.trim_end());
+    let dir = folder_with("trace.csv", &format!("{header}1,,0,1,1,1,0,2\n1,,0,1,1,1,0,\n"));
+    let workload = Workload::read(dir.path()).unwrap();
+    assert_eq!(Vec::from_iter(workload.trace.iter().map(|row| row.backup)), [Some(Host(2)), None]);
+    workload.write(dir.path()).unwrap();
+    assert_eq!(Workload::read(dir.path()).unwrap().trace, workload.trace);
+    assert_refused("trace.csv", &format!("{header}1,,0,1,1,1,0,4\n"), 2, "backup is `4`");
+}

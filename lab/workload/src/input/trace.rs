@@ -8,8 +8,10 @@ use crate::{FileError, Host, Topology};
 
 pub(super) const FILE: &str = "trace.csv";
 
-const COLUMNS: [&str; 7] =
-    ["start_us", "step", "src", "dst", "request_bytes", "response_bytes", "service_us"];
+const COLUMNS: [&str; 8] =
+    ["start_us", "step", "src", "dst", "request_bytes", "response_bytes", "service_us", "backup"];
+/// The last column may be left out.
+const REQUIRED: usize = 7;
 
 /// One call, issued at its time whatever became of earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,8 @@ pub struct Row {
     pub response_bytes: u32,
     /// How long the handler takes, without using a core.
     pub service_ns: u64,
+    /// Another host that can answer it. Such a call is hedged, and may run once on each of the two.
+    pub backup: Option<Host>,
 }
 
 impl Row {
@@ -38,7 +42,12 @@ impl Row {
 
     /// A call that is part of no step, and is answered at once.
     pub fn new(start_ns: u64, src: Host, dst: Host, request_bytes: u32, response_bytes: u32) -> Self {
-        Self { start_ns, step: None, src, dst, request_bytes, response_bytes, service_ns: 0 }
+        Self { start_ns, step: None, src, dst, request_bytes, response_bytes, service_ns: 0, backup: None }
+    }
+
+    /// The hosts that may run it.
+    pub fn servers(&self) -> impl Iterator<Item = Host> + use<> {
+        std::iter::once(self.dst).chain(self.backup.filter(|&backup| backup != self.dst))
     }
 
     /// The length of its longer message.
@@ -59,7 +68,8 @@ impl Row {
 
 pub(super) fn read(folder: &Path, topology: &Topology) -> Result<Vec<Row>, FileError> {
     let mut latest_ns = 0;
-    table::read(&folder.join(FILE), COLUMNS, |[start, step, src, dst, request, response, service]| {
+    table::read_some(&folder.join(FILE), COLUMNS, REQUIRED, |fields| {
+        let [start, step, src, dst, request, response, service, backup] = fields;
         let start_ns = start.microseconds()?;
         if start_ns < latest_ns {
             return Err(start.complain(format_args!("{} or later: sort by it", Microseconds(latest_ns))));
@@ -73,14 +83,17 @@ pub(super) fn read(folder: &Path, topology: &Topology) -> Result<Vec<Row>, FileE
             request_bytes: request.between(1, Row::MAX_BYTES)?,
             response_bytes: response.between(1, Row::MAX_BYTES)?,
             service_ns: service.optional(|service| service.microseconds())?.unwrap_or(0),
+            backup: backup.optional(|backup| topology.parse_host(backup))?,
         })
     })
 }
 
 pub(super) fn write(dir: &Path, trace: &[Row]) -> Result<(), FileError> {
-    table::write(&dir.join(FILE), &COLUMNS, trace, |out, row| {
+    let has_backups = trace.iter().any(|row| row.backup.is_some());
+    table::write(&dir.join(FILE), &COLUMNS[..REQUIRED + usize::from(has_backups)], trace, |out, row| {
         let Row { src, dst, request_bytes, response_bytes, .. } = row;
         let (start, service) = (Microseconds(row.start_ns), Microseconds(row.service_ns));
-        write!(out, "{start},{},{src},{dst},{request_bytes},{response_bytes},{service}", OrEmpty(row.step))
+        write!(out, "{start},{},{src},{dst},{request_bytes},{response_bytes},{service}", OrEmpty(row.step))?;
+        if has_backups { write!(out, ",{}", OrEmpty(row.backup)) } else { Ok(()) }
     })
 }

@@ -84,7 +84,7 @@ pub fn rules(workload: &Workload, history: &History) -> Vec<Verdict> {
     vec![
         whole::check(workload, history),
         ends::check(workload, history, &outages),
-        once::check(history),
+        once::check(workload, history),
         moves::check(workload, history),
         errors::check(workload, history, &outages),
     ]

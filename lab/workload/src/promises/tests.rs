@@ -1,6 +1,6 @@
 use super::Status::{self, Broken, Kept, Missed, NotMeasured};
 use crate::example::{Example, short};
-use crate::{Action, DEADLINE_NS, Host, Load, MS, Outcome, US};
+use crate::{Action, DEADLINE_NS, Execution, Host, Load, MS, Outcome, US};
 
 /// One good call from host 1 at 3 s, then spoiled by `change`.
 fn verdict(promise: &str, change: impl FnOnce(&mut Example)) -> Status {
@@ -140,4 +140,24 @@ fn the_worst_rack_decides_fast_and_a_miss_does_not_fail_the_run() {
     assert_eq!(across_racks_in(99 * US), Kept);
     assert_eq!(across_racks_in(100 * US), Missed);
     assert_eq!(verdict("Fast", |_| ()), NotMeasured);
+}
+
+#[test]
+fn a_hedged_row_may_run_once_on_each_of_its_two_hosts() {
+    let ran_on = |promise, outcome, hosts: &[u32]| {
+        verdict(promise, |run| {
+            (run.workload.trace[0].backup, run.history.calls[0].outcome) = (Some(Host(2)), outcome);
+            let first = run.history.executions[0];
+            run.history.executions =
+                hosts.iter().map(|&host| Execution { host: Host(host), ..first }).collect();
+        })
+    };
+    for hosts in [&[0][..], &[2], &[0, 2]] {
+        assert_eq!([ran_on("Once", Outcome::Ok, hosts), ran_on("Whole", Outcome::Ok, hosts)], [Kept; 2]);
+        assert_eq!(ran_on("Once", Outcome::NotExecuted, hosts), Broken);
+    }
+    for hosts in [&[][..], &[0, 0], &[2, 2], &[0, 2, 2]] {
+        assert_eq!(ran_on("Once", Outcome::Ok, hosts), Broken);
+    }
+    assert_eq!(ran_on("Whole", Outcome::Ok, &[3]), Broken);
 }

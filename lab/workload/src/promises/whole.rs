@@ -6,7 +6,7 @@ use crate::{History, Outcome, Workload};
 pub(super) fn check(workload: &Workload, history: &History) -> Verdict {
     let requests = history.executions.iter().filter_map(|execution| {
         let (row, host) = (execution.row, execution.host);
-        if host != workload.trace[row].dst {
+        if !workload.trace[row].servers().any(|server| server == host) {
             return Some(format!("row {row} reached host {host}, which it was not sent to"));
         }
         (!execution.intact).then(|| format!("the request of row {row} had wrong bytes"))
