@@ -12,13 +12,14 @@ use tracing::Span;
 
 use crate::builder::Settings;
 use crate::express::Command;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, dialled};
 use crate::memory::Lent;
 use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Handler, Metrics, Peer, Reader, Stats, Step, ToPeer, spans,
+    BindError, Builder, Call, CallError, Handler, Metrics, Peer, Reader, Stats, Step, Target, ToPeer, hedged,
+    spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -29,6 +30,7 @@ use crate::{
 pub struct Endpoint {
     inner: Arc<Inner>,
     timeout: Duration,
+    fails_fast: bool,
 }
 
 struct Inner {
@@ -56,7 +58,7 @@ impl Endpoint {
     ) -> Result<Self, BindError> {
         let lanes = Lanes::start(address, settings, keys, routes)?;
         let inner = Inner { names: Names::new(lanes.clone()), lanes };
-        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT })
+        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT, fails_fast: false })
     }
 
     /// The address that peers call.
@@ -72,14 +74,27 @@ impl Endpoint {
     /// The same endpoint, with calls that give up sooner than [`MAX_TIMEOUT`].
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { inner: self.inner.clone(), timeout: timeout.min(MAX_TIMEOUT) }
+        Self { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// The same endpoint, with calls that end at once, "not executed", if their peer is [suspect](Self::suspects).
+    /// By default they wait, since the peer may return.
+    #[must_use]
+    pub fn fail_fast(&self) -> Self {
+        Self { fails_fast: true, ..self.clone() }
+    }
+
+    /// The peers that have answered nothing for two seconds of trying, in order. One answer clears a peer.
+    pub fn suspects(&self) -> Vec<SocketAddr> {
+        self.inner.lanes.suspects()
     }
 
     /// Starts a call to `peer`, given as an address or as `"HOST:PORT"`. Await it, or [`wait`](Call::wait).
+    /// A call to [`peer.or(backup)`](ToPeer::or) is hedged.
     #[must_use = "dropping a call cancels it"]
-    pub fn call(&self, peer: impl ToPeer, method: impl Into<Method>, request: impl Into<Bytes>) -> Call {
+    pub fn call(&self, peer: impl Target, method: impl Into<Method>, request: impl Into<Bytes>) -> Call {
         let call = self.new_call(method.into(), request.into());
-        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |response, _| response)
+        self.submit_to(&peer, call)
     }
 
     /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put
@@ -87,13 +102,13 @@ impl Endpoint {
     #[must_use = "dropping a call cancels it"]
     pub fn call_with_preface(
         &self,
-        peer: impl ToPeer,
+        peer: impl Target,
         method: impl Into<Method>,
         preface: &[u8],
         body: impl Into<Bytes>,
     ) -> Call {
         let call = NewCall { preface: preface.into(), ..self.new_call(method.into(), body.into()) };
-        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |response, _| response)
+        self.submit_to(&peer, call)
     }
 
     /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with
@@ -115,24 +130,29 @@ impl Endpoint {
 
     /// Starts all of `calls` at once. The step ends when the last of them has.
     #[must_use = "dropping a step cancels its calls"]
-    pub fn step<P: ToPeer, M: Into<Method>, B: Into<Bytes>>(
+    pub fn step<P: Target, M: Into<Method>, B: Into<Bytes>>(
         &self,
         calls: impl IntoIterator<Item = (P, M, B)>,
     ) -> Step {
         let (lanes, calls) = (&self.inner.lanes, calls.into_iter());
         let (partition, mut together) = (lanes.caller(), Vec::with_capacity(calls.size_hint().0));
         let issued = lanes.clock.now();
-        let start = |(peer, method, request): (P, M, B)| {
-            let (peer, call) = (peer.to_peer(), self.call_at(issued, method.into(), request.into()));
-            let slot = Slot::new(call.issued);
-            let (name, address) = match peer {
-                Peer::Address(address) => (None, address),
-                Peer::Name(text) => match self.inner.names.resolved(text) {
-                    Some((name, address)) => (Some(name), address),
-                    // The others do not wait for its lookup.
-                    None => return self.submit(peer, slot, Some(call), |response, _| response),
-                },
+        let known = |peer: Peer<'_>| match peer {
+            Peer::Address(address) => Some((None, address)),
+            Peer::Name(text) => self.inner.names.resolved(text).map(|(name, address)| (Some(name), address)),
+        };
+        let usable =
+            |peer: Peer<'_>| Some(dialled(known(peer)?.1)).filter(|&address| lanes.can_reach(address));
+        let start = |(target, method, request): (P, M, B)| {
+            let ((peer, backup), mut call) =
+                (target.peers(), self.call_at(issued, method.into(), request.into()));
+            call.backup = backup.and_then(|backup| usable(peer).and(usable(backup)));
+            let Some((name, address)) = known(peer).filter(|_| call.backup.is_some() == backup.is_some())
+            else {
+                // The others do not wait for its lookup.
+                return self.submit_to(&target, call);
             };
+            let slot = Slot::new(call.issued);
             let span = spans::call(peer, &call);
             let addressed = lanes.address_call(address, Ending::new(slot.clone()));
             together.extend(addressed.map(|(peer, ending)| (NewCall { peer, ..call }, ending)));
@@ -231,8 +251,20 @@ impl Endpoint {
             issued,
             timeout: self.timeout,
             one_way: false,
+            backup: None,
+            fail_fast: self.fails_fast,
             into: None,
         }
+    }
+
+    /// Starts a call that may be hedged.
+    fn submit_to(&self, target: &impl Target, call: NewCall) -> Call {
+        let ((peer, backup), slot) = (target.peers(), Slot::new(call.issued));
+        let Some(backup) = backup else { return self.submit(peer, slot, Some(call), |response, _| response) };
+        let (span, partition) = (spans::call(peer, &call), self.inner.lanes.caller());
+        let name =
+            hedged::submit(&self.inner.names, &partition, [peer, backup], call, Ending::new(slot.clone()));
+        Call::new(slot, partition, name, |response, _| response).within(span)
     }
 
     /// Starts a call, or with `None` only opens the session. `output` makes the result from the response.

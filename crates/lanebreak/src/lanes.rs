@@ -75,13 +75,8 @@ impl Lanes {
     }
 
     /// Notes a call's peer, and returns the address to dial. If there is none, the call is ended instead.
-    pub fn address_call(&self, mut peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
-        // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
-        peer.set_ip(match peer.ip().to_canonical() {
-            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
-            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
-            ip => ip,
-        });
+    pub fn address_call(&self, peer: SocketAddr, ending: Ending) -> Option<(SocketAddr, Ending)> {
+        let peer = dialled(peer);
         let _ = ending.slot().peer.set(peer);
         if self.can_reach(peer) {
             return Some((peer, ending));
@@ -111,6 +106,17 @@ impl Lanes {
         self.express.threads.stop();
         self.bulk.close();
     }
+}
+
+/// The address by which to call `peer`.
+pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
+    // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
+    peer.set_ip(match peer.ip().to_canonical() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+        ip => ip,
+    });
+    peer
 }
 
 fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {

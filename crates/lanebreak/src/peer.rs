@@ -3,6 +3,8 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use crate::Hedged;
+
 /// Whom to call.
 #[derive(Clone, Copy, Debug)]
 pub enum Peer<'a> {
@@ -25,6 +27,14 @@ impl fmt::Display for Peer<'_> {
 pub trait ToPeer {
     /// The peer that this names.
     fn to_peer(&self) -> Peer<'_>;
+
+    /// This peer with a `backup`, which makes a call to it a [hedged](Hedged) one. Only for methods that may run twice.
+    fn or<B: ToPeer>(self, backup: B) -> Hedged<Self, B>
+    where
+        Self: Sized,
+    {
+        Hedged { peer: self, backup: Some(backup) }
+    }
 }
 
 impl ToPeer for SocketAddr {

@@ -31,6 +31,8 @@ impl Node {
             issued: Time(0),
             timeout,
             one_way: false,
+            backup: None,
+            fail_fast: false,
             into: None,
         };
         self.0.call(Time(0), call, ());

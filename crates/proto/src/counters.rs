@@ -64,6 +64,12 @@ counters! {
     cancels_early,
     /// Steps that were shed whole, before any of their calls had left.
     steps_shed,
+    /// Calls that ended at once because their peer was suspect.
+    calls_failed_fast,
+    /// Hellos sent to find out whether a suspect has returned.
+    suspects_probed,
+    /// Second calls, to the backups of hedged calls.
+    hedges_sent,
     /// Times that a caller asked after a call.
     probes_sent,
     /// Probes and hellos that were sent because a try had timed out.

@@ -64,6 +64,8 @@ impl Peer {
             issued: now,
             timeout,
             one_way: false,
+            backup: None,
+            fail_fast: false,
             into: None,
         };
         self.express.call(now, call, (request.clone(), due));

@@ -45,6 +45,8 @@ pub struct Options {
     pub hosts: Hosts,
     /// Open the sessions before time zero.
     pub warm: bool,
+    /// Have every call end at once if its peer is suspect.
+    pub fail_fast: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
     /// Do not tell tuned hosts their link's rate.

@@ -32,6 +32,8 @@ pub(crate) struct HostScript {
     pub clock: Clock,
     /// Whether its threads sleep, share cores, and pay for all that they do.
     pub is_plain: bool,
+    /// Whether it makes hedged calls.
+    pub hedges: bool,
 }
 
 /// A host's own clock.
@@ -85,9 +87,16 @@ impl<'a> Script<'a> {
         };
         let busy = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
         let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));
+        let hedgers =
+            FxHashSet::from_iter(workload.trace.iter().filter_map(|row| row.backup.and(Some(row.src))));
         let host = |number| {
             let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));
-            let mut host = HostScript { config: config.clone(), clock: Clock::TRUE, is_plain };
+            let mut host = HostScript {
+                config: config.clone(),
+                clock: Clock::TRUE,
+                is_plain,
+                hedges: hedgers.contains(&Host(number)),
+            };
             host.config.memory_bytes /= host.lane_threads(topology) as usize;
             host
         };
@@ -121,7 +130,7 @@ impl<'a> Script<'a> {
 
     /// How the run is described in its report.
     pub fn setup(&self) -> Setup {
-        let Options { seed, hosts, warm, no_priorities, no_link_rate, no_ecn, classic, stand_ins } =
+        let Options { seed, hosts, warm, fail_fast, no_priorities, no_link_rate, no_ecn, classic, stand_ins } =
             self.options;
         let notes = [
             (true, "Simulated. A host's memory is the most that it held in messages at once."),
@@ -132,6 +141,7 @@ impl<'a> Script<'a> {
             ),
             (no_link_rate, "The endpoints were not told their link's rate."),
             (no_ecn, "No port marked packets."),
+            (fail_fast, "Calls to suspects failed fast."),
         ];
         let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.into()).collect();
         let transport = if classic { "classic" } else { "lanebreak" }.into();
@@ -149,9 +159,10 @@ impl<'a> Script<'a> {
 }
 
 impl HostScript {
-    /// Of each lane. The library's default is one.
+    /// Of each lane. The library's default is one. Threads here share out the peers, so a host that hedges has one
+    /// too: both legs of a call belong to one thread.
     pub fn lane_threads(&self, topology: &Topology) -> u64 {
-        if self.is_plain { 1 } else { topology.lane_threads }
+        if self.is_plain || self.hedges { 1 } else { topology.lane_threads }
     }
 }
 

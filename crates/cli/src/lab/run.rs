@@ -44,6 +44,8 @@ enum RackName {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         ensure!(!self.pcap || self.rack == RackName::Process, "--pcap needs --rack process");
+        let is_ours = matches!(self.transport, TransportName::Lanebreak | TransportName::Classic);
+        ensure!(is_ours || !self.scenario.fail_fast, "--fail-fast needs --transport lanebreak or classic");
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;
@@ -73,6 +75,7 @@ impl ScenarioArguments {
             host_environment: transport.environment(),
             seed: self.seed,
             warm: self.warm,
+            fail_fast: self.fail_fast,
             no_priorities: self.no_priorities,
             hosts: self.hosts.into(),
             rack: RackKind::Process,

@@ -21,6 +21,9 @@ pub struct ScenarioArguments {
     /// Open the sessions before time zero
     #[arg(long)]
     pub warm: bool,
+    /// Have every call end at once if its peer is suspect
+    #[arg(long)]
+    pub fail_fast: bool,
     /// Make every port one FIFO
     #[arg(long)]
     pub no_priorities: bool,

@@ -51,6 +51,7 @@ impl Arguments {
             seed: self.scenario.seed,
             hosts: self.scenario.hosts.into(),
             warm: self.scenario.warm,
+            fail_fast: self.scenario.fail_fast,
             no_priorities: self.scenario.no_priorities,
             no_link_rate: self.no_link_rate,
             no_ecn: self.no_ecn,

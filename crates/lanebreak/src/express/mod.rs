@@ -26,6 +26,8 @@ mod sync {
     pub(super) use std::sync::{Mutex, MutexGuard};
 }
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -155,6 +157,12 @@ impl Lanes {
         let mut sum = Stats { kernel_drops: self.express.hellos.socket.kernel_drops(), ..Stats::default() };
         self.partitions().for_each(|partition| sum += &partition.stats());
         sum
+    }
+
+    /// Each calling partition has its own suspects. Those that take no new calls do not count.
+    pub fn suspects(self: &Arc<Self>) -> Vec<SocketAddr> {
+        let callers = self.partitions().take(self.express.callers_in_use.load(Relaxed));
+        Vec::from_iter(BTreeSet::from_iter(callers.flat_map(|partition| partition.suspects())))
     }
 
     fn close_express(self: &Arc<Self>) {

@@ -331,12 +331,23 @@ impl Partition {
         }
     }
 
-    pub(super) fn stats(&self) -> Stats {
-        let (shared, held) = (self.shared(), self.wait_for_lock());
-        let stats = held.as_ref().map_or_else(Stats::clone, State::stats);
+    /// Looks at the state without taking a turn.
+    fn inspect<T>(&self, look: impl FnOnce(Result<&State, &Stats>) -> T) -> T {
+        let held = self.wait_for_lock();
+        let seen = look(held.as_ref());
         if held.release() {
             self.leave_signs(WANTED);
         }
+        seen
+    }
+
+    pub(super) fn suspects(&self) -> Vec<SocketAddr> {
+        self.inspect(|state| state.map(State::suspects).unwrap_or_default())
+    }
+
+    pub(super) fn stats(&self) -> Stats {
+        let (shared, stats) =
+            (self.shared(), self.inspect(|state| state.map_or_else(Stats::clone, State::stats)));
         Stats {
             kernel_drops: shared.port.socket.kernel_drops(),
             failed_sends: shared.sender.failed_sends.load(Relaxed),

@@ -148,6 +148,10 @@ impl State {
         self.express.close(now);
     }
 
+    pub fn suspects(&self) -> Vec<SocketAddr> {
+        self.express.suspects().collect()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats {
             counters: self.express.counters().clone(),

@@ -17,7 +17,7 @@ use self::lookups::Lookups;
 use crate::CallError;
 use crate::express::Partition;
 use crate::lanes::Lanes;
-use crate::slot::Ending;
+use crate::slot::{Ending, Slot};
 
 /// An address that works is looked up again in the background after this long.
 const REFRESH_AFTER: Duration = Duration::from_secs(30);
@@ -45,11 +45,11 @@ struct State {
     waiting: Vec<Waiting>,
 }
 
+/// A call that waits for a lookup.
 struct Waiting {
-    partition: Partition,
-    call: Option<NewCall>,
-    ending: Ending,
+    slot: Arc<Slot>,
     deadline: Time,
+    resume: Box<dyn FnOnce(Result<SocketAddr, Failure>) + Send>,
 }
 
 impl Names {
@@ -66,16 +66,32 @@ impl Names {
         call: Option<NewCall>,
         ending: Ending,
     ) -> Arc<Name> {
+        let deadline = self.lanes.clock.now() + call.as_ref().map_or(MAX_TIMEOUT, |call| call.timeout);
+        let partition = partition.clone();
+        self.find(text, deadline, ending.slot().clone(), move |found| match found {
+            Ok(address) => partition.call(address, call, ending),
+            Err(failure) => ending.end(Err(failure)),
+        })
+    }
+
+    /// Gives `resume` the name's address, now or once it is resolved, unless the call in `slot` is cancelled or the
+    /// `deadline` passes first.
+    pub fn find(
+        &self,
+        text: &str,
+        deadline: Time,
+        slot: Arc<Slot>,
+        resume: impl FnOnce(Result<SocketAddr, Failure>) + Send + 'static,
+    ) -> Arc<Name> {
         let name = self.name(text);
         let now = self.lanes.clock.now();
         let mut state = name.state();
         let needs_lookup = state.fresh_address(now).is_none() && !std::mem::replace(&mut state.looking, true);
         if let Some((address, _)) = state.address {
             drop(state);
-            partition.call(address, call, ending);
+            resume(Ok(address));
         } else {
-            let deadline = now + call.as_ref().map_or(MAX_TIMEOUT, |call| call.timeout);
-            state.waiting.push(Waiting { partition: partition.clone(), call, ending, deadline });
+            state.waiting.push(Waiting { slot, deadline, resume: Box::new(resume) });
             drop(state);
         }
         if needs_lookup {
@@ -137,28 +153,22 @@ impl Name {
         (state.address, state.looking) = (kept.map(|address| (address, lanes.clock.now())), false);
         let waiting = std::mem::take(&mut state.waiting);
         drop(state);
-        for Waiting { partition, call, ending, .. } in waiting {
-            match &chosen {
-                Ok(address) => partition.call(*address, call, ending),
-                Err(failure) => ending.end(Err(failure.clone())),
-            }
-        }
+        waiting.into_iter().for_each(|waiting| (waiting.resume)(chosen.clone()));
     }
 
     /// Ends the waiting calls that are out of time or cancelled, or all of them if the endpoint has closed.
     fn expire(&self, lanes: &Lanes) {
         let (now, is_closed) = (lanes.clock.now(), lanes.is_closed());
-        let is_over = |waiting: &mut Waiting| {
-            is_closed || now >= waiting.deadline || waiting.ending.slot().is_cancelled()
-        };
+        let is_over =
+            |waiting: &mut Waiting| is_closed || now >= waiting.deadline || waiting.slot.is_cancelled();
         let over: Vec<_> = self.state().waiting.extract_if(.., is_over).collect();
-        for Waiting { ending, .. } in over {
-            let failure = match ending.slot().is_cancelled() {
+        for Waiting { slot, resume, .. } in over {
+            let failure = match slot.is_cancelled() {
                 true => Failure::NotExecuted(Refusal::Cancelled),
                 false if is_closed => Failure::NotExecuted(Refusal::Closed),
                 false => too_slow(&self.text),
             };
-            ending.end(Err(failure));
+            resume(Err(failure));
         }
     }
 

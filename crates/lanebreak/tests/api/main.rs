@@ -4,6 +4,7 @@
 mod address;
 mod addresses;
 mod calls;
+mod failover;
 mod handlers;
 mod lifecycle;
 mod memory;

@@ -14,6 +14,11 @@ use crate::units::{Method, Seq, SessionId, Time};
 pub struct NewCall {
     /// The server's address.
     pub peer: SocketAddr,
+    /// Another server that may run it too, which makes it a hedged call. Ignored beside `into`, which two calls cannot
+    /// share.
+    pub backup: Option<SocketAddr>,
+    /// End at once if the server is suspect, rather than wait for it to return.
+    pub fail_fast: bool,
     /// The handler to run.
     pub method: Method,
     /// The start of the request, if that lies apart from the rest.

@@ -73,6 +73,7 @@ impl<T> Express<T> {
         started: impl FnMut(&T, CallHandle),
     ) {
         self.caller.step(now, calls, started, &mut self.shared);
+        self.caller.settle_hedges(now, &mut self.shared);
     }
 
     /// Starts a step of one call.
@@ -84,12 +85,15 @@ impl<T> Express<T> {
 
     /// Opens or checks the session with `peer` ahead of need. It ends like a call with an empty response.
     pub fn connect(&mut self, now: Time, peer: SocketAddr, token: T) -> CallHandle {
-        self.caller.connect(now, peer, token, &mut self.shared)
+        let handle = self.caller.connect(now, peer, token, &mut self.shared);
+        self.caller.settle_hedges(now, &mut self.shared);
+        handle
     }
 
     /// Asks that a call stop. It still ends, with whatever turns out to be true.
     pub fn cancel(&mut self, now: Time, call: CallHandle) {
         self.caller.cancel(now, call, &mut self.shared);
+        self.caller.settle_hedges(now, &mut self.shared);
     }
 
     /// Answers a request. Ignored if the request has been answered or given up.
@@ -111,6 +115,7 @@ impl<T> Express<T> {
     /// Ends every call of our own at once, and tells our callers that we are going.
     pub fn close(&mut self, now: Time) {
         self.caller.close(&mut self.shared);
+        self.caller.settle_hedges(now, &mut self.shared);
         self.server.close(now, &mut self.shared);
     }
 
@@ -141,13 +146,14 @@ impl<T> Express<T> {
             }
             Some(kind::HELLO) => self.server.handle_hello(now, (from, to), packet, shared),
             Some(kind::WELCOME) => self.caller.handle_welcome(now, packet, shared),
-            Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(packet),
+            Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(now, packet, shared),
             Some(kind::RESET) => self.caller.handle_reset(now, packet, shared),
             _ => Err(Dropped::Malformed),
         };
         if let Err(dropped) = handled {
             dropped.count(&mut shared.counters);
         }
+        self.caller.settle_hedges(now, shared);
     }
 
     /// Takes news from the bulk lane.
@@ -155,6 +161,7 @@ impl<T> Express<T> {
         let (destination, ToExpress { id, report, .. }) = (news.destination(), news);
         if let Destination::Caller(_) = destination {
             self.caller.handle_report(now, id, report, &mut self.shared);
+            self.caller.settle_hedges(now, &mut self.shared);
         } else {
             self.server.handle_report(now, id, report, &mut self.shared);
         }
@@ -163,6 +170,7 @@ impl<T> Express<T> {
     /// Does a bounded amount of what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.caller.handle_timeout(now, &mut self.shared);
+        self.caller.settle_hedges(now, &mut self.shared);
         self.server.handle_timeout(now, &mut self.shared);
     }
 
@@ -206,6 +214,11 @@ impl<T> Express<T> {
     /// its whole step, and then behind all the responses to that step.
     pub fn should_read(&self, now: Time) -> bool {
         now < self.in_demand_until && self.shared.outbox.is_between_calls()
+    }
+
+    /// The peers that have left our tries unanswered for two seconds, in no order.
+    pub fn suspects(&self) -> impl Iterator<Item = SocketAddr> {
+        self.caller.suspects()
     }
 
     /// Totals so far.

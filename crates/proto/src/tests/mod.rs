@@ -3,6 +3,8 @@
 mod addresses;
 mod bounds;
 mod calls;
+#[cfg(test)]
+mod failover;
 pub mod hostile;
 mod long_messages;
 mod members;

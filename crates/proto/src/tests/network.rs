@@ -125,6 +125,8 @@ impl Network {
             issued: self.now,
             timeout: MAX_TIMEOUT,
             one_way: false,
+            backup: None,
+            fail_fast: false,
             into: None,
         }
     }

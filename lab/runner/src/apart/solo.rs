@@ -105,6 +105,7 @@ impl Solo {
             incarnation,
             transport: self.transport.clone(),
             warm: self.warm && clock.now_ns() == 0,
+            fail_fast: false,
             network: Network::Real(self.addresses.clone()),
             secret: self.secret,
             tuned: (self.hosts == Hosts::Tuned).then(|| Tuned {

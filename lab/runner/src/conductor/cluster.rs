@@ -54,6 +54,7 @@ impl Cluster {
                 incarnation: 0,
                 transport: options.transport.clone(),
                 warm: options.warm,
+                fail_fast: options.fail_fast,
                 network: network.clone(),
                 secret,
                 pool: placement.host_pool(host).clone(),

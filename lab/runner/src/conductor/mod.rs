@@ -35,6 +35,8 @@ pub struct Options {
     pub seed: u64,
     /// Open the sessions before time zero.
     pub warm: bool,
+    /// Have every call end at once if its peer is suspect.
+    pub fail_fast: bool,
     /// Make every port one FIFO.
     pub no_priorities: bool,
     /// What joins the hosts.
@@ -149,7 +151,8 @@ fn conduct(
     history.counters.bare_echo_us = bare_echo.map(|echo| echo.as_secs_f64() * 1e6);
     warnings.append(&mut history.setup.warnings);
     let Options { transport, seed, warm, no_priorities, .. } = options.clone();
-    let notes = [history.setup.notes, placement.describe()].concat();
+    let fail_fast = Vec::from_iter(options.fail_fast.then(|| "Calls to suspects failed fast.".to_owned()));
+    let notes = [history.setup.notes, placement.describe(), fail_fast].concat();
     let hosts = options.hosts.name().into();
     history.setup =
         Setup { runner: "lab".into(), hosts, transport, seed, warm, no_priorities, warnings, notes };

@@ -19,6 +19,8 @@ pub struct HostPlan {
     pub transport: String,
     /// Whether to open sessions before time zero.
     pub warm: bool,
+    /// Whether calls end at once if their peer is suspect.
+    pub fail_fast: bool,
     /// The network.
     pub network: Network,
     /// The run's secret, from which each transport makes its keys.

@@ -65,7 +65,8 @@ impl Schedule {
     pub fn request(&self, place: usize) -> Request {
         let (number, row) = (self.page.rows[place] as usize, self.row(place));
         let (address, body) = (self.plan.address_of(row.dst), self.ledger.payloads.request(number, &row));
-        Request { row: number, address, body, short: row.is_short() }
+        let backup = row.backup.map(|backup| self.plan.address_of(backup));
+        Request { row: number, address, backup, body, short: row.is_short() }
     }
 
     /// Writes down that a call has ended. Its response, if it has one, is still to be [compared](Self::compare).

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use lanebreak::{Builder, CallError, Endpoint, Handler, Key, Lane, Method, Polling, Role, Tuning};
+use lanebreak::{Builder, CallError, Endpoint, Handler, Hedged, Key, Lane, Method, Polling, Role, Tuning};
 use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};
@@ -47,15 +47,17 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     type Call = LibraryCall;
 
     fn start(plan: &HostPlan, server: &'static Server) -> anyhow::Result<Self> {
-        Ok(Self(Self::builder(plan).handle_others(handler(plan, server)).bind(plan.address())?))
+        let endpoint = Self::builder(plan).handle_others(handler(plan, server)).bind(plan.address())?;
+        Ok(Self(if plan.fail_fast { endpoint.fail_fast() } else { endpoint }))
     }
 
     fn connect(&self, peers: &[SocketAddr]) -> anyhow::Result<()> {
         Ok(peers.iter().try_for_each(|&peer| self.0.connect(peer).wait())?)
     }
 
-    fn call(&self, Request { row, address, body, .. }: Request) -> LibraryCall {
-        LibraryCall(self.0.call(address, Method(row as u64), body))
+    fn call(&self, request: Request) -> LibraryCall {
+        let (target, method, body) = addressed(request);
+        LibraryCall(self.0.call(target, method, body))
     }
 
     fn step(&self, requests: Vec<Request>) -> Vec<LibraryCall> {
@@ -78,8 +80,8 @@ impl<const CLASSIC: bool> Transport for Library<CLASSIC> {
     }
 }
 
-fn addressed(Request { row, address, body, .. }: Request) -> (SocketAddr, Method, Bytes) {
-    (address, Method(row as u64), body)
+fn addressed(Request { row, address, backup, body, .. }: Request) -> (Hedged<SocketAddr>, Method, Bytes) {
+    (Hedged { peer: address, backup }, Method(row as u64), body)
 }
 
 fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {

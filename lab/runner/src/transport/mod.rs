@@ -22,6 +22,8 @@ pub struct Request {
     pub row: usize,
     /// Who serves it.
     pub address: SocketAddr,
+    /// Who else can. Only a transport that hedges uses this.
+    pub backup: Option<SocketAddr>,
     /// The request's bytes.
     pub body: Bytes,
     /// Whether the response is short as well as the request. An application knows which of its calls are

@@ -76,6 +76,8 @@ impl ExpressLane {
                     MAX_TIMEOUT
                 },
                 one_way: false,
+                backup: script.workload.trace[row].backup.map(address_of),
+                fail_fast: script.options.fail_fast,
                 into: None,
             };
             (call, Some(row))

@@ -4,7 +4,7 @@
 //! succeed unless there is a reason why it might not.
 
 use lanebreak_workload::promises::{self, Status};
-use lanebreak_workload::{Action, CallRecord, Fault, History, MS, Outcome, Row, SECOND};
+use lanebreak_workload::{Action, CallRecord, Fault, History, MS, Outcome, Row, SECOND, Target};
 
 use super::universe::Universe;
 use crate::script::Quirk;
@@ -47,7 +47,22 @@ pub(super) fn slowest_owed(universe: &Universe, history: &History) -> Option<(u6
 }
 
 fn is_owed(number: usize, row: &Row, universe: &Universe, is_light: bool) -> bool {
-    number >= universe.first_fresh_row || is_light && is_easy(row, universe)
+    let is_easy_at = |dst| is_easy(&Row { dst, ..*row }, universe);
+    // Whatever ends a hedged call without a response has to hear from both of its servers.
+    let has_server = match universe.quirks.contains_key(&number) {
+        true => row.servers().all(is_easy_at),
+        false => is_easy_at(row.dst) || row.servers().any(is_easy_at) && is_dead_throughout(row, universe),
+    };
+    number >= universe.first_fresh_row || is_light && has_server
+}
+
+/// Whether a row's first server is dead for the call's first second, so that its hedge needs no budget.
+fn is_dead_throughout(row: &Row, universe: &Universe) -> bool {
+    universe.workload.faults.iter().any(|fault| {
+        (fault.action, fault.target) == (Action::Kill, Target::One(row.dst.0))
+            && fault.at_ns <= row.start_ns
+            && row.start_ns + SECOND <= fault.end_ns()
+    })
 }
 
 fn is_possible(quirk: Option<&Quirk>, call: &CallRecord, is_owed: impl Fn() -> bool) -> bool {
@@ -66,7 +81,10 @@ fn is_possible(quirk: Option<&Quirk>, call: &CallRecord, is_owed: impl Fn() -> b
 fn is_light(universe: &Universe) -> bool {
     let topology = &universe.workload.topology;
     let rows = &universe.workload.trace[..universe.first_fresh_row];
-    let bytes: u64 = rows.iter().map(|row| u64::from(row.request_bytes + row.response_bytes) + 500).sum();
+    let bytes: u64 = rows
+        .iter()
+        .flat_map(|row| row.servers().map(|_| u64::from(row.request_bytes + row.response_bytes) + 500))
+        .sum();
     let link_ns = 8.0 * bytes as f64 / topology.link_gbps.min(topology.uplink_gbps);
     let switch_ns = topology.switch_packets_per_s.map_or(0.0, |limit| SECOND as f64 / limit);
     let packet_ns = topology.packet_cost_ns.max(switch_ns as u64);

@@ -3,6 +3,7 @@
 
 mod audit;
 mod conditions;
+mod failover;
 mod traffic;
 mod trouble;
 mod universe;
@@ -20,6 +21,9 @@ use crate::world::World;
 
 /// These seeds also draw users' conditions. Those below mean what they meant before there were any.
 pub const LATE_SEEDS: RangeFrom<u64> = 10_000_000_000..;
+
+/// These also draw backups, failing fast, and a long outage.
+pub const FAILOVER_SEEDS: RangeFrom<u64> = 20_000_000_000..;
 
 /// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
 const MAX_EVENTS: usize = 20_000_000;

@@ -1,4 +1,5 @@
-//! What a seed invents: the network and the hosts' settings here, the rest in `traffic`, `trouble` and `conditions`.
+//! What a seed invents: the network and the hosts' settings here, the rest in `traffic`, `trouble`, `conditions` and
+//! `failover`.
 //!
 //! Each feature is switched off altogether in many seeds, since a bug often shows only when little else is going on.
 
@@ -9,7 +10,7 @@ use lanebreak_proto::{Config, Keys, Rate, Tuning};
 use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
-use super::{LATE_SEEDS, conditions, traffic, trouble};
+use super::{FAILOVER_SEEDS, LATE_SEEDS, conditions, failover, traffic, trouble};
 use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
 use crate::{Hosts, Options};
 
@@ -45,7 +46,7 @@ pub(super) struct Universe {
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
     pub replay: Option<Replay>,
-    options: Options,
+    pub options: Options,
     has_keys: bool,
 }
 
@@ -58,6 +59,7 @@ impl Universe {
             config: config(chance, &topology),
             clock: if true_clocks { Clock::TRUE } else { clock(chance) },
             is_plain: false,
+            hedges: false,
         });
         let mut universe = Self {
             hosts: hosts.collect(),
@@ -80,6 +82,9 @@ impl Universe {
         trouble::add(&mut universe, chance);
         if LATE_SEEDS.contains(&seed) {
             conditions::add(&mut universe, chance);
+        }
+        if FAILOVER_SEEDS.contains(&seed) {
+            failover::add(&mut universe, chance);
         }
         traffic::add_fresh_calls(&mut universe, chance);
         universe

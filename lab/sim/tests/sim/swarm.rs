@@ -8,6 +8,8 @@ const ONCE_FAILED: &str = include_str!("seeds_that_failed.txt");
 
 /// It takes a hostile peer to fill a table, and the protocol's own tests play one.
 const OUT_OF_REACH: [&str; 1] = ["dropped_for_room"];
+/// These need a backup or a call that fails fast, which only the seeds for failover draw.
+const ONLY_IN_FAILOVER: [&str; 2] = ["calls_failed_fast", "hedges_sent"];
 
 #[test]
 fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
@@ -15,6 +17,7 @@ fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     let unreached =
         tally.reached.iter().filter(|&(_, &seeds)| seeds == 0).map(|(counter, _)| counter.as_str());
+    let unreached = unreached.filter(|counter| !ONLY_IN_FAILOVER.contains(counter));
     assert_eq!(Vec::from_iter(unreached), OUT_OF_REACH);
 }
 
@@ -30,4 +33,11 @@ fn every_seed_that_ever_failed_now_passes() {
 fn a_thousand_seeds_with_late_hosts_and_shared_networks_break_no_promise() {
     let tally = swarm::run(swarm::LATE_SEEDS.start..swarm::LATE_SEEDS.start + 1_000, || ());
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+#[test]
+fn a_thousand_seeds_with_backups_and_suspects_break_no_promise() {
+    let tally = swarm::run(swarm::FAILOVER_SEEDS.start..swarm::FAILOVER_SEEDS.start + 1_000, || ());
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    assert!(ONLY_IN_FAILOVER.iter().all(|&counter| tally.reached[counter] > 0), "{:#?}", tally.reached);
 }

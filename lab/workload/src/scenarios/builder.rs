@@ -167,6 +167,10 @@ impl Popularity {
         low
     }
 
+    pub fn most_popular(&self) -> Host {
+        self.ranked[0]
+    }
+
     pub fn draw(&self, rng: &mut Rng) -> Host {
         let point = rng.f64() * self.cumulative[self.cumulative.len() - 1];
         self.ranked[self.cumulative.partition_point(|&sum| sum < point)]

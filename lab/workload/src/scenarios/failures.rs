@@ -64,6 +64,31 @@ pub(super) fn steps_kill(builder: &mut Builder) {
     workload.faults.extend(kills);
 }
 
+/// Steps to twelve servers during one wave after another, for 16 s. The busiest server, which has a third of the calls
+/// and none of the shards, is dead from 4 s to 14 s.
+pub(super) fn steps_no_backups(builder: &mut Builder) {
+    builder.workload.topology = Topology::new(1, 13, 10.0, 100.0);
+    let servers = Popularity::zipf(1..13, 1.0, &mut builder.rng);
+    let (lone, flood) = (builder.phase(Load::Lone, 400 * MS), builder.phase(Load::Flood, 15_600 * MS));
+    for start_ns in [builder.every(2 * MS, lone), builder.poisson(1250.0, flood.clone())].concat() {
+        builder.step(start_ns, RECEIVER, 36, &servers);
+    }
+    let victim = servers.most_popular();
+    for start_ns in flood.step_by(900 * MS as usize) {
+        let senders = (1..13).map(Host).filter(|&host| host != victim).cycle().take(50);
+        builder.wave(start_ns, Direction::Pull, senders, SHARD_BYTES);
+    }
+    builder.workload.faults.push(Fault::outage(4 * SECOND, Action::Kill, victim.0, 10 * SECOND));
+}
+
+/// The same, but every short call has a backup among the other servers.
+pub(super) fn steps_backups(builder: &mut Builder) {
+    steps_no_backups(builder);
+    for row in builder.workload.trace.iter_mut().filter(|row| row.is_short()) {
+        row.backup = Some(Host(1 + (row.dst.0 + builder.rng.u32(..11)) % 12));
+    }
+}
+
 /// A steady load that fits, one switch down for 0.4 s, and the same load again. Does the cluster come back?
 pub(super) fn relapse(builder: &mut Builder) {
     const CALLS_PER_S: f64 = 70_000.0;

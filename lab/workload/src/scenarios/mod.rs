@@ -65,6 +65,8 @@ pub const ALL: &[Scenario] = &[
     scenario("cut", NoErrors, failures::cut),
     scenario("frozen", NoErrors, failures::frozen),
     scenario("steps-kill", ErrorsNearFaults, failures::steps_kill),
+    scenario("steps-backups", NoErrors, failures::steps_backups),
+    scenario("steps-no-backups", ErrorsNearFaults, failures::steps_no_backups),
     scenario("chaos", ErrorsNearFaults, failures::chaos),
     scenario("barrier", NoErrors, fleet::barrier),
     scenario("fleet-600", NoErrors, |b| fleet::fleet(b, 15, 100.0)),

@@ -29,7 +29,9 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
-        let mut body = self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel.open(&packet, scratch)?;
+        let channel = &mut self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel;
+        let (peer, mut body) = (channel.peer, channel.open(&packet, scratch)?);
+        self.stop_watching(now, peer);
         let mut read_frames = || {
             while let Some((frame, data)) = Frame::read(&mut body)? {
                 self.handle_frame((now, waited), id, frame, data, shared)?;
@@ -155,7 +157,9 @@ impl<T> Caller<T> {
                 flight.probe(now, session, shared);
             } else {
                 flight.is_overdue = true;
-                self.peers.push_overdue(call.peer, call.deadline, Overdue::Call(handle));
+                let (peer, sent_at) = (call.peer, flight.active_at);
+                self.peers.push_overdue(peer, call.deadline, Overdue::Call(handle));
+                self.watch(now, peer, sent_at);
             }
         }
         self.set_timer(handle);

@@ -14,7 +14,7 @@ use super::peers::{Overdue, Peer, PeerKey};
 use super::rto::{MAX_BACKOFF, Rto};
 use super::session::Session;
 use super::window::Slot;
-use super::{Caller, Timer};
+use super::{Call, Caller, Stage, Timer};
 use crate::crypto::KeyId;
 use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
@@ -27,6 +27,11 @@ use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 /// a new session. Believing that would end the old session's calls in doubt. So the right thread gets this long, or the first wait if that
 /// is longer, to vouch for the old session before a welcome to a new one is believed (rule S6).
 const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
+
+/// Whoever forges a reject cannot hold back the true welcome. So a wrong key is believed when none has come for the
+/// longest timeout, and for more hellos than chance would lose.
+const TIME_TO_DISPROVE: Duration = Duration::from_millis(250);
+const HELLOS_TO_DISPROVE: u32 = 8;
 
 /// Ties a welcome to its hello.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,12 +105,14 @@ impl<T> Caller<T> {
         }
         (greeting.due, greeting.is_overdue) = (Time::NEVER, true);
         self.window.release(&mut greeting.slot);
+        let sent_at = greeting.sent_at;
         let deadline = self.peers[key]
             .waiting
             .iter()
             .find_map(|&call| self.calls.get(call))
             .map_or(now, |call| call.deadline);
         self.peers.push_overdue(key, deadline, Overdue::Hello);
+        self.watch(now, key, sent_at);
     }
 
     /// Repeats a hello that is overdue, unless no call needs it any more. Returns whether it did.
@@ -117,6 +124,8 @@ impl<T> Caller<T> {
         let is_needed = peer.calls > 0;
         match is_needed {
             true => self.greet(now, key, false, shared),
+            // A welcome clears a watched peer however late it comes.
+            false if peer.is_watched => {}
             false => self.end_greeting(key),
         }
         is_needed
@@ -176,6 +185,12 @@ impl<T> Caller<T> {
             // The peer is there, so the hello that follows is no retry of a lost one.
             self.budget.earn(if sent_at > began { Earning::StillWorking } else { Earning::FirstTry });
             self.peers.on_answer(peer);
+            // Until the old session is vouched for, the peer seems to have restarted.
+            previous
+                .and_then(|id| self.sessions.get_mut(&id))
+                .into_iter()
+                .for_each(|old| old.proven_at = None);
+            self.stop_watching(now, address);
             self.dispatch(now, shared);
             return Ok(());
         }
@@ -207,6 +222,7 @@ impl<T> Caller<T> {
         self.end_greeting(peer);
         self.release_waiting(now, peer, shared);
         self.peers.tidy(peer);
+        self.stop_watching(now, address);
         self.dispatch(now, shared);
         Ok(())
     }
@@ -221,8 +237,9 @@ impl<T> Caller<T> {
         shared.counters.sessions_lost += 1;
     }
 
-    /// Anyone could forge a reject, so it only changes the error that waiting calls get at their deadlines.
-    pub fn handle_reject(&mut self, packet: &[u8]) -> Result<(), Dropped> {
+    /// Anyone could forge a reject, so it changes the error that waiting calls get, and ends only those that a welcome
+    /// should long have reached (rule F3).
+    pub fn handle_reject(&mut self, now: Time, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
         let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
         let peer = *self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
         let greeting = self.peers[peer].greeting.as_mut().ok_or(Dropped::Stray)?;
@@ -231,6 +248,18 @@ impl<T> Caller<T> {
             (_, VERSION) => Refusal::KeyMismatch,
             (_, theirs) => Refusal::VersionMismatch { theirs },
         };
+        if greeting.trouble != Refusal::KeyMismatch || greeting.hellos < HELLOS_TO_DISPROVE {
+            return Ok(());
+        }
+        while let Some(&handle) = self.peers[peer].waiting.front() {
+            if let Some(Call { stage: Stage::Unsent(unsent), deadline, .. }) = self.calls.get(handle)
+                && now < *deadline - unsent.timeout + TIME_TO_DISPROVE
+            {
+                break;
+            }
+            self.peers[peer].waiting.pop_front();
+            self.end(handle, Err(Failure::NotExecuted(Refusal::KeyMismatch)), shared);
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@
 //! This file owns the tables and the timers, and holds a call's start and end. `dispatch` lets calls and retries
 //! leave, `greeting` finds sessions, `session` numbers their calls, `flight` is a call that has left, and `events`
 //! brings it what concerns it. The policies are one each for the whole caller: `rto`, `budget`, `window` and
-//! `backlog`.
+//! `backlog`. On top of all that, `suspicion` knows which peers seem dead, and `hedge` pairs a call with a backup.
 
 mod backlog;
 mod budget;
@@ -18,9 +18,12 @@ mod dispatch;
 mod events;
 mod flight;
 mod greeting;
+mod hedge;
+mod hedge_policy;
 mod peers;
 mod rto;
 mod session;
+mod suspicion;
 mod window;
 
 use std::net::SocketAddr;
@@ -34,9 +37,11 @@ use self::backlog::{Backlog, StepId};
 use self::budget::Budget;
 use self::flight::Flight;
 use self::greeting::Nonce;
+use self::hedge::Hedges;
 use self::peers::{PeerKey, Peers};
 use self::rto::Rto;
 use self::session::Session;
+use self::suspicion::Silence;
 use self::window::Window;
 use super::channel::Channel;
 use super::{Event, NewCall, Route, Shared};
@@ -59,12 +64,19 @@ slotmap::new_key_type! {
 type CallResult = Result<Bytes, Failure>;
 
 struct Call<T> {
-    token: T,
+    owner: Owner<T>,
     peer: PeerKey,
     deadline: Time,
     /// When its timer fires.
     due: Time,
     stage: Stage,
+}
+
+/// Who gets a call's result.
+enum Owner<T> {
+    Application(T),
+    /// The call is a leg of this hedged pair.
+    Pair(CallHandle),
 }
 
 enum Stage {
@@ -95,6 +107,8 @@ enum Timer {
     Call(CallHandle),
     Greeting(PeerKey),
     Session(SessionId),
+    Silence(PeerKey),
+    Hedge(CallHandle),
     /// There is a token for the next retry.
     Budget,
 }
@@ -113,6 +127,8 @@ pub(super) struct Caller<T> {
     budget_due: Time,
     window: Window,
     backlog: Backlog,
+    silences: FxHashMap<SocketAddr, Silence>,
+    hedges: Hedges<T>,
     /// The step that is being started. Kept for its memory.
     step: Vec<CallHandle>,
 }
@@ -133,6 +149,8 @@ impl<T> Caller<T> {
             budget_due: Time::NEVER,
             window: Window::default(),
             backlog: Backlog::default(),
+            silences: FxHashMap::default(),
+            hedges: Hedges::default(),
             step: Vec::new(),
         }
     }
@@ -146,15 +164,16 @@ impl<T> Caller<T> {
     ) {
         let mut step = std::mem::take(&mut self.step);
         for (call, token) in calls {
-            let (timeout, too_large) =
-                (call.timeout.min(MAX_TIMEOUT), call.request_bytes() > MAX_MESSAGE_BYTES);
-            let (peer, deadline) = (call.peer, call.issued + timeout);
-            let handle =
-                self.add(peer, deadline, Unsent { request: Some(call), timeout, ..Unsent::default() }, token);
-            started(&self.calls[handle].token, handle);
-            match too_large {
-                true => self.end(handle, Err(Failure::NotExecuted(Refusal::TooLarge)), shared),
-                false => step.push(handle),
+            let second = hedge::second_leg(&call);
+            let handle = self.add_call(call, Owner::Application(token));
+            if let Owner::Application(token) = &self.calls[handle].owner {
+                started(token, handle);
+            }
+            if let Some(second) = second {
+                self.pair(now, handle, second);
+            }
+            if self.may_start(now, handle, shared) {
+                step.push(handle);
             }
         }
         self.start(now, &step, shared);
@@ -163,19 +182,39 @@ impl<T> Caller<T> {
     }
 
     pub fn connect(&mut self, now: Time, peer: SocketAddr, token: T, shared: &mut Shared<T>) -> CallHandle {
-        let handle =
-            self.add(peer, now + MAX_TIMEOUT, Unsent { timeout: MAX_TIMEOUT, ..Unsent::default() }, token);
+        let handle = self.add(
+            peer,
+            now + MAX_TIMEOUT,
+            Unsent { timeout: MAX_TIMEOUT, ..Unsent::default() },
+            Owner::Application(token),
+        );
         self.start(now, &[handle], shared);
         handle
     }
 
-    fn add(&mut self, peer: SocketAddr, deadline: Time, unsent: Unsent, token: T) -> CallHandle {
-        let peer = self.peers.find_or_add(peer);
-        self.peers[peer].calls += 1;
-        self.calls.insert(Call { token, peer, deadline, due: Time::NEVER, stage: Stage::Unsent(unsent) })
+    fn add_call(&mut self, call: NewCall, owner: Owner<T>) -> CallHandle {
+        let (peer, issued, timeout) = (call.peer, call.issued, call.timeout.min(MAX_TIMEOUT));
+        self.add(peer, issued + timeout, Unsent { request: Some(call), timeout, ..Unsent::default() }, owner)
     }
 
-    pub fn cancel(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+    /// Ends a call that has just been added, if it is not to be sent.
+    fn may_start(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
+        if let Stage::Unsent(Unsent { request: Some(call), .. }) = &self.calls[handle].stage
+            && call.request_bytes() > MAX_MESSAGE_BYTES
+        {
+            self.end(handle, Err(Failure::NotExecuted(Refusal::TooLarge)), shared);
+            return false;
+        }
+        !self.fail_fast(now, handle, shared)
+    }
+
+    fn add(&mut self, peer: SocketAddr, deadline: Time, unsent: Unsent, owner: Owner<T>) -> CallHandle {
+        let peer = self.peers.find_or_add(peer);
+        self.peers[peer].calls += 1;
+        self.calls.insert(Call { owner, peer, deadline, due: Time::NEVER, stage: Stage::Unsent(unsent) })
+    }
+
+    fn cancel_call(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
         match self.calls.get_mut(handle).map(|call| &mut call.stage) {
             Some(Stage::Sent(flight)) => {
                 flight.let_go(&self.sessions[&flight.session], shared);
@@ -221,7 +260,10 @@ impl<T> Caller<T> {
             Err(Outcome::Executed) => &mut shared.counters.calls_executed,
             Err(Outcome::Unknown) => &mut shared.counters.calls_unknown,
         } += 1;
-        shared.events.push_back(Event::Ended(call.token, result));
+        match call.owner {
+            Owner::Application(token) => shared.events.push_back(Event::Ended(token, result)),
+            Owner::Pair(pair) => self.hedges.on_leg_ended(pair, result),
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Time, shared: &mut Shared<T>) {
@@ -231,6 +273,8 @@ impl<T> Caller<T> {
                 Some(Timer::Call(handle)) => self.review_call(now, handle, shared),
                 Some(Timer::Greeting(peer)) => self.review_greeting(now, peer),
                 Some(Timer::Session(id)) => self.review_session(now, id, shared),
+                Some(Timer::Silence(peer)) => self.review_silence(now, peer, shared),
+                Some(Timer::Hedge(pair)) => self.hedges.on_due(pair),
                 Some(Timer::Budget) => self.budget_due = Time::NEVER,
                 None => break,
             }
@@ -245,11 +289,13 @@ impl<T> Caller<T> {
 
     /// The timers, and the function that tells them when each one's owner has it due.
     fn timers(&mut self) -> (&mut Timers<Timer>, impl Fn(Timer) -> Option<Time>) {
-        let Self { calls, peers, sessions, budget_due, timers, .. } = self;
+        let Self { calls, peers, sessions, silences, hedges, budget_due, timers, .. } = self;
         (timers, |timer| match timer {
             Timer::Call(handle) => Some(calls.get(handle)?.due),
             Timer::Greeting(peer) => Some(peers.get(peer)?.greeting.as_ref()?.due),
             Timer::Session(id) => Some(sessions.get(&id)?.due),
+            Timer::Silence(peer) => Some(silences.get(&peers.get(peer)?.address)?.due),
+            Timer::Hedge(pair) => hedges.due(pair),
             Timer::Budget => Some(*budget_due),
         })
     }
@@ -289,5 +335,7 @@ impl<T> Caller<T> {
             && self.greetings.is_empty()
             && self.backlog.is_empty()
             && self.window.is_empty()
+            && self.silences.is_empty()
+            && self.hedges.is_empty()
     }
 }

@@ -29,6 +29,8 @@ slotmap::new_key_type! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Overdue {
     Hello,
+    /// A hello to a suspect, which no call waits for.
+    Probe,
     Call(CallHandle),
 }
 
@@ -45,6 +47,8 @@ pub(super) struct Peer {
     pub greeting: Option<Box<Greeting>>,
     /// How many calls to it have not ended.
     pub calls: u32,
+    /// Its silence is being counted, which outlasts its calls.
+    pub is_watched: bool,
     /// Admitted calls that wait for the greeting, oldest first. Like `overdue`, it may name some that have moved on.
     pub waiting: VecDeque<CallHandle>,
     /// Each with its deadline.
@@ -81,6 +85,7 @@ impl Peers {
                 session: None,
                 greeting: None,
                 calls: 0,
+                is_watched: false,
                 waiting: VecDeque::new(),
                 overdue: BinaryHeap::new(),
                 unanswered: 0,
@@ -95,7 +100,7 @@ impl Peers {
 
     /// Has a peer with no calls and no greeting give up its spare memory, and forgets it if it has no session.
     pub fn tidy(&mut self, key: PeerKey) {
-        let is_idle = |peer: &&mut Peer| peer.calls == 0 && peer.greeting.is_none();
+        let is_idle = |peer: &&mut Peer| peer.calls == 0 && peer.greeting.is_none() && !peer.is_watched;
         let Some(peer) = self.peers.get_mut(key).filter(is_idle) else { return };
         (peer.waiting, peer.overdue) = Default::default();
         let (address, has_session) = (peer.address, peer.session.is_some());

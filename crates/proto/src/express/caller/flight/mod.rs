@@ -47,7 +47,7 @@ pub(super) struct Flight {
     /// There was such a buffer, and the caller has taken it back.
     into_withdrawn: bool,
     /// When something of it was last sent or heard.
-    active_at: Time,
+    pub active_at: Time,
     /// Probes sent since the server last said anything of it.
     probes: u32,
     /// The most that its timeout need be.

@@ -1,0 +1,228 @@
+//! Hedged calls (rules F4 to F7): a pair of ordinary calls, its *legs*, that the application sees as one.
+//!
+//! A pair is named by the handle of its first leg, and holds the application's token. It ends once: at the first
+//! success, or else when every leg that was started has ended and no other will be. Both legs have the same deadline.
+//!
+//! Legs end in the midst of other work, where no call may start. So their results wait in a queue, and every input of
+//! the lane ends with [`Caller::settle_hedges`]. `hedge_policy` has the delay and the budget.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::hedge_policy::HedgePolicy;
+use super::rto::MAX_BACKOFF;
+use super::{CallHandle, CallResult, Caller, Owner, TOO_LATE_PARTS, Timer};
+use crate::MAX_TIMEOUT;
+use crate::express::{Event, NewCall, Shared};
+use crate::failure::{Doubt, Failure, Outcome, Refusal};
+use crate::units::Time;
+
+/// A hedge that the budget has denied asks again after as long as its call has taken, but no sooner than this.
+const MIN_RECHECK: Duration = Duration::from_millis(1);
+
+pub(super) struct Hedges<T> {
+    pairs: FxHashMap<CallHandle, Pair<T>>,
+    news: VecDeque<(CallHandle, News)>,
+    policy: HedgePolicy,
+}
+
+struct Pair<T> {
+    token: T,
+    began: Time,
+    /// When to consider the second leg.
+    due: Time,
+    second: Second,
+    /// That of the leg that has ended, while the other goes on.
+    failure: Option<Failure>,
+    /// Whether its latency says how long calls usually take.
+    is_sample: bool,
+}
+
+enum Second {
+    Unstarted(NewCall),
+    Started(CallHandle),
+    /// The application has cancelled the pair.
+    Never,
+}
+
+enum News {
+    Due,
+    Ended(CallResult),
+}
+
+impl<T> Default for Hedges<T> {
+    fn default() -> Self {
+        Self { pairs: FxHashMap::default(), news: VecDeque::new(), policy: HedgePolicy::default() }
+    }
+}
+
+impl<T> Hedges<T> {
+    pub fn due(&self, pair: CallHandle) -> Option<Time> {
+        Some(self.pairs.get(&pair)?.due)
+    }
+
+    pub fn on_due(&mut self, pair: CallHandle) {
+        self.news.push_back((pair, News::Due));
+    }
+
+    pub fn on_leg_ended(&mut self, pair: CallHandle, result: CallResult) {
+        self.news.push_back((pair, News::Ended(result)));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty()
+    }
+}
+
+/// The second leg of a call, if it has a backup.
+pub(super) fn second_leg(call: &NewCall) -> Option<NewCall> {
+    let peer = call.backup.filter(|&backup| backup != call.peer && call.into.is_none())?;
+    let (preface, body, timeout) = (call.preface.clone(), call.body.clone(), call.timeout.min(MAX_TIMEOUT));
+    Some(NewCall { peer, backup: None, preface, body, timeout, into: None, ..*call })
+}
+
+impl<T> Caller<T> {
+    /// Makes a call that has just been added the first leg of a pair.
+    pub(super) fn pair(&mut self, now: Time, first: CallHandle, second: NewCall) {
+        let call = &mut self.calls[first];
+        let (peer, Owner::Application(token)) =
+            (call.peer, std::mem::replace(&mut call.owner, Owner::Pair(first)))
+        else {
+            unreachable!("a leg has no backup")
+        };
+        let (is_away, delay) = (self.is_away(peer), self.hedges.policy.delay().min(second.timeout / 2));
+        let second = Second::Unstarted(second);
+        let mut pair = Pair { token, began: now, due: Time::NEVER, second, failure: None, is_sample: true };
+        match is_away {
+            true => self.hedges.on_due(first),
+            false => self.timers.set(Timer::Hedge(first), &mut pair.due, now + delay),
+        }
+        self.hedges.pairs.insert(first, pair);
+        self.hedges.policy.earn();
+    }
+
+    /// Asks that a call stop, or both legs of a pair.
+    pub fn cancel(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
+        match self.hedges.pairs.get_mut(&handle).map(|pair| &mut pair.second) {
+            Some(&mut Second::Started(second)) => self.cancel_call(now, second, shared),
+            Some(second) => std::mem::replace(second, Second::Never).discard(shared),
+            None => {}
+        }
+        self.cancel_call(now, handle, shared);
+    }
+
+    /// Acts on all that has happened to pairs.
+    pub fn settle_hedges(&mut self, now: Time, shared: &mut Shared<T>) {
+        while let Some((first, news)) = self.hedges.news.pop_front() {
+            match (news, self.hedges.pairs.contains_key(&first)) {
+                (News::Due, true) => self.consider_second(now, first, shared),
+                (News::Ended(Err(failure)), true) => self.fail_leg(now, first, failure, shared),
+                (News::Ended(response), true) => self.end_pair(now, first, response, shared),
+                (News::Ended(Ok(response)), false) => shared.discard(response),
+                (_, false) => {}
+            }
+        }
+    }
+
+    /// The delay has passed, or the first leg's peer is away.
+    fn consider_second(&mut self, now: Time, first: CallHandle, shared: &mut Shared<T>) {
+        // If the first leg has ended, that news is next.
+        let Some(call) = self.calls.get(first) else { return };
+        if !self.start_second(now, first, self.is_away(call.peer), shared)
+            && let Some(pair) = self.hedges.pairs.get_mut(&first)
+            && let Second::Unstarted(_) = pair.second
+        {
+            let at = now + (now - pair.began).clamp(MIN_RECHECK, MAX_BACKOFF);
+            self.timers.set(Timer::Hedge(first), &mut pair.due, at);
+        }
+    }
+
+    /// Starts the second leg, if there is time for it and it `is_free` or the budget allows. Returns whether it did.
+    fn start_second(&mut self, now: Time, first: CallHandle, is_free: bool, shared: &mut Shared<T>) -> bool {
+        let Hedges { pairs, policy, .. } = &mut self.hedges;
+        let Some(pair) = pairs.get_mut(&first) else { return false };
+        let Second::Unstarted(call) = &pair.second else { return false };
+        if now >= call.issued + call.timeout - call.timeout / TOO_LATE_PARTS
+            || !is_free && !policy.try_spend()
+        {
+            return false;
+        }
+        let Second::Unstarted(call) = std::mem::replace(&mut pair.second, Second::Never) else {
+            return false;
+        };
+        (pair.due, pair.is_sample) = (Time::NEVER, !is_free);
+        shared.counters.hedges_sent += 1;
+        let second = self.add_call(call, Owner::Pair(first));
+        self.hedges.pairs.entry(first).and_modify(|pair| pair.second = Second::Started(second));
+        if self.may_start(now, second, shared) {
+            self.start(now, &[second], shared);
+        }
+        true
+    }
+
+    fn fail_leg(&mut self, now: Time, first: CallHandle, failure: Failure, shared: &mut Shared<T>) {
+        let Some(pair) = self.hedges.pairs.get_mut(&first) else { return };
+        if let Some(earlier) = pair.failure.take() {
+            return self.end_pair(now, first, Err(combine(earlier, failure)), shared);
+        }
+        pair.failure = Some(failure.clone());
+        let goes_on = matches!(pair.second, Second::Started(_))
+            || calls_for_second(&failure) && self.start_second(now, first, shows_peer_away(&failure), shared);
+        if !goes_on {
+            self.end_pair(now, first, Err(failure), shared);
+        }
+    }
+
+    fn end_pair(&mut self, now: Time, first: CallHandle, result: CallResult, shared: &mut Shared<T>) {
+        let Some(pair) = self.hedges.pairs.remove(&first) else { return };
+        if result.is_ok() && pair.is_sample {
+            self.hedges.policy.sample(now - pair.began);
+        }
+        shared.events.push_back(Event::Ended(pair.token, result));
+        match pair.second {
+            Second::Started(second) => {
+                [first, second].into_iter().for_each(|leg| self.cancel_call(now, leg, shared))
+            }
+            unstarted => unstarted.discard(shared),
+        }
+    }
+}
+
+impl Second {
+    fn discard<T>(self, shared: &mut Shared<T>) {
+        if let Self::Unstarted(call) = self {
+            shared.discard(call.body);
+        }
+    }
+}
+
+/// Whether the backup might succeed where the first leg has so failed. A handler's own error is an answer.
+fn calls_for_second(failure: &Failure) -> bool {
+    !matches!(
+        failure,
+        Failure::Executed(_) | Failure::NotExecuted(Refusal::Closed) | Failure::Unknown(Doubt::Closed)
+    )
+}
+
+/// Whether the first leg's peer takes no calls at all, so that a hedge moves load and does not add any.
+fn shows_peer_away(failure: &Failure) -> bool {
+    use Refusal::{Draining, KeyMismatch, UnknownAddress, Unreachable, VersionMismatch};
+    matches!(
+        failure,
+        Failure::Unknown(Doubt::SessionLost)
+            | Failure::NotExecuted(
+                Unreachable | Draining | KeyMismatch | UnknownAddress | VersionMismatch { .. }
+            )
+    )
+}
+
+/// The failure of a pair whose legs have both failed: whichever says more surely that a handler ran.
+fn combine(earlier: Failure, later: Failure) -> Failure {
+    match (earlier.outcome(), later.outcome()) {
+        (Outcome::NotExecuted, Outcome::Unknown)
+        | (Outcome::NotExecuted | Outcome::Unknown, Outcome::Executed) => later,
+        _ => earlier,
+    }
+}

@@ -1,0 +1,166 @@
+//! Which peers are suspect, and the calls that end at once for that (rules F1 and F2).
+//!
+//! A peer is *watched* from the first try that times out until its next authentic packet. Its silence is counted in
+//! ticks of a timer, and a tick counts the same however late it fires. So a time in which we did not run is not held
+//! against the peer.
+//!
+//! A suspect is probed for as long as it is suspect, so the suspicion is never much older than [`MAX_PROBE_GAP`]. The
+//! probes are hellos, which wait for the retry budget with those of other silent peers. They stop when nobody has
+//! called the peer for [`LAPSE_AFTER`], and the peer is then no longer watched.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::peers::{Overdue, PeerKey};
+use super::{CallHandle, Caller, Stage, Timer};
+use crate::express::Shared;
+use crate::failure::{Failure, Refusal};
+use crate::units::Time;
+
+const TICK: Duration = Duration::from_millis(100);
+/// Longer than any call, so a peer that could still have answered one is not suspect.
+const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// The gap between probes doubles up to this. A peer that returns is served within a second even if one is lost.
+const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
+/// As long as an unused session is kept.
+const LAPSE_AFTER: Duration = Duration::from_secs(30);
+/// Further peers are not watched, and calls to them wait as any call does.
+const MAX_WATCHED: usize = 65_536;
+
+/// What is kept of a watched peer.
+pub(super) struct Silence {
+    pub due: Time,
+    peer: PeerKey,
+    /// For how long we have been trying in vain.
+    length: Duration,
+    /// A try has timed out since the last tick.
+    has_timed_out: bool,
+    called_at: Time,
+    probe_at: Time,
+    probe_gap: Duration,
+    is_probe_in_line: bool,
+}
+
+impl Silence {
+    fn is_suspect(&self) -> bool {
+        self.length >= SUSPECT_AFTER
+    }
+}
+
+impl<T> Caller<T> {
+    pub fn suspects(&self) -> impl Iterator<Item = SocketAddr> {
+        self.silences.iter().filter(|(_, silence)| silence.is_suspect()).map(|(&address, _)| address)
+    }
+
+    /// Whether a peer is answering nothing, or seems to have restarted. That is known long before it is suspect, and
+    /// is more often wrong.
+    pub(super) fn is_away(&self, key: PeerKey) -> bool {
+        let peer = &self.peers[key];
+        peer.is_silent()
+            || self.silence(key).is_some_and(|silence| !silence.length.is_zero())
+            || peer.session.and_then(|id| self.sessions.get(&id)).is_some_and(|it| it.proven_at.is_none())
+    }
+
+    fn silence(&self, key: PeerKey) -> Option<&Silence> {
+        let peer = &self.peers[key];
+        peer.is_watched.then(|| self.silences.get(&peer.address))?
+    }
+
+    /// Notes that a try which left at `sent_at` has timed out.
+    pub(super) fn watch(&mut self, now: Time, key: PeerKey, sent_at: Time) {
+        let peer = &mut self.peers[key];
+        if !peer.is_watched && self.silences.len() >= MAX_WATCHED {
+            return;
+        }
+        peer.is_watched = true;
+        let silence = self.silences.entry(peer.address).or_insert(Silence {
+            due: Time::NEVER,
+            peer: key,
+            length: Duration::ZERO,
+            has_timed_out: false,
+            called_at: now,
+            probe_at: now,
+            probe_gap: TICK,
+            is_probe_in_line: false,
+        });
+        silence.has_timed_out = true;
+        // A watch that has been idle sleeps until it lapses.
+        if silence.due > now + TICK {
+            self.timers.set(Timer::Silence(key), &mut silence.due, now.max(sent_at + TICK));
+        }
+    }
+
+    /// Takes an authentic packet from a peer, whatever it says, or else the end of our interest in it.
+    pub(super) fn stop_watching(&mut self, now: Time, address: SocketAddr) {
+        if self.silences.is_empty() {
+            return;
+        }
+        let Some(silence) = self.silences.remove(&address) else { return };
+        self.peers[silence.peer].is_watched = false;
+        if self.peers[silence.peer].greeting.is_some() {
+            // The greeting was kept for the watch. Its turn ends it, unless a call needs it.
+            self.peers.push_overdue(silence.peer, now, Overdue::Hello);
+        }
+        self.peers.tidy(silence.peer);
+    }
+
+    /// Does one tick.
+    pub(super) fn review_silence(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) {
+        let (address, has_calls) = (self.peers[key].address, self.peers[key].calls > 0);
+        let Some(silence) = self.silences.get_mut(&address) else { return };
+        let (was_suspect, has_tried) =
+            (silence.is_suspect(), std::mem::take(&mut silence.has_timed_out) || has_calls);
+        if has_calls {
+            silence.called_at = now;
+        } else if now >= silence.called_at + LAPSE_AFTER {
+            return self.stop_watching(now, address);
+        }
+        if has_tried {
+            silence.length += TICK;
+        }
+        // Ticks keep their beat, unless one has been missed altogether.
+        let tick = if now < silence.due + TICK { silence.due } else { now };
+        let next = if has_tried || was_suspect { tick + TICK } else { silence.called_at + LAPSE_AFTER };
+        self.timers.set(Timer::Silence(key), &mut silence.due, next);
+        if silence.is_suspect() && !silence.is_probe_in_line && tick >= silence.probe_at {
+            (silence.probe_at, silence.is_probe_in_line) = (tick + silence.probe_gap, true);
+            silence.probe_gap = (2 * silence.probe_gap).min(MAX_PROBE_GAP);
+            self.peers.push_overdue(key, Time(0), Overdue::Probe);
+        }
+        if silence.is_suspect() && !was_suspect {
+            for handle in Vec::from(self.peers[key].waiting.clone()) {
+                self.fail_fast(now, handle, shared);
+            }
+        }
+    }
+
+    /// Sends the probe whose turn has come, if its peer is still suspect. Returns whether it did.
+    pub(super) fn probe_suspect(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) -> bool {
+        let silence = self.silences.get_mut(&self.peers[key].address);
+        let is_wanted = silence.is_some_and(|silence| std::mem::take(&mut silence.is_probe_in_line));
+        if is_wanted {
+            shared.counters.suspects_probed += 1;
+            self.greet(now, key, true, shared);
+        }
+        is_wanted
+    }
+
+    /// Ends a call that has not left, if its peer is suspect and it asks for that. Returns whether it did.
+    pub(super) fn fail_fast(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
+        let Some(call) = self.calls.get(handle).filter(|call| self.peers[call.peer].is_watched) else {
+            return false;
+        };
+        let peer = &self.peers[call.peer];
+        let Some(silence) = self.silences.get_mut(&peer.address) else { return false };
+        silence.called_at = now;
+        let asks =
+            matches!(&call.stage, Stage::Unsent(it) if it.request.as_ref().is_some_and(|it| it.fail_fast));
+        if !asks || !silence.is_suspect() {
+            return false;
+        }
+        let why = peer.greeting.as_ref().map_or(Refusal::Unreachable, |greeting| greeting.trouble.clone());
+        shared.counters.calls_failed_fast += 1;
+        self.end(handle, Err(Failure::NotExecuted(why)), shared);
+        true
+    }
+}

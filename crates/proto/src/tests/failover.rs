@@ -1,0 +1,314 @@
+//! Suspects, calls that fail fast, and hedged calls.
+
+use std::time::Duration;
+
+use zerocopy::IntoBytes;
+
+use super::network::*;
+use crate::wire::kind;
+use crate::*;
+
+const UNREACHABLE: Failure = Failure::NotExecuted(Refusal::Unreachable);
+
+fn suspects(network: &Network) -> Vec<usize> {
+    network.hosts[0].express.suspects().map(host_at).collect()
+}
+
+fn fail_fast(network: &mut Network, to: usize) -> usize {
+    network.start(0, NewCall { fail_fast: true, ..network.new_call(to, ECHO, payload(10)) }).0
+}
+
+/// From host 0 to host 1, with host 2 as the backup.
+fn hedged(network: &mut Network, method: Method) -> (usize, CallHandle) {
+    network.start(0, NewCall { backup: Some(address(2)), ..network.new_call(1, method, payload(10)) })
+}
+
+fn took(network: &mut Network, call: usize) -> (Result<bytes::Bytes, Failure>, Duration) {
+    let began = network.now;
+    (network.finish(call), network.ended_at(call) - began)
+}
+
+/// Three hosts that have met, of which the first has learned how long a hedged call takes.
+fn warm() -> Network {
+    let mut network = Network::new(3);
+    network.echo(0, 1, 10);
+    network.echo(0, 2, 10);
+    for _ in 0..100 {
+        let (call, _) = hedged(&mut network, ECHO);
+        assert_eq!(network.finish(call), Ok(payload(10)));
+    }
+    assert_eq!(hedges(&network), 0);
+    network.executed.clear();
+    network
+}
+
+fn hedges(network: &Network) -> u64 {
+    network.hosts[0].express.counters().hedges_sent
+}
+
+fn servers(network: &Network) -> Vec<usize> {
+    network.executed.iter().map(|&(host, _)| host).collect()
+}
+
+/// Calls host 1 every 50 ms for this long.
+fn keep_calling(network: &mut Network, span: Duration) {
+    for _ in 0..span.as_millis() / 50 {
+        fail_fast(network, 1);
+        network.run(50 * MS);
+    }
+}
+
+fn with_a_suspect() -> Network {
+    let mut network = warm();
+    network.hosts[1].frozen = true;
+    keep_calling(&mut network, 3_000 * MS);
+    network
+}
+
+/// Rules F1 and F2.
+#[test]
+fn a_peer_is_suspect_after_two_seconds_and_only_calls_that_ask_then_fail_fast() {
+    let mut network = warm();
+    network.hosts[1].frozen = true;
+    keep_calling(&mut network, 1_950 * MS);
+    assert_eq!(suspects(&network), [0; 0]);
+    let waiting = fail_fast(&mut network, 1);
+    assert_eq!(took(&mut network, waiting), (Err(UNREACHABLE), 50 * MS));
+    assert_eq!(suspects(&network), [1]);
+
+    let call = fail_fast(&mut network, 1);
+    assert_eq!(took(&mut network, call), (Err(UNREACHABLE), Duration::ZERO));
+    let patient = network.call(0, 1, ECHO, payload(10));
+    network.run(1_000 * MS);
+    network.hosts[1].frozen = false;
+    assert_eq!(network.finish(patient), Ok(payload(10)));
+    assert_eq!(suspects(&network), [0; 0]);
+    network.assert_nothing_is_left();
+}
+
+/// Rule F1.
+#[test]
+fn a_time_in_which_the_caller_did_not_run_is_not_held_against_a_peer() {
+    let mut network = warm();
+    network.hosts[1].frozen = true;
+    keep_calling(&mut network, 300 * MS);
+    network.hosts[0].frozen = true;
+    network.run(10_000 * MS);
+    network.hosts[0].frozen = false;
+    keep_calling(&mut network, 1_500 * MS);
+    assert_eq!(suspects(&network), [0; 0]);
+    keep_calling(&mut network, 300 * MS);
+    assert_eq!(suspects(&network), [1]);
+    network.assert_nothing_is_left();
+}
+
+/// Rule F1.
+#[test]
+fn a_peer_that_answers_only_after_its_calls_have_ended_is_not_suspect() {
+    let mut network = warm();
+    network.script = Box::new(|_| vec![15 * MS]);
+    for _ in 0..100 {
+        network.start(0, NewCall { timeout: 10 * MS, ..network.new_call(1, ECHO, payload(10)) });
+        network.run(50 * MS);
+        assert_eq!(suspects(&network), [0; 0]);
+    }
+    network.assert_nothing_is_left();
+}
+
+/// Rule F2.
+#[test]
+fn a_suspect_that_returns_is_served_within_a_second_even_if_nobody_calls_it_meanwhile() {
+    for (idle, delay) in [(0, 0), (170, 0), (20_000, 0), (1_000, 30)] {
+        let mut network = with_a_suspect();
+        network.run(idle * MS);
+        network.restart(1);
+        network.script = Box::new(move |_| vec![delay * MS]);
+        network.run(500 * MS);
+        let call = fail_fast(&mut network, 1);
+        assert_eq!(network.finish(call), Ok(payload(10)));
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule F2.
+#[test]
+fn probes_back_off_however_many_calls_fail_and_stop_when_the_calls_have() {
+    let mut network = with_a_suspect();
+    network.sent.clear();
+    for _ in 0..10_000 {
+        fail_fast(&mut network, 1);
+        network.run(MS);
+    }
+    assert!((20..=26).contains(&network.sent.len()), "{} packets in 10 s", network.sent.len());
+    network.run(31_000 * MS);
+    network.sent.clear();
+    network.run(60_000 * MS);
+    assert!(network.sent.is_empty() && suspects(&network).is_empty());
+    network.assert_nothing_is_left();
+}
+
+/// Rule F3.
+#[test]
+fn a_wrong_key_is_reported_after_a_quarter_of_a_second() {
+    let mut network = Network::new(2);
+    network.hosts[1] = network.incarnate(key(2).into());
+    let call = network.call(0, 1, ECHO, payload(10));
+    let (result, time) = took(&mut network, call);
+    assert_eq!(result, Err(Failure::NotExecuted(Refusal::KeyMismatch)));
+    assert!((250 * MS..300 * MS).contains(&time), "{time:?}");
+    network.assert_nothing_is_left();
+}
+
+/// Rule F3.
+#[test]
+fn forged_rejects_that_outrun_the_welcome_end_no_call() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|_| vec![100 * MS]);
+    let call = fail_fast(&mut network, 1);
+    network.run(MS);
+    let hello = network.sent[0].clone();
+    let reject = wire::handshake::Reject {
+        kind: kind::REJECT,
+        version: VERSION,
+        nonce: hello.bytes[2..18].try_into().unwrap(),
+    };
+    for nth in 0..200 {
+        let packet = Packet { from: hello.to, to: hello.from, bytes: reject.as_bytes().into(), ..hello };
+        network.inject(packet, network.now + nth * MS);
+    }
+    network.run(190 * MS);
+    assert_eq!(network.hosts[0].express.counters().dropped_stray, 0, "the forgeries must pass for rejects");
+    assert_eq!(network.finish(call), Ok(payload(10)));
+    network.assert_nothing_is_left();
+}
+
+/// Rules F4, F5 and F7.
+#[test]
+fn a_late_call_is_hedged_after_the_usual_time_and_the_loser_is_cancelled() {
+    for winner in [0, 1] {
+        let mut network = warm();
+        let (call, _) = hedged(&mut network, HOLD);
+        network.run(100 * US);
+        assert_eq!(servers(&network), [1, 2]);
+        let [won, lost] = [winner, 1 - winner].map(|nth| network.executed[nth].1.id);
+        network.hosts[1 + winner].express.answer(network.now, won, Answer::Response(payload(3)));
+        assert_eq!(network.finish(call), Ok(payload(3)));
+        network.run(MS);
+        assert_eq!(network.cancelled, [lost]);
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule F7.
+#[test]
+fn an_error_from_one_leg_does_not_beat_the_success_of_the_other() {
+    let mut network = warm();
+    let (call, _) = hedged(&mut network, HOLD);
+    network.run(MS);
+    let [first, second] = [0, 1].map(|nth| network.executed[nth].1.id);
+    network.hosts[2].express.answer(network.now, second, Answer::Error("no".into()));
+    network.run(MS);
+    network.hosts[1].express.answer(network.now, first, Answer::Response(payload(3)));
+    assert_eq!(network.finish(call), Ok(payload(3)));
+    network.assert_nothing_is_left();
+}
+
+/// Rule F7.
+#[test]
+fn a_pair_is_not_executed_only_if_both_legs_are_and_it_ends_in_time() {
+    for (refusing, outcome) in
+        [(&[1][..], Outcome::Unknown), (&[2], Outcome::Unknown), (&[1, 2], Outcome::NotExecuted)]
+    {
+        let mut network = warm();
+        refusing.iter().for_each(|&host| network.hosts[host].express.drain());
+        let (call, _) = hedged(&mut network, HOLD);
+        let (result, time) = took(&mut network, call);
+        assert_eq!(result.unwrap_err().outcome(), outcome);
+        assert!(time <= MAX_TIMEOUT);
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule F4.
+#[test]
+fn a_handlers_own_error_is_not_hedged_and_nor_is_a_call_to_its_own_backup() {
+    let mut network = Network::new(3);
+    let (call, _) = hedged(&mut network, HOLD);
+    network.run(MS);
+    network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Error("no".into()));
+    assert_eq!(network.finish(call).unwrap_err().outcome(), Outcome::Executed);
+    network.start(0, NewCall { backup: Some(address(1)), ..network.new_call(1, HOLD, payload(10)) });
+    network.run(2_000 * MS);
+    assert_eq!(servers(&network), [1, 1]);
+    network.assert_nothing_is_left();
+}
+
+/// Rule F7.
+#[test]
+fn cancelling_a_pair_cancels_what_has_started_and_starts_nothing() {
+    for (after, legs) in [(Duration::ZERO, 1), (MS, 2)] {
+        let mut network = warm();
+        let (_, handle) = hedged(&mut network, HOLD);
+        network.run(after);
+        network.hosts[0].express.cancel(network.now, handle);
+        network.run(100 * MS);
+        assert_eq!((network.executed.len(), network.cancelled.len()), (legs, legs));
+        network.assert_nothing_is_left();
+    }
+}
+
+#[test]
+fn closing_ends_a_pair_and_starts_nothing() {
+    for (after, legs) in [(Duration::ZERO, 0), (MS, 1)] {
+        let mut network = warm();
+        let (call, _) = hedged(&mut network, HOLD);
+        network.run(after);
+        network.hosts[0].express.close(network.now);
+        assert_eq!(took(&mut network, call), (Err(Failure::Unknown(Doubt::Closed)), Duration::ZERO));
+        assert_eq!(hedges(&network), legs);
+    }
+}
+
+/// Rule F6.
+#[test]
+fn a_server_that_is_slow_or_overloaded_draws_few_hedges() {
+    for is_overloaded in [false, true] {
+        let mut network = warm();
+        for _ in 0..1_000 {
+            hedged(&mut network, HOLD);
+            network.run(100 * US);
+            let &(host, Request { id, .. }) = network.executed.last().unwrap();
+            if is_overloaded {
+                let verdict = Answer::Verdict(Verdict::Overloaded { retry_after: MS });
+                network.hosts[host].express.answer(network.now, id, verdict);
+            }
+        }
+        network.run(2_000 * MS);
+        assert!((40..=55).contains(&hedges(&network)), "{} hedges", hedges(&network));
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule F6.
+#[test]
+fn every_call_is_hedged_away_from_a_server_that_is_dead_or_restarts() {
+    let mut network = warm();
+    network.hosts[1].frozen = true;
+    let mut calls = Vec::new();
+    for nth in 0..8_000 {
+        // It returns after 3 s, and later restarts with no time away.
+        if nth == 6_000 || nth == 7_000 {
+            network.restart(1);
+        }
+        calls.push((network.now, hedged(&mut network, ECHO).0));
+        network.run(500 * US);
+        network.executed.clear();
+    }
+    let slow = calls.into_iter().filter(|&(began, call)| {
+        assert_eq!(network.finish(call), Ok(payload(10)));
+        network.ended_at(call) - began > 200 * US
+    });
+    assert!(slow.count() < 10);
+    assert!(hedges(&network) < 6_200, "{} hedges", hedges(&network));
+    network.assert_nothing_is_left();
+}
