@@ -24,12 +24,11 @@ pub struct Crowd {
     zero: Instant,
 }
 
-/// With when its call was made, if it has one.
-struct Caller(Kind, Option<Time>);
-
-enum Kind {
-    Bare(Socket),
-    Peer(Box<Peer>),
+struct Caller {
+    socket: Socket,
+    /// `None` for a bare one.
+    peer: Option<Peer>,
+    called_at: Option<Time>,
 }
 
 impl Crowd {
@@ -40,9 +39,9 @@ impl Crowd {
         keys: Option<&Keys>,
         size: usize,
     ) -> anyhow::Result<Self> {
-        let caller = |_| match keys {
-            Some(keys) => anyhow::Ok(Caller(Kind::Peer(Peer::new(local, keys)?.into()), None)),
-            None => Ok(Caller(Kind::Bare(Socket::bind(local, &Options::default())?), None)),
+        let caller = |_| {
+            let peer = keys.map(|keys| Peer::new(None, keys));
+            Socket::bind(local, &Options::default()).map(|socket| Caller { socket, peer, called_at: None })
         };
         let callers = (0..size).map(caller).collect::<Result<_, _>>()?;
         let (request, buffer) = (pattern(CALL_BYTES).into(), Box::new([0; MAX_BATCH_BYTES]));
@@ -64,10 +63,10 @@ impl Crowd {
     /// Returns whether a call ended.
     fn turn(&mut self, index: usize) -> anyhow::Result<bool> {
         let Self { server, callers, request, buffer, zero } = self;
-        let (Caller(kind, called_at), now) = (&mut callers[index], Time(0) + zero.elapsed());
-        match kind {
-            Kind::Bare(socket) => {
-                let arrived = socket.receive_into(&mut buffer[..])?;
+        let (Caller { socket, peer, called_at }, now) = (&mut callers[index], Time(0) + zero.elapsed());
+        let arrived = socket.receive_into(&mut buffer[..])?;
+        match peer {
+            None => {
                 ensure!(
                     arrived.as_ref().is_none_or(|batch| *batch.bytes == **request),
                     "a response was wrong"
@@ -78,15 +77,16 @@ impl Crowd {
                 }
                 Ok(arrived.is_some())
             }
-            Kind::Peer(peer) => {
+            Some(peer) => {
+                arrived.inspect(|batch| peer.receive(now, socket, batch));
                 let (mut ended, mut failure) = (false, None);
-                peer.receive(now, buffer, |_, failed| (ended, failure) = (true, failed))?;
+                peer.work(now, |_, failed| (ended, failure) = (true, failed))?;
                 failure.map_or(Ok(()), Err)?;
                 if ended || called_at.is_none() {
                     peer.call(now, *server, request, now);
                     *called_at = Some(now);
                 }
-                peer.send(buffer)?;
+                peer.send(socket, buffer)?;
                 Ok(ended)
             }
         }

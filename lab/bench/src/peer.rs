@@ -1,13 +1,13 @@
-//! A peer without threads: the real protocol on a socket of its own, so that one thread can be thousands of them.
+//! A peer without threads: the real protocol, driven by hand, so that one thread can be thousands of them.
 //! It echoes whatever it is asked.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::ensure;
 use lanebreak::{Bytes, Failure, Key, Keys, MAX_TIMEOUT};
 use lanebreak_proto::{Answer, Config, Event, Express, MAX_BATCH_BYTES, NewCall, Time};
-use lanebreak_udp::{Ecn, Envelope, Options, Socket};
+use lanebreak_udp::{Batch, Ecn, Envelope, Socket};
 
 use crate::subject::ECHO;
 
@@ -15,29 +15,29 @@ use crate::subject::ECHO;
 pub type Buffer = [u8; MAX_BATCH_BYTES];
 
 pub struct Peer {
-    pub socket: Socket,
+    /// Its address, if it shares a socket that is bound to the wildcard.
+    ip: Option<IpAddr>,
     /// Each call keeps its request, to compare the response with, and the time at which it was due.
     express: Express<(Bytes, Time)>,
 }
 
 impl Peer {
-    pub fn new(local: SocketAddr, keys: &Keys) -> anyhow::Result<Self> {
-        let express = Express::new(Config::default(), keys.clone(), Key::generate().into());
-        Ok(Self { socket: Socket::bind(local, &Options::default())?, express })
+    pub fn new(ip: Option<IpAddr>, keys: &Keys) -> Self {
+        Self { ip, express: Express::new(Config::default(), keys.clone(), Key::generate().into()) }
     }
 
-    /// Takes one batch if any has come. `ended` is told of each call's time, and of its failure if any.
-    pub fn receive(
+    pub fn receive(&mut self, now: Time, socket: &Socket, batch: &Batch<'_>) {
+        for packet in batch.bytes.chunks(batch.segment_bytes) {
+            self.express.handle_packet(now, batch.from, socket.destination_of(batch), packet);
+        }
+    }
+
+    /// Fires its timers and answers its requests. `ended` is told of each call's time, and of its failure if any.
+    pub fn work(
         &mut self,
         now: Time,
-        buffer: &mut Buffer,
         mut ended: impl FnMut(Duration, Option<Failure>),
     ) -> anyhow::Result<()> {
-        if let Some(batch) = self.socket.receive_into(buffer)? {
-            for packet in batch.bytes.chunks(batch.segment_bytes) {
-                self.express.handle_packet(now, batch.from, self.socket.destination_of(&batch), packet);
-            }
-        }
         self.express.handle_timeout(now);
         while let Some(event) = self.express.poll_event() {
             match event {
@@ -71,9 +71,10 @@ impl Peer {
         self.express.call(now, call, (request.clone(), due));
     }
 
-    pub fn send(&mut self, buffer: &mut Buffer) -> anyhow::Result<()> {
+    pub fn send(&mut self, socket: &Socket, buffer: &mut Buffer) -> anyhow::Result<()> {
         while let Some(transmit) = self.express.poll_transmit(buffer) {
-            self.socket.send(&envelope(transmit.to, transmit.segment_bytes), &buffer[..transmit.bytes])?;
+            let envelope = Envelope { from: self.ip, ..envelope(transmit.to, transmit.segment_bytes) };
+            socket.send(&envelope, &buffer[..transmit.bytes])?;
         }
         Ok(())
     }

@@ -22,13 +22,13 @@ const BYSTANDER_GAP: Duration = Duration::from_micros(50);
 const RUSH: Duration = Duration::from_millis(500);
 
 pub fn run(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
-    let (mut town, old) = (Town::new(keys, PEERS)?, endpoint(keys, Seat::Far(0), ANY_PORT)?);
+    let (mut town, old) = (Town::new(keys, &[1.0; PEERS], 3)?, endpoint(keys, Seat::Far(1), ANY_PORT)?);
     let address = old.address();
     town.run(|street| all_call(street, address, Instant::now()), || Ok(()))?;
     old.close();
     thread::sleep(DOWN_FOR);
     let (_server, bystander) =
-        (endpoint(keys, Seat::Far(0), address)?, endpoint(keys, Seat::Far(2), ANY_PORT)?);
+        (endpoint(keys, Seat::Far(1), address)?, endpoint(keys, Seat::Far(2), ANY_PORT)?);
     bystander.connect(address).wait()?;
 
     let rush = Instant::now() + span / 4;

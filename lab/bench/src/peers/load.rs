@@ -43,7 +43,8 @@ pub fn run_hot(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> an
 
 fn measure(keys: &Keys, peers: usize, rate: f64, span: Duration) -> anyhow::Result<String> {
     let rate = rate * (cores::count() as f64 / FULL_RATE_CORES as f64).min(1.0);
-    let (mut town, host) = (Town::new(keys, peers)?, Host::start(keys)?);
+    let loads = Vec::from_iter(Zipf::shares(peers).map(|called| called + 1.0 / peers as f64));
+    let (mut town, host) = (Town::new(keys, &loads, 1)?, Host::start(keys)?);
     let mut errors = 0;
     for share in RAMP {
         let Exchange { steps, served, .. } = exchange(&mut town, &host, rate * share, span / 4)?;
@@ -174,12 +175,18 @@ struct Zipf {
 }
 
 impl Zipf {
+    fn shares(ranks: usize) -> impl Iterator<Item = f64> {
+        let weights = (1..=ranks).map(|rank| 1.0 / rank as f64);
+        let total: f64 = weights.clone().sum();
+        weights.map(move |weight| weight / total)
+    }
+
     fn new(ranks: usize) -> Self {
-        let add = |total: &mut f64, rank| {
-            *total += 1.0 / rank as f64;
+        let add = |total: &mut f64, share| {
+            *total += share;
             Some(*total)
         };
-        Self { running_totals: (1..=ranks).scan(0.0, add).collect() }
+        Self { running_totals: Self::shares(ranks).scan(0.0, add).collect() }
     }
 
     fn draw(&self) -> usize {

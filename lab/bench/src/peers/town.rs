@@ -1,32 +1,34 @@
-//! Thousands of peers on a few threads, each thread looking only at the sockets that have something.
+//! Thousands of peers on a few threads. Each has a protocol state and a loopback IP address of its own.
+//!
+//! The peers of one thread share a socket. With one each, they could not keep up with the hottest host.
 
-use std::mem::MaybeUninit;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use lanebreak::{Bytes, Keys};
 use lanebreak_proto::{MAX_BATCH_BYTES, Time};
-use rustix::event::{Timespec, epoll};
-use rustix::fd::OwnedFd;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use lanebreak_udp::{Inbox, Options, Socket};
 
 use crate::cores::{self, Seat};
 use crate::peer::{Buffer, Peer};
 use crate::tally::Tally;
 
-const MOST_STREETS: usize = 12;
-/// The far seats before the streets' are for the endpoints that the town talks to.
-const FIRST_SEAT: usize = 3;
-/// Each peer has an IP address of its own, from here on.
-const FIRST_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+const MOST_STREETS: usize = 16;
+const BATCHES_PER_TURN: usize = 8;
 
-pub struct Town(Vec<Street>);
+pub struct Town {
+    streets: Vec<Street>,
+    addresses: Vec<SocketAddr>,
+    seats_taken: usize,
+}
 
 /// The peers of one thread.
 pub struct Street {
+    number: u8,
     peers: Vec<Peer>,
-    epoll: OwnedFd,
+    socket: Socket,
+    inbox: Inbox,
     /// The peer whose timers were looked at last.
     visited: usize,
     buffer: Box<Buffer>,
@@ -37,39 +39,53 @@ pub struct Street {
     busy: Duration,
 }
 
+/// The address of a street's nth peer.
+fn ip(street: u8, peer: usize) -> IpAddr {
+    let [high, low] = (peer as u16).to_be_bytes();
+    Ipv4Addr::new(127, 1 + street, high, low).into()
+}
+
+fn peer_at(ip: IpAddr) -> Option<usize> {
+    let IpAddr::V4(ip) = ip else { return None };
+    Some(usize::from(ip.to_bits() as u16))
+}
+
 impl Town {
-    pub fn new(keys: &Keys, peers: usize) -> anyhow::Result<Self> {
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-        let streets = (cores::count() / 2).saturating_sub(FIRST_SEAT).clamp(1, MOST_STREETS);
-        let street = |index| Street::new(keys, (index..peers).step_by(streets));
-        Ok(Self((0..streets).map(street).collect::<Result<_, _>>()?))
+    /// Has a peer for each of `loads`, which are in falling order, and evens those out among the streets. The streets
+    /// take the far half of the cores, but for the first `seats_taken`.
+    pub fn new(keys: &Keys, loads: &[f64], seats_taken: usize) -> anyhow::Result<Self> {
+        let count = (cores::count() / 2).saturating_sub(seats_taken).clamp(1, loads.len().min(MOST_STREETS));
+        let mut streets =
+            (0..count).map(|number| Street::new(number as u8)).collect::<Result<Vec<_>, _>>()?;
+        let (mut totals, mut addresses) = (vec![0.0_f64; count], Vec::new());
+        for load in loads {
+            let lightest = (0..count).min_by(|&a, &b| totals[a].total_cmp(&totals[b])).unwrap_or(0);
+            totals[lightest] += load;
+            addresses.push(streets[lightest].add_peer(keys));
+        }
+        Ok(Self { streets, addresses, seats_taken })
     }
 
-    /// Neighbours in this list are on different streets.
+    /// In the order of their loads.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        let mut addresses = Vec::from_iter(
-            self.0.iter().flat_map(|street| &street.peers).map(|peer| peer.socket.local_addr()),
-        );
-        addresses.sort_unstable();
-        addresses
+        self.addresses.clone()
     }
 
-    /// Runs `each` for every street, on a thread of its own, and `meanwhile` on this one.
+    /// Runs `each` for every street, on a thread of its own, and `meanwhile` on this one, in the first far seat.
     pub fn run<S: Send, M>(
         &mut self,
         each: impl Fn(&mut Street) -> anyhow::Result<S> + Sync,
         meanwhile: impl FnOnce() -> anyhow::Result<M>,
     ) -> anyhow::Result<(Vec<S>, M)> {
         thread::scope(|scope| {
-            let each = &each;
-            let threads = Vec::from_iter(self.0.iter_mut().enumerate().map(|(index, street)| {
+            let (each, first_seat) = (&each, self.seats_taken);
+            let threads = Vec::from_iter(self.streets.iter_mut().enumerate().map(|(index, street)| {
                 scope.spawn(move || {
-                    Seat::Far(FIRST_SEAT + index).take();
+                    Seat::Far(first_seat + index).take();
                     each(street)
                 })
             }));
-            Seat::Far(1).take();
+            Seat::Far(0).take();
             let result = meanwhile();
             Seat::Anywhere.take();
             let results = threads.into_iter().map(|thread| thread.join().expect("a street does not panic"));
@@ -79,25 +95,26 @@ impl Town {
 }
 
 impl Street {
-    fn new(keys: &Keys, numbers: impl Iterator<Item = usize>) -> anyhow::Result<Self> {
-        let address = |number| (Ipv4Addr::from_bits(FIRST_IP.to_bits() + number as u32), 0).into();
-        let peers: Vec<_> =
-            numbers.map(|number| Peer::new(address(number), keys)).collect::<Result<_, _>>()?;
-        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        for (index, peer) in (0..).zip(&peers) {
-            epoll::add(&epoll, &peer.socket, epoll::EventData::new_u64(index), epoll::EventFlags::IN)?;
-        }
-        let (tally, buffer) = (Tally::default(), Box::new([0; MAX_BATCH_BYTES]));
+    fn new(number: u8) -> anyhow::Result<Self> {
+        let options = Options { local_addresses: true, ..Options::default() };
         Ok(Self {
-            peers,
-            epoll,
+            number,
+            peers: Vec::new(),
+            socket: Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), &options)?,
+            inbox: Inbox::new(BATCHES_PER_TURN),
             visited: 0,
-            buffer,
+            buffer: Box::new([0; MAX_BATCH_BYTES]),
             zero: Instant::now(),
             open_calls: 0,
-            tally,
+            tally: Tally::default(),
             busy: Duration::ZERO,
         })
+    }
+
+    fn add_peer(&mut self, keys: &Keys) -> SocketAddr {
+        let ip = ip(self.number, self.size());
+        self.peers.push(Peer::new(Some(ip), keys));
+        (ip, self.socket.local_addr().port()).into()
     }
 
     pub fn size(&self) -> usize {
@@ -124,27 +141,29 @@ impl Street {
         let began = Instant::now();
         self.open_calls += 1;
         self.peers[peer].call(Time(0) + (began - self.zero), server, request, Time(0) + (due - self.zero));
-        self.peers[peer].send(&mut self.buffer)?;
+        self.peers[peer].send(&self.socket, &mut self.buffer)?;
         self.busy += began.elapsed();
         Ok(())
     }
 
     /// Serves the peers that have packets, and one more for the sake of its timers.
     pub fn turn(&mut self) -> anyhow::Result<()> {
-        let (began, mut events) = (Instant::now(), [MaybeUninit::uninit(); 64]);
-        let (ready, _) = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default()))?;
-        self.visited = (self.visited + 1) % self.size();
-        for index in ready.iter().map(|event| event.data.u64() as usize).chain([self.visited]) {
-            self.peers[index].receive(Time(0) + self.zero.elapsed(), &mut self.buffer, |took, failure| {
-                self.open_calls -= 1;
-                self.tally.add(took, failure.is_some().into());
+        let Self { peers, socket, inbox, visited, buffer, zero, open_calls, tally, busy, .. } = self;
+        let (began, batches) = (Instant::now(), socket.receive(inbox)?);
+        *visited = (*visited + 1) % peers.len();
+        let arrivals = inbox.iter_mut().filter_map(|batch| Some((peer_at(batch.to?)?, Some(batch))));
+        for (index, batch) in arrivals.chain([(*visited, None)]) {
+            let (Some(peer), now) = (peers.get_mut(index), Time(0) + zero.elapsed()) else { continue };
+            batch.inspect(|batch| peer.receive(now, socket, batch));
+            peer.work(now, |took, failure| {
+                *open_calls -= 1;
+                tally.add(took, failure.is_some().into());
             })?;
-            self.peers[index].send(&mut self.buffer)?;
+            peer.send(socket, buffer)?;
         }
-        if ready.is_empty() {
-            cores::pause()
-        } else {
-            self.busy += began.elapsed()
+        match batches {
+            0 => cores::pause(),
+            _ => *busy += began.elapsed(),
         }
         Ok(())
     }
