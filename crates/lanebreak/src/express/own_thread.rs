@@ -188,7 +188,15 @@ impl Post {
         let is_delegated = self.is_delegated(now);
         let is_neglected = is_look && self.signs & ATTENDED == 0 && (is_delegated || shared.has_backlog());
         let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;
-        if is_ours || is_neglected || signs & WANTED != 0 || shared.due() <= now {
+        let is_wanted = signs & WANTED != 0;
+        // A request that is read here costs its runtime a task and a turn of its own. So a runtime that is only busy
+        // keeps its socket, or it would fall further behind. One that has read since a timer fell due will fire it.
+        if is_wanted && is_delegated {
+            self.partition.help();
+        }
+        let due = shared.due();
+        let is_due = due <= now && !(is_delegated && shared.port.read_at() >= due);
+        if is_ours || is_neglected || is_due || (is_wanted && !is_delegated) {
             let (batches, _) = self.partition.read();
             if batches > 0 && (is_ours || is_neglected) {
                 self.attended_until = now;

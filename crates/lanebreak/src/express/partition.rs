@@ -146,7 +146,7 @@ impl Partition {
                 self.flush();
             }
         }
-        self.leave_signs(VISITED | if shared.jobs.is_empty() { 0 } else { WANTED });
+        self.leave_signs(VISITED);
     }
 
     /// Like [`Self::submit`], for a command that starts calls.
@@ -212,6 +212,13 @@ impl Partition {
         let _ = INBOX.try_with(|kept| kept.set(Some(inbox)));
         self.run_jobs();
         (batches, emptied)
+    }
+
+    /// Does the work that others have left, and leaves the socket to its reader.
+    pub(super) fn help(&self) {
+        self.send_shared();
+        self.flush();
+        self.run_jobs();
     }
 
     /// Hands in a packet that came by another socket.
@@ -305,6 +312,10 @@ impl Partition {
         shared.due.store(state.next_timer().0, SeqCst);
         std::mem::forget(unwinding);
         let asked = held.release();
+        // A thread that only came to call or to answer runs no handlers, though the mail may have held requests.
+        if std::mem::take(&mut output.has_accepted) && matches!(read, Read::Skipped) {
+            self.leave_signs(WANTED);
+        }
         self.deliver(output);
         more || asked
     }

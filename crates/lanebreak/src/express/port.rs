@@ -21,6 +21,7 @@ pub(crate) struct Port {
     pub socket: Socket,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
+    read_at: AtomicU64,
 }
 
 /// What one read brought.
@@ -50,13 +51,21 @@ impl Port {
             by_route(Some(Route::FROM_CALLER), Route::BITS, each),
             by_route(None, 0, 0),
         ];
-        let open = |socket: Socket| socket.stamp_arrivals().map(|()| Self { socket, emptied_at: 0.into() });
+        let open = |socket: Socket| {
+            socket.stamp_arrivals().map(|()| Self { socket, emptied_at: 0.into(), read_at: 0.into() })
+        };
         Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect()
+    }
+
+    /// When the socket was last read.
+    pub(super) fn read_at(&self) -> Time {
+        Time(self.read_at.load(Relaxed))
     }
 
     /// Reads once. `now` is a time just before.
     pub(super) fn read<'a>(&'a self, lanes: &'a Lanes, inbox: &'a mut Inbox, now: Time) -> Arrivals<'a> {
         let since = Time(self.emptied_at.load(Relaxed));
+        self.read_at.store(now.0, Relaxed);
         // An error leaves the inbox empty.
         let _ = self.socket.receive(inbox);
         if inbox.emptied_socket() {

@@ -49,6 +49,8 @@ pub(super) struct Output {
     pub ended: Vec<(Ending, Result<Bytes, Failure>)>,
     pub cancelled: Vec<Arc<Cancellation>>,
     pub sends: Sends,
+    /// Whether any request has been put among the partition's jobs.
+    pub has_accepted: bool,
 }
 
 pub(super) struct State {
@@ -123,11 +125,11 @@ impl State {
     /// Ends a turn. Returns whether there is more to send.
     pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
         let Self { express, dispatcher, meter, drain, .. } = self;
-        let Output { ended, cancelled, sends } = output;
+        let Output { ended, cancelled, sends, has_accepted } = output;
         let more = express.finish_turn(
             now,
             read,
-            &mut Events { now, partition, dispatcher, meter, ended, cancelled },
+            &mut Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted },
             sends,
         );
         ended
@@ -171,6 +173,7 @@ struct Events<'a> {
     meter: &'a mut Meter,
     ended: &'a mut Vec<(Ending, Result<Bytes, Failure>)>,
     cancelled: &'a mut Vec<Arc<Cancellation>>,
+    has_accepted: &'a mut bool,
 }
 
 impl Sink<Ending> for Events<'_> {
@@ -185,6 +188,7 @@ impl Sink<Ending> for Events<'_> {
                 let id = request.id;
                 self.meter.request_began(&request);
                 let job = self.dispatcher.accept(request, self.partition);
+                *self.has_accepted |= job.is_ok();
                 job.map(|job| self.partition.shared().jobs.push(job)).err().map(|verdict| (id, verdict))
             }
             Event::Announced { id, peer, method, bytes } => self
