@@ -135,11 +135,12 @@ impl Partition {
     pub fn submit(&self, command: Command) {
         // A thread's first turn maps memory, which can wait long for other threads. It must not hold the lock then.
         let _ = OUTPUT.try_with(|_| ());
-        let shared = self.shared();
-        if SERVING.get() == shared && matches!(command, Command::Answer(..)) {
+        let (shared, is_answer) = (self.shared(), matches!(command, Command::Answer(..)));
+        if is_answer && SERVING.get() == shared {
             return shared.mail.push(command);
         }
-        match self.take() {
+        // Many tasks may answer at once. Their answers are cheaper in one turn than in one each.
+        match if is_answer { shared.state.try_take() } else { self.take() } {
             Some(held) => self.turns(held, Read::Skipped, |state, now| state.obey(now, command)),
             None => {
                 shared.mail.push(command);
