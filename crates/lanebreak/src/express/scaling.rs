@@ -17,6 +17,8 @@ const WINDOW: Duration = Duration::from_millis(10);
 const MAX_LOCK_LOAD: f64 = 0.25;
 /// The part of the time for which one of the endpoint's threads should work at most.
 const MAX_THREAD_LOAD: f64 = 0.7;
+/// So many windows in a row. Losing its core once fills one or two, and a thread that has been added stays.
+const FULL_WINDOWS: u8 = 3;
 /// A calling partition stays in use for this long after it was last needed, which keeps its sessions warm.
 const KEEP_FOR: Duration = Duration::from_secs(5);
 
@@ -48,16 +50,23 @@ impl CallerLoad {
 pub(super) struct ThreadLoad {
     since: Time,
     busy: Duration,
+    full_windows: u8,
 }
 
 impl ThreadLoad {
-    /// Counts a spell of work. Returns whether a window has ended in which the thread had too much of it.
+    /// Counts a spell of work. Returns whether the thread has had too much of it for long enough.
     pub fn is_too_much(&mut self, began: Time, ended: Time) -> bool {
         self.busy += ended - began;
         if ended < self.since + WINDOW {
             return false;
         }
         let window = ended - std::mem::replace(&mut self.since, ended);
-        std::mem::take(&mut self.busy) > window.mul_f64(MAX_THREAD_LOAD)
+        let was_full = std::mem::take(&mut self.busy) > window.mul_f64(MAX_THREAD_LOAD);
+        self.full_windows = if was_full { self.full_windows % FULL_WINDOWS + 1 } else { 0 };
+        self.full_windows == FULL_WINDOWS
     }
 }
+
+#[cfg(test)]
+#[path = "scaling_tests.rs"]
+mod tests;
