@@ -83,21 +83,20 @@ def packets(key):
     def express(kind, label, number, body):
         return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, number), body)
 
-    def bulk(kind, label, flags=0, chunk=None, held_us=0, body=b""):
-        chunk = 0xFFFFFFFF - kind if chunk is None else chunk
-        header = pack(">BB8sIIH", kind, flags, expand(secret, b"tag" + message, 8), 2, chunk, held_us)
-        return seal(label + message, 2 << 32 | chunk, header, body)
+    def bulk(kind, label, priority, grant, chunk, held_us=0, body=b""):
+        tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
+        header = pack(">BB8sIIH", kind, priority, tag, grant, chunk, held_us)
+        return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
         "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + pack(">I", 5) + SERVER),
         "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
-        "grant": bulk(0x10, b"grants", flags=0x2B, chunk=40, body=pack(">QII", 1, 1, 200)),
-        "done": bulk(0x11, b"grants"),
-        "data": bulk(0x12, b"data", flags=0x3B, chunk=40, held_us=9, body=b"tail"),
-        "busy": bulk(0x13, b"data"),
-        "ready": bulk(0x14, b"data"),
+        "grant": bulk(0x10, b"grants", 7, 2, 40, body=pack(">Q", 1)),
+        "done": bulk(0x11, b"grants", 7, 0, 2**32 - 1),
+        "data": bulk(0x12, b"data", 7, 2, 40, held_us=9, body=b"tail"),
+        "marker": bulk(0x13, b"data", 7, 2, 2**32 - 1 - 7),
     }
 
 

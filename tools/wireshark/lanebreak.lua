@@ -29,10 +29,7 @@ field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
 field("filler", 79, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
-field("priority", 0, "uint8", "Priority", base.DEC, nil, 0x07)
-field("nudge", 0, "bool", "Nudge", 8, nil, 0x08)
-field("knock", 0, "bool", "Knock", 8, nil, 0x20)
-field("busy", 1, "bool", "Sender is busy", 8, nil, 0x10)
+field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
 field("tag", 8, "uint64", "Message tag", base.HEX)
 field("grant", 4, "uint32", "Grant")
 field("chunk", 4, "uint32", "Chunk")
@@ -41,10 +38,10 @@ field("body", 0, "bytes", "Sealed body")
 field("trailer", TRAILER, "bytes", "Trailer")
 
 -- Each kind of packet: its name, its fields in order, the length of its sealed body if it has a trailer, and the
--- fields that go in its summary. The flags of a bulk packet share one byte.
+-- fields that go in its summary.
 local ANY = -1
 local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
-local BULK = "priority nudge knock busy tag grant chunk held_us"
+local BULK = "priority tag grant chunk held_us"
 local kinds = {
     [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port", 0, "version key" },
     [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS, 0, "session" },
@@ -53,11 +50,10 @@ local kinds = {
     [0x05] = { "From caller", "session number", ANY, "session number" },
     [0x06] = { "From server", "session number", ANY, "session number" },
     [0x07] = { "Misdirected", "version nonce", nil, "version" },
-    [0x10] = { "Grant", BULK, 16, "tag grant chunk priority" },
+    [0x10] = { "Grant", BULK, 8, "tag grant chunk priority" },
     [0x11] = { "Done", BULK, 0, "tag" },
     [0x12] = { "Data", BULK, ANY, "tag grant chunk priority" },
-    [0x13] = { "Busy", BULK, 0, "tag grant" },
-    [0x14] = { "Ready", BULK, 0, "tag grant" },
+    [0x13] = { "Marker", BULK, 0, "tag grant priority" },
 }
 
 local names = {}

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
-use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning};
+use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning, partitions_for};
 
 use crate::diagnosis::Watch;
 use crate::serve::Routes;
@@ -63,7 +63,6 @@ pub(crate) struct Settings {
     pub bulk_threads: usize,
     pub offloads: bool,
     pub handler_queue: usize,
-    pub reserve_bytes: usize,
     pub on_thread_start: Hook<Role>,
     pub on_stall: Hook<Stall>,
     pub on_poll: Option<Hook<()>>,
@@ -82,17 +81,17 @@ pub struct Builder {
 
 impl Builder {
     pub(crate) fn new() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let settings = Settings {
             config: Config::default(),
             dscp: std::array::from_fn(|level| (level as u8) << 3),
             express_polling: Polling::default(),
             bulk_polling: Polling::default(),
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            cores,
             express_threads: 1,
-            bulk_threads: 1,
+            bulk_threads: partitions_for(cores),
             offloads: true,
             handler_queue: 65_536,
-            reserve_bytes: 0,
             on_thread_start: Arc::new(|_| ()),
             on_stall: Arc::new(|_| ()),
             on_poll: None,
@@ -188,17 +187,6 @@ impl Builder {
         self
     }
 
-    /// Faults in so much of that memory during [`bind`](Self::bind), and keeps it, for long messages of any
-    /// size. None by default.
-    ///
-    /// In a virtual machine the first touch of memory can be slower than the link, and then a burst after a
-    /// quiet time is slow. Allow for five or six of the longest messages, and for those that the program
-    /// holds on to. What does not fit gets fresh memory.
-    pub fn reserve_bytes(mut self, bytes: usize) -> Self {
-        self.settings.reserve_bytes = bytes;
-        self
-    }
-
     /// How many requests may wait for their handlers to start: 65,536 by default. More are refused.
     pub fn handler_queue(mut self, requests: usize) -> Self {
         self.settings.handler_queue = requests;
@@ -260,7 +248,7 @@ impl Builder {
     }
 
     fn check(&self) -> Result<(), BindError> {
-        let Settings { dscp, express_threads, bulk_threads, reserve_bytes, config, .. } = &self.settings;
+        let Settings { dscp, express_threads, bulk_threads, .. } = &self.settings;
         let complaint = if let Some(code) = dscp.iter().find(|&&code| code > 63) {
             format!("{code} is no DSCP: use 0 to 63")
         } else if let Some(threads) = [express_threads, bulk_threads]
@@ -268,10 +256,6 @@ impl Builder {
             .find(|threads| !(1..=MAX_LANE_THREADS).contains(*threads))
         {
             format!("a lane cannot have {threads} threads: use 1 to {MAX_LANE_THREADS}")
-        } else if *reserve_bytes > config.memory_bytes {
-            format!(
-                "a reserve of {reserve_bytes} bytes is more than the endpoint may use: raise `memory_bytes`"
-            )
         } else if let Some(gbps) = self.link_gbps.filter(|gbps| !(gbps.is_finite() && *gbps > 0.0)) {
             format!("a link cannot run at {gbps} Gbit/s: give a positive rate, or none")
         } else {

@@ -76,16 +76,14 @@ counters! {
     retries_sent,
     /// Unscheduled parts of requests and responses sent again.
     heads_resent,
-    /// Grants sent.
+    /// Scheduled grants sent.
     grants_sent,
-    /// Single packets granted to keep a waiting message moving or to try a silent sender.
-    nudges_sent,
-    /// Those of them that asked only for a sign of life, if the packet had been sent before.
-    knocks_sent,
-    /// Times that credit was taken back from a silent sender.
-    credit_reclaimed,
-    /// Times that a busy sender gave credit back.
-    credit_returned,
+    /// Single chunks granted to messages that had waited long.
+    fairness_grants_sent,
+    /// Probes sent because grants had brought nothing.
+    bulk_probes_sent,
+    /// Times that a sender did not answer a probe, so that its credit was given to others too.
+    silences,
     /// Granted packets taken for lost because later ones arrived.
     chunks_lost,
     /// Granted packets that arrived after they had been given up.

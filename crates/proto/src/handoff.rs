@@ -19,12 +19,14 @@ use crate::units::{Seq, SessionId, Time};
 pub struct ToBulk(pub(crate) Order);
 
 impl ToBulk {
-    /// The other end of the message that it is about, if it is about one.
-    pub fn peer(&self) -> Option<SocketAddr> {
+    /// Which of `count` partitions it is for.
+    pub fn partition(&self, count: usize) -> usize {
         match &self.0 {
-            Order::Send(message, _) | Order::Receive { message, .. } => Some(message.peer),
-            Order::StopSending((peer, _)) | Order::StopReceiving((peer, _)) => Some(*peer),
-            Order::Discard(_) => None,
+            Order::Send(message, _) | Order::Receive { message, .. } => message.id.partition(count),
+            Order::StopSending((_, id)) | Order::StopReceiving((_, id)) | Order::Refuse((_, id), _) => {
+                id.partition(count)
+            }
+            Order::Discard(_) => 0,
         }
     }
 }
@@ -64,6 +66,17 @@ pub(crate) struct MessageId {
     pub leg: Leg,
 }
 
+impl MessageId {
+    /// The first byte of its tag. A session's calls take the partitions in turn, at both ends (rule K3).
+    pub fn partition_byte(self) -> u8 {
+        self.session.0.wrapping_add(self.seq.0) as u8
+    }
+
+    pub fn partition(self, count: usize) -> usize {
+        usize::from(self.partition_byte()) % count
+    }
+}
+
 /// A message and its other end. Servers name their own sessions, and a bulk lane may serve several express
 /// lanes that cannot compare those names. So a [`MessageId`] alone would let one server stop another's
 /// messages.
@@ -98,6 +111,8 @@ pub(crate) enum Order {
     },
     StopSending(PeersMessage),
     StopReceiving(PeersMessage),
+    /// From the scheduler, with a hint of when to try again.
+    Refuse(PeersMessage, Duration),
     /// Freeing a large buffer takes milliseconds, which the express lane does not have.
     Discard(Bytes),
 }

@@ -35,7 +35,10 @@ mod wire;
 #[cfg_attr(fuzzing, allow(unused, reason = "the fuzzers use only a part of it"))]
 mod tests;
 
-pub use bulk::{Buffer, Bulk, Heap, Load, Memory};
+pub use bulk::{
+    Buffer, Bulk, Egress, Heap, Memory, News, PARTITION_BYTE, Partition, Scheduler, partition_of,
+    partitions_for,
+};
 pub use config::{Config, ConfigError, Tuning};
 pub use counters::Counters;
 pub use crypto::{Key, Keys, ParseKeyError};
@@ -47,6 +50,7 @@ pub use handoff::{ToBulk, ToExpress};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};
+pub use wire::bulk::GRANT_BYTES;
 pub use wire::{Transmit, VERSION};
 
 use std::net::SocketAddr;

@@ -28,10 +28,6 @@ impl Rtt {
         self.smoothed_ns = self.smoothed_ns - self.smoothed_ns / 8 + sample / 8;
     }
 
-    pub fn smoothed(self) -> Duration {
-        Duration::from_nanos(self.smoothed_ns.into())
-    }
-
     /// A delay that few samples exceed.
     pub fn upper(self) -> Duration {
         Duration::from_nanos(u64::from(self.smoothed_ns) + 4 * u64::from(self.variation_ns))

@@ -83,6 +83,11 @@ impl Rate {
         Self::new(self.0 * factor)
     }
 
+    /// A step of a moving average.
+    pub(crate) fn toward(self, sample: Self, gain: f64) -> Self {
+        Self::new(self.0 + gain * (sample.0 - self.0))
+    }
+
     pub(crate) fn max(self, other: Self) -> Self {
         Self(self.0.max(other.0))
     }
@@ -131,8 +136,8 @@ impl Priority {
     pub const COUNT: usize = 8;
     /// Short calls, and every packet that only controls.
     pub(crate) const TOP: Self = Self(7);
-    /// The best level that granted data normally rides.
-    pub(crate) const TOP_SCHEDULED: Self = Self(3);
+    /// Granted data, which shares a queue with TCP.
+    pub(crate) const SCHEDULED: Self = Self(0);
 
     pub(crate) const fn from_low_bits(bits: u8) -> Self {
         Self(bits & 7)
@@ -198,12 +203,24 @@ impl Chunks {
         self.bits == 0
     }
 
-    pub fn contains(self, chunk: Chunk) -> bool {
-        self.bits.checked_shr(chunk.0.wrapping_sub(self.first.0)).is_some_and(|bits| bits & 1 == 1)
+    /// Adds a chunk, unless it lies outside the span.
+    pub fn insert(&mut self, chunk: Chunk) -> bool {
+        let bit = 1_u64.checked_shl(chunk.0.wrapping_sub(self.first.0));
+        self.bits |= bit.unwrap_or(0);
+        bit.is_some()
     }
 
-    pub fn remove(&mut self, chunk: Chunk) {
-        self.bits &= !1_u64.checked_shl(chunk.0.wrapping_sub(self.first.0)).unwrap_or(0);
+    /// Those of these that are in `other` too.
+    pub fn common(self, other: Self) -> Self {
+        let aligned = match other.first.0.checked_sub(self.first.0) {
+            Some(ahead) => other.bits.checked_shl(ahead),
+            None => other.bits.checked_shr(self.first.0 - other.first.0),
+        };
+        Self { bits: self.bits & aligned.unwrap_or(0), ..self }
+    }
+
+    pub fn last(self) -> Option<Chunk> {
+        self.bits.checked_ilog2().map(|bit| Chunk(self.first.0 + bit))
     }
 
     /// One past the highest chunk.

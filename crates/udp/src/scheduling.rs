@@ -6,6 +6,8 @@ use crate::sys::check;
 
 /// The shortest that Linux accepts.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
+/// Several times the usual one.
+const LONG_SLICE: Duration = Duration::from_millis(20);
 
 /// Makes this thread's timeouts end on time. By default Linux lets them run 50 us over.
 pub fn tighten_timers() {
@@ -17,10 +19,20 @@ pub fn tighten_timers() {
 /// Has this thread run as soon as it wakes, rather than when the thread that has its core has used up a slice of
 /// some milliseconds. Its share of the core stays the same. Linux before 6.12 ignores the request.
 pub fn shorten_time_slice() {
+    set_time_slice(SHORT_SLICE);
+}
+
+/// Has any ordinary thread that wakes take this thread's core at once. Its share of the core stays the same. Linux
+/// before 6.12 ignores the request.
+pub fn lengthen_time_slice() {
+    set_time_slice(LONG_SLICE);
+}
+
+fn set_time_slice(slice: Duration) {
     let Some(mut attributes) = attributes().filter(|now| now.sched_policy == libc::SCHED_OTHER as u32) else {
         return;
     };
-    attributes.sched_runtime = SHORT_SLICE.as_nanos() as u64;
+    attributes.sched_runtime = slice.as_nanos() as u64;
     // SAFETY: `attributes` is as long as it says, and outlives the call. A refusal changes nothing.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

@@ -42,6 +42,21 @@ impl Socket {
         bytes.chunks(batch_bytes).try_for_each(|batch| self.send_or_split(envelope, batch))
     }
 
+    /// Makes sends fail with `WouldBlock` while about so many bytes have yet to leave this host. The socket is
+    /// writable again when half of them have.
+    pub fn limit_queue(&self, bytes: usize) {
+        // The kernel doubles what it is given. If it refuses, the old limit stands.
+        let _ = self.inner.set_send_buffer_size(bytes / 2);
+    }
+
+    /// How much has been sent and has yet to leave this host, with the kernel's overhead.
+    pub fn queued_bytes(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one `int`.
+        unsafe { libc::ioctl(self.inner.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes as usize
+    }
+
     /// A device without checksum offload, or a tunnel, refuses a batch though the kernel has GSO.
     fn send_or_split(&self, envelope: &Envelope, batch: &[u8]) -> io::Result<()> {
         let refused = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL));

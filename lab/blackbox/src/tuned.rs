@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use lanebreak::{Builder, Handler, Lane, Polling, Request, Responder};
 
 use crate::host::Execution;
-use crate::plan::MB;
 
 /// The threads that finish deferred handlers.
 const FINISHERS: usize = 2;
@@ -19,17 +18,16 @@ pub fn is_tuned() -> bool {
     crate::setting::<String>("LAYER").starts_with("tuned")
 }
 
-/// The reserves are smaller than some messages, or than a few together, so that they run out.
 pub fn tune(builder: Builder, host: u8) -> Builder {
     let (express, bulk) = [(4, 2), (3, 1), (2, 2), (6, 3), (2, 1), (1, 1)][usize::from(host)];
     let builder = builder.threads(Lane::Express, express).threads(Lane::Bulk, bulk);
     match host {
-        0 => finish_by_polling(builder).reserve_bytes(96 * MB),
-        1 => builder.reserve_bytes(16 * MB),
-        2 => builder.mtu(9000).reserve_bytes(64 * MB),
+        0 => finish_by_polling(builder),
+        1 => builder,
+        2 => builder.mtu(9000),
         3 => builder.mtu(9000),
         4 => builder.mtu(1280).without_offloads(),
-        _ => finish_by_polling(builder).link_gbps(5.0).reserve_bytes(3 * MB),
+        _ => finish_by_polling(builder).link_gbps(5.0),
     }
 }
 

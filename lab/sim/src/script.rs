@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning};
+use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning, partitions_for};
 use lanebreak_workload::{Action, Host, Setup, Topology, Workload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -91,14 +91,12 @@ impl<'a> Script<'a> {
             FxHashSet::from_iter(workload.trace.iter().filter_map(|row| row.backup.and(Some(row.src))));
         let host = |number| {
             let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));
-            let mut host = HostScript {
+            HostScript {
                 config: config.clone(),
                 clock: Clock::TRUE,
                 is_plain,
                 hedges: hedgers.contains(&Host(number)),
-            };
-            host.config.memory_bytes /= host.lane_threads(topology) as usize;
-            host
+            }
         };
         let mut key = [0; 32];
         fastrand::Rng::with_seed(options.seed).fill(&mut key);
@@ -163,6 +161,14 @@ impl HostScript {
     /// too: both legs of a call belong to one thread.
     pub fn lane_threads(&self, topology: &Topology) -> u64 {
         if self.is_plain || self.hedges { 1 } else { topology.lane_threads }
+    }
+
+    pub fn bulk_threads(&self, topology: &Topology) -> u64 {
+        if self.is_plain {
+            partitions_for(topology.host_cores as usize) as u64
+        } else {
+            topology.lane_threads
+        }
     }
 }
 

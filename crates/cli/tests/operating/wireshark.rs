@@ -53,11 +53,10 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
         ("reset", format!("Reset {session}")),
         ("keyed.from_caller", format!("From caller {session} number=3")),
         ("keyed.from_server", format!("From server {session} number=16777219")),
-        ("keyed.grant", format!("Grant tag={tag} grant=2 chunk=40 priority=3")),
+        ("keyed.grant", format!("Grant tag={tag} grant=2 chunk=40 priority=7")),
         ("keyed.done", format!("Done tag={tag}")),
-        ("keyed.data", format!("Data tag={tag} grant=2 chunk=40 priority=3")),
-        ("keyed.busy", format!("Busy tag={tag} grant=2")),
-        ("keyed.ready", format!("Ready tag={tag} grant=2")),
+        ("keyed.data", format!("Data tag={tag} grant=2 chunk=40 priority=7")),
+        ("keyed.marker", format!("Marker tag={tag} grant=2 priority=7")),
     ];
     let dump = packets.iter().map(|(name, _)| {
         let bytes = hex(name).as_bytes().chunks(2).map(|pair| format!(" {}", str::from_utf8(pair).unwrap()));

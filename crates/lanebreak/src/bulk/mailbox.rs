@@ -1,44 +1,52 @@
-//! How work reaches a lane's thread: a queue with no lock, and a doorbell that rings only if the thread
-//! sleeps.
+//! How work reaches a bulk thread: a queue with no lock, and a doorbell that rings only if the thread sleeps.
 
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::time::Duration;
 
-use crossbeam_queue::{ArrayQueue, SegQueue};
+use crossbeam_queue::SegQueue;
+use lanebreak_proto::{Time, ToBulk};
 use lanebreak_udp::{Doorbell, Socket};
 
-/// What fits here is posted without allocating.
-const RING_ITEMS: usize = 512;
+/// More mail than this is a flood, and further packets are dropped as by a full socket.
+const MAX_FORWARDED: usize = 4_096;
 
-/// Any thread posts and one takes. What one thread posts is taken in order.
-pub(crate) struct Mailbox<T> {
-    ring: ArrayQueue<T>,
-    /// Used from when the ring is full until this is empty again.
-    overflow: SegQueue<T>,
+pub(super) enum Mail {
+    Order(ToBulk),
+    /// The kernel joined it to a packet of another partition's.
+    Packet {
+        bytes: Box<[u8]>,
+        arrived: Time,
+        marked: bool,
+    },
+}
+
+/// Any thread posts and one takes, in order.
+pub(super) struct Mailbox {
+    queue: SegQueue<Mail>,
     asleep: AtomicBool,
     closed: AtomicBool,
     doorbell: Doorbell,
 }
 
-impl<T> Mailbox<T> {
+impl Mailbox {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
-            ring: ArrayQueue::new(RING_ITEMS),
-            overflow: SegQueue::new(),
+            queue: SegQueue::new(),
             asleep: false.into(),
             closed: false.into(),
             doorbell: Doorbell::new()?,
         })
     }
 
-    /// If the mailbox is closed, the item is dropped.
-    pub fn post(&self, item: T) {
-        if let Err(item) = if self.overflow.is_empty() { self.ring.push(item) } else { Err(item) } {
-            self.overflow.push(item);
+    /// If the mailbox is closed, the mail is dropped.
+    pub fn post(&self, mail: Mail) {
+        if matches!(mail, Mail::Packet { .. }) && self.queue.len() >= MAX_FORWARDED {
+            return;
         }
-        // Pairs with the fences in `sleep` and `close`: either they see the item, or this sees their flag.
+        self.queue.push(mail);
+        // Pairs with the fences in `sleep` and `close`: either they see the mail, or this sees their flag.
         fence(SeqCst);
         if self.is_closed() {
             self.discard();
@@ -47,32 +55,19 @@ impl<T> Mailbox<T> {
         }
     }
 
-    pub fn take(&self) -> Option<T> {
-        // The overflow is looked at before the ring. If it has an item, all that its poster had put in the
-        // ring earlier is then sure to be seen, and is taken first.
-        let overflowed = !self.overflow.is_empty();
-        self.ring.pop().or_else(|| overflowed.then(|| self.overflow.pop())?)
+    /// The mail that is there now.
+    pub fn take(&self) -> impl Iterator<Item = Mail> {
+        (0..self.queue.len()).map_while(|_| self.queue.pop())
     }
 
-    /// Sleeps until there is mail, the mailbox closes, a socket is ready or `timeout` passes.
-    pub fn sleep(
-        &self,
-        socket: &Socket,
-        second: Option<&Socket>,
-        until_writable: bool,
-        timeout: Option<Duration>,
-    ) {
+    /// Sleeps until there is mail, the mailbox closes, the socket is ready or `timeout` passes.
+    pub fn sleep(&self, socket: &Socket, until_writable: bool, timeout: Option<Duration>) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
-        if !self.wants_attention() {
-            lanebreak_udp::wait(socket, second, &self.doorbell, until_writable, timeout);
+        if self.queue.is_empty() && !self.is_closed() {
+            lanebreak_udp::wait(socket, None, &self.doorbell, until_writable, timeout);
         }
         self.asleep.store(false, Relaxed);
-    }
-
-    /// Whether it has mail, or has closed.
-    pub fn wants_attention(&self) -> bool {
-        !self.ring.is_empty() || !self.overflow.is_empty() || self.is_closed()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -87,6 +82,6 @@ impl<T> Mailbox<T> {
     }
 
     fn discard(&self) {
-        while self.take().is_some() {}
+        while self.queue.pop().is_some() {}
     }
 }

@@ -3,37 +3,35 @@
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
 mod mailbox;
-mod staleness;
-mod station;
 mod thread;
-mod wakefulness;
-mod warmth;
 
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread::JoinHandle;
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Load, ToBulk, ToExpress, bulk_address};
-use lanebreak_udp::{Options, Socket};
+use lanebreak_proto::{Config, Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
+use lanebreak_udp::{Options, Socket, Sorting};
 
-use self::mailbox::Mailbox;
+use self::mailbox::{Mail, Mailbox};
 use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
-use crate::memory::{Pool, Shelves};
+use crate::memory::Shelves;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
-
-/// Small, so that a full NIC pushes back on the bulk lane before short calls have much to wait behind.
-const SEND_BUFFER_BYTES: usize = 128 << 10;
 
 type Report = Arc<dyn Fn(ToExpress) + Send + Sync>;
 
 /// The bulk port, bound but not yet served.
-pub(crate) struct BulkPort(Vec<Socket>);
+pub(crate) struct BulkPort {
+    /// One for each thread. The kernel steers a packet to its partition's.
+    sockets: Vec<Socket>,
+    /// It only sends.
+    control: Socket,
+}
 
 /// The running lane. It stops when it is closed or dropped, or if one of its threads fails.
 pub(crate) struct BulkLane {
@@ -47,15 +45,25 @@ struct Shared {
     workers: Workers,
     shelves: Arc<Shelves>,
     shards: Vec<Shard>,
-    /// All that the express lane has put on the link, for bulk to yield to.
-    express_wire_bytes: CachePadded<AtomicU64>,
+    scheduler: Mutex<Scheduler>,
+    timer: CachePadded<Timer>,
+    egress: Arc<Egress>,
+    /// What the express lane has put on the link since a bulk thread last looked.
+    express_wire_bytes: CachePadded<AtomicUsize>,
+    failed_sends: AtomicU64,
+}
+
+/// When the scheduler is next due, and which thread wakes up for that. Written only while it is held.
+struct Timer {
+    due: AtomicU64,
+    keeper: AtomicUsize,
 }
 
 /// The way to one thread.
 struct Shard {
-    mailbox: Mailbox<ToBulk>,
-    /// The thread's load, for its siblings.
-    load: CachePadded<[AtomicU64; Load::WORDS]>,
+    mailbox: Mailbox,
+    /// The port is free once the thread has ended.
+    socket: Weak<Socket>,
     /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
 }
@@ -63,22 +71,27 @@ struct Shard {
 impl BulkPort {
     /// Binds the port after that of the express lane's `address`.
     pub fn bind(address: SocketAddr, settings: &Settings) -> Result<Self, BindError> {
-        let address = bulk_address(address);
-        let options = Options {
-            send_buffer_bytes: SEND_BUFFER_BYTES,
-            offloads: settings.offloads,
-            ..Options::default()
-        };
-        Socket::bind_group(address, &options, settings.bulk_threads, 1)
-            .and_then(|sockets| sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| Self(sockets)))
-            .map_err(|reason| BindError::Socket { address, reason })
+        let (address, threads) = (bulk_address(address), settings.bulk_threads);
+        let options = Options { offloads: settings.offloads, ..Options::default() };
+        // The first rule takes every packet, so the socket of the second gets none.
+        let rules = [0..threads, threads..threads + 1].map(|sockets| Sorting {
+            first_byte: None,
+            offset: PARTITION_BYTE,
+            shift: 0,
+            sockets,
+        });
+        let bound = Socket::bind_sorted(address, &options, &rules).and_then(|mut sockets| {
+            let control = sockets.remove(threads);
+            sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| Self { sockets, control })
+        });
+        bound.map_err(|reason| BindError::Socket { address, reason })
     }
 }
 
 impl BulkLane {
     /// Starts the threads. They call `report` with all that is for the express lane, and drop it when they have ended.
     pub fn start(
-        BulkPort(sockets): BulkPort,
+        BulkPort { sockets, control }: BulkPort,
         settings: &Settings,
         clock: Clock,
         workers: Workers,
@@ -91,21 +104,27 @@ impl BulkLane {
                 self.0.close();
             }
         }
-        let shard =
-            |_| Ok(Shard { mailbox: Mailbox::new()?, load: Default::default(), stats: Mutex::default() });
+        let (sockets, control) = (Vec::from_iter(sockets.into_iter().map(Arc::new)), Arc::new(control));
+        let shard = |socket| {
+            Ok(Shard { mailbox: Mailbox::new()?, socket: Arc::downgrade(socket), stats: Mutex::default() })
+        };
+        let config = Config { socket_bytes: sockets[0].receive_buffer_bytes(), ..settings.config.clone() };
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,
             workers,
-            shelves: Arc::new(Shelves::new(settings.config.memory_bytes / 2, settings.reserve_bytes)),
+            shelves: Arc::new(Shelves::new(config.memory_bytes / 2)),
             shards: sockets.iter().map(shard).collect::<Result<_, _>>().map_err(BindError::Threads)?,
+            scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),
+            timer: Timer { due: u64::MAX.into(), keeper: 0.into() }.into(),
+            egress: Arc::new(Egress::new(&config)),
             express_wire_bytes: CachePadded::default(),
+            failed_sends: 0.into(),
         });
         let (mut lane, report) =
             (Self { shared: shared.clone(), handles: Mutex::default() }, Arc::new(report));
         for (index, socket) in sockets.into_iter().enumerate() {
-            let pool = Pool::new(shared.shelves.clone(), shared.workers.clone());
-            let thread = Thread::new(shared.clone(), report.clone(), index, socket, pool);
+            let thread = Thread::new(shared.clone(), report.clone(), index, socket, control.clone());
             let shared = CloseAfter(shared.clone());
             let handle = std::thread::Builder::new().name("lb-bulk".into()).spawn(move || {
                 (shared.0.settings.on_thread_start)(Role::Bulk(index));
@@ -123,24 +142,24 @@ impl BulkLane {
 
     /// Takes an order from the express lane. Orders for one message are carried out in the order of their posting.
     pub fn post(&self, order: ToBulk) {
-        let shards = &self.shared.shards;
-        shards[order.peer().map_or(0, |peer| lanebreak_udp::shard_of(peer, shards.len()))]
-            .mailbox
-            .post(order);
+        self.shared.post(order);
     }
 
     /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
     pub fn count_express_sent(&self, wire_bytes: usize) {
-        self.shared.express_wire_bytes.fetch_add(wire_bytes as u64, Relaxed);
+        self.shared.express_wire_bytes.fetch_add(wire_bytes, Relaxed);
     }
 
-    /// What the lane has done, up to a millisecond ago.
+    /// What the lane has done so far.
     pub fn stats(&self) -> Stats {
-        let mut sum = Stats::default();
+        let mut sum = Stats { failed_sends: self.shared.failed_sends.load(Relaxed), ..Stats::default() };
         for shard in &self.shared.shards {
             sum += &shard.stats.lock().unwrap_or_else(PoisonError::into_inner);
+            sum.kernel_drops += shard.socket.upgrade().map_or(0, |socket| socket.kernel_drops());
         }
-        sum
+        let scheduler = self.shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
+        sum.counters += scheduler.counters();
+        Stats { held_bytes: scheduler.held_bytes(), budget_bytes: scheduler.cap_bytes(), ..sum }
     }
 
     /// Returns once the threads have ended and the port is free. A bulk thread that calls this does not wait for itself.
@@ -162,6 +181,10 @@ impl Drop for BulkLane {
 }
 
 impl Shared {
+    fn post(&self, order: ToBulk) {
+        self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
+    }
+
     fn close(&self) {
         self.shards.iter().for_each(|shard| shard.mailbox.close());
     }

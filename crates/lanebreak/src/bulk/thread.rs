@@ -1,166 +1,238 @@
-//! The bulk thread: it opens and seals every byte of the long messages, and keeps grants flowing meanwhile.
+//! A bulk thread: it opens and seals the bytes of one partition, and takes the scheduler whenever it has news for it.
+//!
+//! It holds the scheduler only to decide, never across a system call. The thread that held it last keeps its timer.
 
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::{Arc, PoisonError};
+use std::time::{Duration, SystemTime};
 
-use lanebreak_proto::{Bulk, Config, Load, Time, Transmit};
-use lanebreak_udp::{Ecn, Inbox, Socket};
+use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Time, Transmit, partition_of};
+use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
-use super::staleness::Staleness;
-use super::station::{MAX_TIMER_DELAY, Station, timer_delay};
-use super::warmth::warm;
-use super::{Report, Shard, Shared};
+use super::mailbox::Mail;
+use super::{Report, Shared};
 use crate::memory::Pool;
-use crate::{Lane, Stats};
+use crate::{Lane, Polling};
 
 /// A turn reads and sends at most this many batches, so that neither direction waits long for the other.
-const BATCHES_PER_TURN: usize = 4;
-/// A send of at least this many packets is part of a stream, whose grants come in bursts up to `STREAM_GAP` apart.
-/// The lane polls through such a gap. If it slept it would answer late, and waking it would cost the thread that
-/// sends the grant more than the grant itself.
-const STREAM_PACKETS: usize = 8;
-const STREAM_GAP: Duration = Duration::from_micros(400);
+const BATCHES_PER_TURN: usize = 2;
+/// It makes at most this many grants, and leaves the rest for the next.
+const GRANTS_PER_TURN: usize = 32;
+/// How often the first thread has unused buffers freed.
 const TRIM_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Thread {
     shared: Arc<Shared>,
     report: Report,
     index: usize,
-    bulk: Bulk,
-    station: Station,
-    /// In the station's buffer, waiting for room in the socket.
+    partition: Partition,
+    socket: Arc<Socket>,
+    /// Grants leave by a socket of their own, so that they never wait for room behind data.
+    control: Arc<Socket>,
+    grants: Vec<(Transmit, [u8; GRANT_BYTES])>,
+    buffer: Box<[u8; MAX_BATCH_BYTES]>,
+    /// In the buffer, waiting for room in the socket.
     blocked: Option<Transmit>,
-    express_wire_bytes: u64,
+    /// The limit that the socket has been given.
+    queue_limit_bytes: usize,
+    /// When the socket was last known to hold nothing.
+    emptied_at: Time,
+    trim_at: Option<Time>,
 }
 
 impl Thread {
-    pub fn new(shared: Arc<Shared>, report: Report, index: usize, socket: Socket, pool: Pool) -> Self {
-        let settings = &shared.settings;
-        let config = Config {
-            socket_bytes: socket.receive_buffer_bytes(),
-            memory_bytes: settings.config.memory_bytes / settings.bulk_threads,
-            ..settings.config.clone()
-        };
-        let (bulk, station) =
-            (Bulk::new(config, Box::new(pool)), Station::new(socket, settings.dscp, settings.bulk_polling));
-        Self { shared, report, index, bulk, station, blocked: None, express_wire_bytes: 0 }
+    pub fn new(
+        shared: Arc<Shared>,
+        report: Report,
+        index: usize,
+        socket: Arc<Socket>,
+        control: Arc<Socket>,
+    ) -> Self {
+        let pool = Pool::new(shared.shelves.clone(), shared.workers.clone());
+        Self {
+            partition: Partition::new(&shared.settings.config, Box::new(pool), shared.egress.clone()),
+            emptied_at: shared.clock.now(),
+            trim_at: (index == 0).then(|| shared.clock.now() + TRIM_EVERY),
+            shared,
+            report,
+            index,
+            socket,
+            control,
+            grants: Vec::new(),
+            buffer: Box::new([0; MAX_BATCH_BYTES]),
+            blocked: None,
+            queue_limit_bytes: 0,
+        }
     }
 
     pub fn run(mut self) {
-        let shared = self.shared.clone();
-        let (clock, shard) = (shared.clock, &shared.shards[self.index]);
-        let mut inbox = Inbox::new(BATCHES_PER_TURN);
-        let _warmth = warm(shared.settings.bulk_polling, &mut inbox);
-        let mut staleness = Staleness::new(clock.now());
-        let mut trim_at = (self.index == 0).then(|| clock.now() + TRIM_EVERY);
+        let (shared, mut inbox) = (self.shared.clone(), Inbox::new(BATCHES_PER_TURN));
+        let shard = &shared.shards[self.index];
+        if shared.settings.bulk_polling == Polling::Briefly {
+            lanebreak_udp::lengthen_time_slice();
+        }
         while !shard.mailbox.is_closed() {
-            let began = clock.now();
-            if trim_at.is_some_and(|at| began >= at) {
-                let shelves = shared.shelves.clone();
-                shared.workers.run(move || shelves.trim());
-                trim_at = Some(began + TRIM_EVERY);
+            let has_read = self.receive(&mut inbox);
+            self.partition.handle_timeout(shared.clock.now());
+            self.schedule();
+            let has_sent = self.send();
+            if let Ok(mut stats) = shard.stats.try_lock() {
+                stats.counters.clone_from(self.partition.counters());
             }
-            self.yield_to_express(began);
-            let batches = self.station.socket.receive(&mut inbox).unwrap_or(0);
-            let (now, mut worked) = (clock.now(), batches > 0);
-            let wait_of = staleness.waits(now);
-            // Mail first: the order to send a message was posted before any grant for it could be made.
-            while let Some(handoff) = shard.mailbox.take() {
-                self.bulk.handle_handoff(now, handoff);
-                worked = true;
+            self.report();
+            if !has_read && !has_sent {
+                self.rest();
             }
-            for batch in inbox.iter_mut() {
-                shared.settings.watch.see(Lane::Bulk, &self.station.socket, &batch);
-                let waited = wait_of(batch.arrived);
-                for packet in batch.bytes.chunks(batch.segment_bytes) {
-                    self.bulk.handle_stale_packet(now, waited, packet, batch.ecn == Ecn::Ce);
+        }
+    }
+
+    /// Takes mail and packets. Returns whether the socket may have more.
+    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        let Self { shared, partition, .. } = self;
+        let began = shared.clock.now();
+        let batches = self.socket.receive(inbox).unwrap_or(0);
+        let (now, wall_now) = (shared.clock.now(), (batches > 0).then(SystemTime::now));
+        // Mail first: the order to send a message was posted before any grant for it could be made.
+        for mail in shared.shards[self.index].mailbox.take() {
+            match mail {
+                Mail::Order(order) => partition.handle_handoff(now, order),
+                Mail::Packet { bytes, arrived, marked } => {
+                    partition.handle_packet(now, now - arrived, &bytes, marked)
                 }
             }
-            staleness.on_read(began, &inbox);
-            if self.bulk.poll_timeout().is_some_and(|at| began >= at + timer_delay(&inbox)) {
-                self.bulk.handle_timeout(began);
-                self.station.changed(now);
-            }
-            self.report(shard);
-            worked |= self.send();
-
-            self.station.publish(now, &shard.stats, || stats(&self.bulk));
-            if worked {
-                self.station.worked(now);
-                self.station.wakefulness.expect_work_at(now);
-            } else {
-                // While the socket is full the pacer's timer is always due, and only the socket can end that.
-                let blocked = self.blocked.is_some();
-                self.station.rest(now, &shard.mailbox, blocked, || {
-                    if blocked {
-                        Some(now + MAX_TIMER_DELAY)
-                    } else {
-                        self.bulk.poll_timeout().into_iter().chain(trim_at).min()
+        }
+        for batch in inbox.iter_mut() {
+            shared.settings.watch.see(Lane::Bulk, &self.socket, &batch);
+            // The kernel's stamp is by the wall clock, which can be stepped.
+            let since_stamp = batch.arrived.and_then(|stamp| wall_now?.duration_since(stamp).ok());
+            let (waited, marked) =
+                (since_stamp.unwrap_or_default().min(now - self.emptied_at), batch.ecn == Ecn::Ce);
+            for packet in batch.bytes.chunks(batch.segment_bytes) {
+                match partition_of(packet, shared.shards.len()) {
+                    owner if owner == self.index => partition.handle_packet(now, waited, packet, marked),
+                    owner => {
+                        let mail = Mail::Packet { bytes: packet.into(), arrived: now - waited, marked };
+                        shared.shards[owner].mailbox.post(mail);
                     }
-                });
+                }
             }
         }
-    }
-
-    /// Charges the pacer with this thread's share of what the express lane has sent since the last turn.
-    fn yield_to_express(&mut self, now: Time) {
-        let before =
-            std::mem::replace(&mut self.express_wire_bytes, self.shared.express_wire_bytes.load(Relaxed));
-        self.bulk.handle_express_traffic(
-            now,
-            (self.express_wire_bytes - before) as usize / self.shared.shards.len(),
-        );
-    }
-
-    fn report(&mut self, shard: &Shard) {
-        while let Some(handoff) = self.bulk.poll_handoff() {
-            (self.report)(handoff);
+        if inbox.emptied_socket() {
+            self.emptied_at = began;
         }
-        while let Some(stall) = self.bulk.poll_stall() {
-            (self.shared.settings.on_stall)(stall);
+        !inbox.emptied_socket()
+    }
+
+    /// Gives the scheduler this partition's news and the time, if it needs either, and sends its grants.
+    fn schedule(&mut self) {
+        let shared = &*self.shared;
+        if !self.partition.has_news() && shared.clock.now().0 < shared.timer.due.load(Relaxed) {
+            return;
         }
-        if self.shared.shards.len() > 1 {
-            self.trade_loads(shard);
+        let mut scheduler = shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
+        let (now, mut packet) = (shared.clock.now(), [0; GRANT_BYTES]);
+        self.partition.take_news().for_each(|news| scheduler.handle_news(now, news));
+        scheduler.handle_timeout(now);
+        let grants = std::iter::from_fn(|| Some((scheduler.poll_transmit(now, &mut packet)?, packet)));
+        self.grants.extend(grants.take(GRANTS_PER_TURN));
+        let due = if self.grants.len() == GRANTS_PER_TURN { Some(now) } else { scheduler.poll_timeout() };
+        shared.timer.due.store(due.map_or(u64::MAX, |due| due.0), Relaxed);
+        shared.timer.keeper.store(self.index, Relaxed);
+        let refusals = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_refusal()));
+        drop(scheduler);
+
+        refusals.into_iter().for_each(|refusal| shared.post(refusal));
+        for (grant, packet) in self.grants.drain(..) {
+            send(shared, &self.control, &grant, &packet);
+            shared.egress.handle_control_traffic(now, grant.wire_bytes());
         }
     }
 
-    /// The bulk threads of one endpoint divide one budget and one link by how much each has to do.
-    fn trade_loads(&mut self, shard: &Shard) {
-        // A store takes the cache line from the siblings, even if it changes nothing.
-        let words = shard.load.iter().zip(self.bulk.load().to_words());
-        words
-            .filter(|(word, own)| word.load(Relaxed) != *own)
-            .for_each(|(word, own)| word.store(own, Relaxed));
-        let others = self.shared.shards.iter().filter(|other| !std::ptr::eq(*other, shard));
-        let siblings =
-            others.map(|other| Load::from_words(other.load.each_ref().map(|word| word.load(Relaxed))));
-        self.bulk.handle_siblings(siblings.sum());
-    }
-
-    /// Returns whether anything left.
+    /// Returns whether it stopped with more to send.
     fn send(&mut self) -> bool {
-        for sent in 0..BATCHES_PER_TURN {
-            let now = self.shared.clock.now();
-            let next = self.blocked.take().or_else(|| self.bulk.poll_transmit(now, &mut self.station.buffer));
-            let Some(transmit) = next else { return sent > 0 };
-            if !self.station.send(&transmit) {
-                self.blocked = Some(transmit);
-                return sent > 0;
+        let (shared, mut packet) = (&*self.shared, [0; GRANT_BYTES]);
+        while let Some(done) = self.partition.poll_done(&mut packet) {
+            send(shared, &self.control, &done, &packet);
+        }
+        if let Some(transmit) = self.blocked {
+            let queued_bytes = self.socket.queued_bytes();
+            if queued_bytes > self.queue_limit_bytes / 2
+                || !send(shared, &self.socket, &transmit, &*self.buffer)
+            {
+                return false;
             }
-            if transmit.ecn_capable && transmit.packets() >= STREAM_PACKETS {
-                self.station.wakefulness.expect_work_at(now + STREAM_GAP);
+            self.partition.handle_room(shared.clock.now(), queued_bytes == 0);
+            self.blocked = None;
+        }
+        if self.queue_limit_bytes != self.partition.queue_limit_bytes() {
+            self.queue_limit_bytes = self.partition.queue_limit_bytes();
+            self.socket.limit_queue(self.queue_limit_bytes);
+        }
+        if shared.express_wire_bytes.load(Relaxed) > 0 {
+            let wire_bytes = shared.express_wire_bytes.swap(0, Relaxed);
+            shared.egress.handle_express_traffic(shared.clock.now(), wire_bytes);
+        }
+        for _ in 0..BATCHES_PER_TURN {
+            let Some(transmit) = self.partition.poll_transmit(shared.clock.now(), &mut self.buffer) else {
+                return false;
+            };
+            if !send(shared, &self.socket, &transmit, &*self.buffer) {
+                self.partition.handle_full();
+                self.blocked = Some(transmit);
+                return false;
             }
         }
         true
     }
+
+    fn report(&mut self) {
+        while let Some(handoff) = self.partition.poll_handoff() {
+            (self.report)(handoff);
+        }
+        while let Some(stall) = self.partition.poll_stall() {
+            (self.shared.settings.on_stall)(stall);
+        }
+    }
+
+    /// Spins, yields or sleeps, as the endpoint is set to.
+    fn rest(&mut self) {
+        let (shared, now) = (&*self.shared, self.shared.clock.now());
+        if self.trim_at.is_some_and(|at| now >= at) {
+            let shelves = shared.shelves.clone();
+            shared.workers.run(move || shelves.trim());
+            self.trim_at = Some(now + TRIM_EVERY);
+        }
+        match shared.settings.bulk_polling {
+            Polling::Forever => {}
+            Polling::Yielding => std::thread::yield_now(),
+            Polling::Briefly => {
+                let keeps_timer = shared.timer.keeper.load(Relaxed) == self.index;
+                let of_scheduler = keeps_timer.then(|| Time(shared.timer.due.load(Relaxed)));
+                let due =
+                    [self.partition.poll_timeout(), of_scheduler, self.trim_at].into_iter().flatten().min();
+                if due.is_none_or(|due| due > now) && !self.partition.has_news() {
+                    let mailbox = &shared.shards[self.index].mailbox;
+                    mailbox.sleep(&self.socket, self.blocked.is_some(), due.map(|due| due - now));
+                }
+            }
+        }
+    }
 }
 
-fn stats(bulk: &Bulk) -> Stats {
-    Stats {
-        counters: bulk.counters().clone(),
-        held_bytes: bulk.held_bytes(),
-        budget_bytes: bulk.budget_bytes(),
-        ..Stats::default()
+/// Returns `false` if the socket is full. Any other failure is as good as a loss.
+fn send(shared: &Shared, socket: &Socket, transmit: &Transmit, buffer: &[u8]) -> bool {
+    let envelope = Envelope {
+        to: transmit.to,
+        from: transmit.from.filter(|_| socket.local_addr().ip().is_unspecified()),
+        segment_bytes: transmit.segment_bytes,
+        dscp: shared.settings.dscp[transmit.priority.level()],
+        ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
+    };
+    match socket.send(&envelope, &buffer[..transmit.bytes]) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+        Err(_) => _ = shared.failed_sends.fetch_add(1, Relaxed),
+        Ok(()) => {}
     }
+    true
 }

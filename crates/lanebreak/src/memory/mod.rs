@@ -1,23 +1,20 @@
 //! Buffers for long messages.
 //!
 //! Fresh memory costs more to fault in than to fill, and freeing it stalls a thread for milliseconds. So a
-//! buffer is a piece of the endpoint's reserve, if it has one with room. Other buffers come back to a shelf
-//! when their message is dropped, a worker keeps a spare one ready, and workers do all freeing.
+//! buffer comes back to a shelf when its message is dropped, a worker keeps a spare one ready, and workers do all freeing.
 
 mod lent;
 mod pages;
-mod reserve;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use lanebreak_proto::{Buffer, Memory};
 
 pub(crate) use self::lent::Lent;
 use self::pages::{Block, LARGE_BYTES, fault_in, new_block};
-use self::reserve::Reserve;
 use crate::workers::Workers;
 
 /// A buffer that has not been used for this long goes back to the system.
@@ -31,7 +28,6 @@ pub(crate) struct Shelves {
 
 #[derive(Default)]
 struct State {
-    reserve: Reserve,
     /// A shelf for each power of two, with the time at which each block was put there. The last on a shelf was used
     /// most recently, and is the warmest.
     blocks: [Vec<(Block, Instant)>; 32],
@@ -41,17 +37,10 @@ struct State {
     bytes: usize,
 }
 
-/// The memory behind one buffer.
-enum Room {
-    Reserved(BytesMut),
-    Block(Block),
-}
-
 impl Shelves {
-    /// Faults the reserve in. Blocks are kept for as much as it leaves of `limit_bytes`.
-    pub fn new(limit_bytes: usize, reserve_bytes: usize) -> Self {
-        let state = State { reserve: Reserve::new(reserve_bytes), ..State::default() };
-        Self { limit_bytes: limit_bytes.saturating_sub(reserve_bytes), state: Mutex::new(state) }
+    /// Keeps up to `limit_bytes`.
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, state: Mutex::default() }
     }
 
     /// Frees the blocks that have long been unused.
@@ -64,41 +53,33 @@ impl Shelves {
         drop(state);
     }
 
-    /// Room that is ready for a message, and whether to make a spare block for the next one like it.
-    fn take(&self, bytes: usize) -> (Option<Room>, bool) {
-        let (shelf, mut guard) = (shelf_for(bytes), self.state());
-        let state = &mut *guard;
-        let room = state.reserve.take(bytes).map(Room::Reserved).or_else(|| {
-            let (block, _) = state.blocks[shelf].pop()?;
-            state.bytes -= block.len();
-            Some(Room::Block(block))
-        });
+    /// A block that is ready for a message, and whether to make a spare for the next one like it.
+    fn take(&self, bytes: usize) -> (Option<Block>, bool) {
+        let (shelf, mut state) = (shelf_for(bytes), self.state());
+        let block = state.blocks[shelf].pop().map(|(block, _)| block);
+        state.bytes -= block.as_ref().map_or(0, |block| block.len());
         let wants_spare = bytes.next_power_of_two() >= LARGE_BYTES
             && state.blocks[shelf].is_empty()
-            && !state.ordered[shelf]
-            && !state.reserve.has_room_for(bytes);
+            && !state.ordered[shelf];
         state.ordered[shelf] |= wants_spare;
-        (room, wants_spare)
+        (block, wants_spare)
     }
 
     fn make_spare(&self, bytes: usize) {
         let mut spare = new_block(bytes.next_power_of_two());
         fault_in(&mut spare[..bytes]);
-        self.put(Room::Block(spare));
+        self.put(spare);
         self.state().ordered[shelf_for(bytes)] = false;
     }
 
-    /// Puts room back for the next message. Returns a block that there is no place for, which the caller must free.
-    fn put(&self, room: Room) -> Option<Block> {
+    /// Keeps a block for the next message. Returns it if there is no place for it, and the caller must free it.
+    fn put(&self, block: Block) -> Option<Block> {
         let mut state = self.state();
-        match room {
-            Room::Reserved(piece) => state.reserve.put(piece),
-            Room::Block(block) if state.bytes + block.len() > self.limit_bytes => return Some(block),
-            Room::Block(block) => {
-                state.bytes += block.len();
-                state.blocks[shelf_for(block.len())].push((block, Instant::now()));
-            }
+        if state.bytes + block.len() > self.limit_bytes {
+            return Some(block);
         }
+        state.bytes += block.len();
+        state.blocks[shelf_for(block.len())].push((block, Instant::now()));
         None
     }
 
@@ -133,8 +114,8 @@ impl Memory for Pool {
             let shelves = self.0.shelves.clone();
             self.0.workers.run(move || shelves.make_spare(bytes));
         }
-        let room = ready.unwrap_or_else(|| Room::Block(new_block(bytes.next_power_of_two())));
-        Box::new(Pooled { room, length: bytes, home: Arc::downgrade(&self.0) })
+        let block = ready.or_else(|| Some(new_block(bytes.next_power_of_two())));
+        Box::new(Pooled { block, length: bytes, home: Arc::downgrade(&self.0) })
     }
 
     fn release(&mut self, message: Bytes) {
@@ -146,7 +127,8 @@ impl Memory for Pool {
 
 /// A buffer that goes home when it is dropped.
 struct Pooled {
-    room: Room,
+    /// `None` only while it is being dropped.
+    block: Option<Block>,
     length: usize,
     home: Weak<Stock>,
 }
@@ -157,10 +139,7 @@ impl Buffer for Pooled {
     }
 
     fn window(&mut self, range: Range<usize>) -> &mut [u8] {
-        match &mut self.room {
-            Room::Reserved(piece) => &mut piece[range],
-            Room::Block(block) => &mut block[range],
-        }
+        self.block.as_mut().map_or(&mut [], |block| &mut block[range])
     }
 
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {
@@ -171,18 +150,14 @@ impl Buffer for Pooled {
 
 impl AsRef<[u8]> for Pooled {
     fn as_ref(&self) -> &[u8] {
-        match &self.room {
-            Room::Reserved(piece) => &piece[..self.length],
-            Room::Block(block) => &block[..self.length],
-        }
+        self.block.as_ref().map_or(&[], |block| &block[..self.length])
     }
 }
 
 impl Drop for Pooled {
     fn drop(&mut self) {
-        let room = std::mem::replace(&mut self.room, Room::Reserved(BytesMut::new()));
         if let Some(home) = self.home.upgrade()
-            && let Some(surplus) = home.shelves.put(room)
+            && let Some(surplus) = self.block.take().and_then(|block| home.shelves.put(block))
         {
             home.workers.run(move || drop(surplus));
         }

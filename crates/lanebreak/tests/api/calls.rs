@@ -20,8 +20,8 @@ fn messages_of_any_length_come_back_whole() {
 }
 
 #[test]
-fn messages_are_whole_in_a_reserve_and_beyond_it_and_outlive_their_endpoint() {
-    let (server, client) = (bind(echo_builder()), bind(builder().reserve_bytes(6_000_000)));
+fn messages_are_whole_in_buffers_that_are_used_again_and_outlive_their_endpoint() {
+    let (server, client) = (bind(echo_builder()), bind(builder()));
     let echo = |length| client.call(server.address(), "echo", payload(length)).wait().unwrap();
     let kept = [LENGTHS.map(echo), LENGTHS.map(echo)];
     drop(client);

@@ -17,9 +17,9 @@ fn bad_settings_and_taken_ports_get_clear_errors() {
     for bad in [
         builder().mtu(100),
         builder().lane_threads(0),
+        builder().threads(lanebreak::Lane::Bulk, 0),
         builder().dscp([64; 8]),
         builder().link_gbps(-1.0),
-        builder().reserve_bytes(usize::MAX),
     ] {
         assert!(matches!(bad.bind("127.0.0.1:0"), Err(BindError::Setting(_))));
     }

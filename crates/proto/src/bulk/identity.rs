@@ -3,11 +3,14 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use crate::bulk_address;
 use crate::crypto::{Cipher, Purpose};
 use crate::handoff::{LongMessage, MessageId};
 use crate::units::{Tag, Time};
+use crate::wire::Transmit;
 use crate::wire::bulk::Layout;
 
+#[derive(Clone, Debug)]
 pub(super) struct Identity {
     pub id: MessageId,
     /// Names the message in its packets.
@@ -42,5 +45,10 @@ impl Identity {
             data: message.secret.cipher(Purpose::Data(message.id)),
             grants: message.secret.cipher(Purpose::Grants(message.id)),
         }
+    }
+
+    /// A send to the other end of one packet without data.
+    pub fn control(&self, bytes: usize) -> Transmit {
+        Transmit::control(self.local, bulk_address(self.peer), bytes)
     }
 }

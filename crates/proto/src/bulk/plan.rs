@@ -1,234 +1,210 @@
-//! Policy: which long message goes next, and which cannot go at all (rules A1 to A3).
+//! The one order and the one feasibility test, which receivers and senders both use (rules A1 to A3).
 //!
-//! Shortest first is best for everyone until it costs somebody a deadline. So from time to time the messages are
-//! laid end to end in order of deadline. One with little time to spare then moves up, along with all that are due
-//! before it. One that does not fit moves to the back, where it cannot make the others late too.
-//! Receivers and senders plan alike.
+//! Shortest remaining first (SRPT) is best for everyone until it costs somebody a deadline. So from time to time
+//! Moore and Hodgson's algorithm picks the most messages that can all be on time. At the measured rate its verdict
+//! only reorders them, which can be undone. Only at the link's known rate is it proof.
 
 use std::collections::{BTreeSet, BinaryHeap};
-use std::ops::Range;
 use std::time::Duration;
 
-use crate::units::{Rate, Time};
+use rustc_hash::FxHashSet;
 
-/// How often a lane with messages plans.
+use super::fairness::FAIRNESS_AFTER;
+use super::identity::Identity;
+use crate::MAX_TIMEOUT;
+use crate::units::{Rate, Tag, Time};
+
 pub(super) const PLAN_EVERY: Duration = Duration::from_millis(10);
-/// A pressed message goes ahead of all that are longer than this. Smaller ones cost it little.
-const PRESSED_RANK_BYTES: usize = 64_000;
-/// A message that would finish with less than these parts of its allowed time to spare is pressed, or critical.
-/// The first is generous because the handler and the response have to fit in as well.
-const PRESSED_BELOW: f64 = 0.4;
-const CRITICAL_BELOW: f64 = 0.1;
-/// A message that is moved to the back will most likely fail. So urgencies go by a rate this much better, and one
-/// that only just seems not to fit keeps its chance.
-const BENEFIT_OF_DOUBT: f64 = 1.05;
+/// With very many messages plans are this far apart for each, so that planning stays a small part of the work.
+const PLAN_EVERY_A_MESSAGE: Duration = Duration::from_micros(2);
+/// A message is urgent when its laxity is under this part of its allowed time. It is generous, because the rate is a
+/// guess, and a request's handler and response have to fit in as well.
+const URGENT_LAXITY: f64 = 0.35;
+/// A message has to be in this part of its allowed time before its deadline, so that its caller hears of it in time.
+const MARGIN: f64 = 1.0 / 64.0;
+/// A message is part of a proof only from this age, by when a sender that is dead has been found out.
+const PROOF_AFTER: Duration = FAIRNESS_AFTER.saturating_mul(2);
+/// Small messages may pass urgent ones with this part of the link, and save it up for this many plans.
+const PASSING_SHARE: f64 = 1.0 / 16.0;
+const PASSING_PLANS: usize = 2;
+/// The weight of the latest period in the measured rate.
+const RATE_GAIN: f64 = 0.25;
 
-/// Once some messages must be refused, those in the first half of their time have to fit at this part of the rate.
-/// That leaves slack, so that the ones that stay do not fail late.
-const CAUTION: f64 = 0.88;
-/// A message that has met an overload is looked at for the last time while it has used this part of its allowed
-/// time. After half of that time, a refusal would no longer be early.
-pub(super) const LAST_LOOK: Range<f64> = 0.43..0.48;
-/// Until then a lane may leave a refusal to its sibling. What remains of the look is enough for a few plans.
-const SPARED_UNTIL: f64 = 0.46;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
-    /// Does not fit at the present rate.
-    Deferred,
-    #[default]
-    Relaxed,
-    /// Has little time to spare, and goes ahead of all but short messages.
-    Pressed,
-    /// Has almost none, and goes ahead of all.
-    Critical,
-}
-
-/// A message's place in line: the bytes that it counts for, and a time to break ties. Lower goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank(usize, Time);
+pub(super) enum Class {
+    /// So small that the urgent ones will not miss the time.
+    Passing,
+    /// It, or one that is due later, is running out of time.
+    Urgent,
+    Normal,
+    /// Does not fit beside the others at the measured rate.
+    Deferred,
+}
 
-impl Rank {
-    /// Ahead of every message that is ranked by its urgency.
-    pub fn first(began: Time) -> Self {
-        Self(0, began)
-    }
+/// A message's place in line. Lower goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    class: Class,
+    bytes: usize,
+    deadline: Time,
+    pub tag: Tag,
+}
 
-    /// Whether it is ahead of any long message that is pressed.
-    pub fn is_ahead_of_pressed(self) -> bool {
-        self.0 < PRESSED_RANK_BYTES
-    }
-
-    pub fn bytes(self) -> usize {
-        self.0
+impl Class {
+    /// Urgent messages go by deadline, and all others by their remaining bytes.
+    pub fn rank(self, message: &Identity, remaining_bytes: usize) -> Rank {
+        let bytes = if self == Self::Urgent { 0 } else { remaining_bytes };
+        Rank { class: self, bytes, deadline: message.deadline, tag: message.tag }
     }
 }
 
-impl Urgency {
-    pub fn rank(self, remaining_bytes: usize, deadline: Time) -> Rank {
-        let bytes = match self {
-            Self::Deferred => usize::MAX / 2 + remaining_bytes,
-            Self::Relaxed => remaining_bytes,
-            Self::Pressed => remaining_bytes.min(PRESSED_RANK_BYTES),
-            Self::Critical => 0,
-        };
-        Rank(bytes, deadline)
-    }
-}
-
-/// Moves a message within a list ordered by rank, or onto or off it.
-pub(super) fn relist<T: Ord>(list: &mut BTreeSet<T>, old: Option<T>, new: Option<T>) {
-    if old != new {
-        old.map(|entry| list.remove(&entry));
+/// Moves a message within a list, or onto or off it. `listed` is where it stands.
+pub(super) fn relist(list: &mut BTreeSet<Rank>, listed: &mut Option<Rank>, new: Option<Rank>) {
+    if *listed != new {
+        std::mem::replace(listed, new).map(|old| list.remove(&old));
         list.extend(new);
     }
 }
 
 /// What one message needs of the link.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Claim<K> {
-    pub key: K,
-    pub bytes: usize,
-    pub began: Time,
-    pub deadline: Time,
+pub(super) struct Job {
+    tag: Tag,
+    bytes: usize,
+    due: Time,
+    allowed: Duration,
+    began: Time,
 }
 
-impl<K> Claim<K> {
-    fn allowed(&self) -> Duration {
-        self.deadline - self.began
+impl Job {
+    pub fn is_due_by(&self, time: Time) -> bool {
+        self.due <= time
     }
 
-    /// The part of its allowed time that has gone.
-    fn used(&self, now: Time) -> f64 {
-        (now - self.began).div_duration_f64(self.allowed())
-    }
-}
-
-/// The messages that compete for one link, in order of deadline.
-pub(super) struct Plan<K> {
-    now: Time,
-    claims: Vec<Claim<K>>,
-}
-
-impl<K: Copy + Ord> Plan<K> {
-    pub fn new(now: Time, claims: impl Iterator<Item = Claim<K>>) -> Self {
-        let mut claims: Vec<_> = claims.collect();
-        claims.sort_unstable_by_key(|claim| (claim.deadline, claim.key));
-        Self { now, claims }
-    }
-
-    /// How long to leave before planning again, so that planning stays a small part of the work.
-    pub fn good_for(&self) -> Duration {
-        PLAN_EVERY.max(Duration::from_micros(2) * self.claims.len() as u32)
-    }
-
-    /// How urgent each message is, if the link gives `rate`. One that fits is as urgent as any that is due later.
-    pub fn urgencies(&self, rate: Rate) -> impl Iterator<Item = (K, Urgency)> {
-        let spare: Vec<_> = self.spare_times(rate.times(BENEFIT_OF_DOUBT), 1.0).collect();
-        self.claims.iter().zip(spare).rev().scan(Urgency::Relaxed, |later, (claim, spare)| {
-            let own = match spare {
-                None => return Some((claim.key, Urgency::Deferred)),
-                Some(spare) if spare < claim.allowed().mul_f64(CRITICAL_BELOW) => Urgency::Critical,
-                Some(spare) if spare < claim.allowed().mul_f64(PRESSED_BELOW) => Urgency::Pressed,
-                Some(_) => Urgency::Relaxed,
-            };
-            *later = own.max(*later);
-            Some((claim.key, *later))
-        })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.claims.is_empty()
-    }
-
-    pub fn fits(&self, rate: Rate) -> bool {
-        self.left_out(rate, 1.0).next().is_none()
-    }
-
-    /// The messages to refuse in an overload, if the link can give no more than `rate`.
-    pub fn misfits(&self, rate: Rate) -> Vec<K> {
-        self.left_out(rate, CAUTION).map(|claim| claim.key).collect()
-    }
-
-    /// Whether every message is a misfit.
-    pub fn keeps_nothing(&self, rate: Rate) -> bool {
-        self.left_out(rate, CAUTION).count() == self.claims.len()
-    }
-
-    /// The messages to refuse so that the rest fit at `rate`. They are taken from those that are due by
-    /// `contested_until` and have reached their last look. Whenever one would be late, the longest so far makes room,
-    /// which keeps as many as can be kept and wastes the least of what has arrived (Moore and Hodgson's rule).
-    ///
-    /// If each lane rounded its part of an excess up to a whole message, together they would refuse too many. So one
-    /// that `has_busier_sibling` spares its shortest misfit for a while, in which that sibling can make the room.
-    pub fn misfits_at_last_look(
-        &self,
-        rate: Rate,
-        contested_until: Time,
-        has_busier_sibling: bool,
-    ) -> Vec<K> {
-        let is_due =
-            |claim: &Claim<K>| claim.deadline <= contested_until && LAST_LOOK.contains(&claim.used(self.now));
-        let (mut kept, mut misfits, mut ahead) = (BinaryHeap::new(), Vec::new(), 0);
-        for (place, claim) in self.claims.iter().enumerate() {
-            let fits = rate.time_for(ahead + claim.bytes) <= claim.deadline - self.now;
-            if is_due(claim) {
-                kept.push((claim.bytes, place));
-            } else if !fits {
-                continue;
-            }
-            ahead += claim.bytes;
-            if !fits && let Some((bytes, place)) = kept.pop() {
-                ahead -= bytes;
-                misfits.push((bytes, place));
-            }
+    pub fn new(message: &Identity, remaining_bytes: usize) -> Self {
+        let allowed = message.deadline - message.began;
+        Self {
+            tag: message.tag,
+            bytes: remaining_bytes,
+            due: message.deadline - allowed.mul_f64(MARGIN),
+            allowed,
+            began: message.began,
         }
-        misfits.sort_unstable();
-        let mut misfits = misfits.into_iter().map(|(_, place)| &self.claims[place]).peekable();
-        misfits.next_if(|shortest| has_busier_sibling && shortest.used(self.now) < SPARED_UNTIL);
-        misfits.map(|claim| claim.key).collect()
-    }
-
-    fn left_out(&self, rate: Rate, caution: f64) -> impl Iterator<Item = &Claim<K>> {
-        let spare = self.claims.iter().zip(self.spare_times(rate, caution));
-        spare.filter_map(|(claim, spare)| spare.is_none().then_some(claim))
-    }
-
-    /// How badly this lane needs the link, as a backlog that weighs more the sooner it is due (rule B4).
-    ///
-    /// For each deadline, the bytes that are due by then are multiplied by the square of its nearness, which is 1
-    /// for a call that has all of its time left. The pressure is the greatest of these products. A message that
-    /// would be late even with the whole link, at `rate`, counts for nothing.
-    pub fn pressure(&self, rate: Rate) -> usize {
-        let fitting =
-            self.claims.iter().zip(self.spare_times(rate, 1.0)).filter(|(_, spare)| spare.is_some());
-        let pressures = fitting.scan(0, |due_bytes, (claim, _)| {
-            *due_bytes += claim.bytes;
-            let nearness = crate::MAX_TIMEOUT.div_duration_f64(PLAN_EVERY.max(claim.deadline - self.now));
-            Some((*due_bytes as f64 * nearness * nearness) as usize)
-        });
-        pressures.max().unwrap_or(0)
-    }
-
-    /// A guess at when a message refused now would find room.
-    pub fn retry_after(&self, rate: Rate) -> Duration {
-        (rate.time_for(self.claims.iter().map(|claim| claim.bytes).sum()) / 2).min(crate::MAX_TIMEOUT)
-    }
-
-    /// For each claim, how long before its deadline it would finish. `None` if it would be late, and then it is
-    /// left out and delays no other. A claim in the first half of its time is judged at `caution` times the rate.
-    fn spare_times(&self, rate: Rate, caution: f64) -> impl Iterator<Item = Option<Duration>> {
-        self.claims.iter().scan(0, move |ahead, claim| {
-            let left = claim.deadline - self.now;
-            let newcomer = left > claim.allowed() / 2;
-            let rate = if newcomer { rate.times(caution) } else { rate };
-            let spare = left.checked_sub(rate.time_for(*ahead + claim.bytes));
-            *ahead += if spare.is_some() { claim.bytes } else { 0 };
-            Some(spare)
-        })
     }
 }
 
-#[cfg(test)]
-#[path = "plan_tests.rs"]
-mod tests;
+/// What is to become of each job.
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    pub classes: Vec<(Tag, Class)>,
+    /// Those that are proved not to fit, or whose time is up.
+    pub refused: Vec<Tag>,
+    /// A guess at when a message refused now would find room.
+    pub retry_after: Duration,
+}
+
+/// Plans for one link, and measures what it carries.
+#[derive(Debug)]
+pub(super) struct Planner {
+    /// The most payload that the link can carry, if that is known.
+    known: Option<Rate>,
+    measured: Option<Rate>,
+    /// When the present period began and when it ends. `None` while there are no messages.
+    period: Option<(Time, Time)>,
+    carried_bytes: usize,
+    /// How much may still pass. `None` while nothing is urgent.
+    passing_bytes: Option<usize>,
+}
+
+impl Planner {
+    pub fn new(known: Option<Rate>) -> Self {
+        Self { known, measured: None, period: None, carried_bytes: 0, passing_bytes: None }
+    }
+
+    /// When to plan next.
+    pub fn due(&self) -> Option<Time> {
+        self.period.map(|(_, end)| end)
+    }
+
+    /// The class of a new message, until a plan has looked at it.
+    pub fn admit(&mut self, now: Time, bytes: usize) -> Class {
+        self.period.get_or_insert((now, now + PLAN_EVERY));
+        let Some(left) = self.passing_bytes.and_then(|left| left.checked_sub(bytes)) else {
+            return Class::Normal;
+        };
+        self.passing_bytes = Some(left);
+        Class::Passing
+    }
+
+    pub fn on_carried(&mut self, bytes: usize) {
+        self.carried_bytes += bytes;
+    }
+
+    /// Plans for `jobs`, which are those of so many `messages` that compete for the link.
+    pub fn plan(&mut self, now: Time, messages: usize, mut jobs: Vec<Job>) -> Plan {
+        let carried_bytes = std::mem::take(&mut self.carried_bytes);
+        let next = PLAN_EVERY.max(PLAN_EVERY_A_MESSAGE * messages as u32);
+        let Some((began, _)) = self.period.take().filter(|_| messages > 0) else {
+            (self.measured, self.passing_bytes) = (None, None);
+            return Plan::default();
+        };
+        self.period = Some((now, now + next));
+        let latest = Rate::of(carried_bytes, now - began);
+        let rate = *self.measured.insert(self.measured.map_or(latest, |rate| rate.toward(latest, RATE_GAIN)));
+
+        jobs.sort_unstable_by_key(|job| (job.due, job.tag));
+        let mut refused: Vec<_> = jobs.extract_if(.., |job| job.due <= now).collect();
+        if let Some(known) = self.known {
+            let mut certain =
+                Vec::from_iter(jobs.iter().copied().filter(|job| now >= job.began + PROOF_AFTER));
+            refused.extend(take_late(&mut certain, now, known));
+            let tags = FxHashSet::from_iter(refused.iter().map(|job| job.tag));
+            jobs.retain(|job| !tags.contains(&job.tag));
+        }
+        let backlog = self.known.unwrap_or(rate).time_for(jobs.iter().map(|job| job.bytes).sum());
+        let mut deferred = take_late(&mut jobs, now, rate);
+        refused
+            .extend(deferred.extract_if(.., |job| job.due <= now + next && now >= job.began + PROOF_AFTER));
+        let urgent = count_urgent(&jobs, now, rate);
+
+        let earned = rate.times(PASSING_SHARE).bytes_in(next);
+        let saved = self.passing_bytes.unwrap_or(0);
+        self.passing_bytes = (urgent > 0).then(|| (saved + earned).min(PASSING_PLANS * earned));
+        let class = |place| if place < urgent { Class::Urgent } else { Class::Normal };
+        let on_time = jobs.iter().enumerate().map(|(place, job)| (job.tag, class(place)));
+        Plan {
+            classes: on_time.chain(deferred.iter().map(|job| (job.tag, Class::Deferred))).collect(),
+            refused: refused.iter().map(|job| job.tag).collect(),
+            retry_after: (backlog / 2).clamp(PLAN_EVERY, MAX_TIMEOUT),
+        }
+    }
+}
+
+/// Moore and Hodgson: takes the fewest out of `jobs`, which are in order of deadline, so that the rest are on time.
+fn take_late(jobs: &mut Vec<Job>, now: Time, rate: Rate) -> Vec<Job> {
+    let (mut kept, mut bytes, mut is_late) = (BinaryHeap::new(), 0, vec![false; jobs.len()]);
+    for (place, job) in jobs.iter().enumerate() {
+        kept.push((job.bytes, place));
+        bytes += job.bytes;
+        if now + rate.time_for(bytes) > job.due
+            && let Some((longest, place)) = kept.pop()
+        {
+            bytes -= longest;
+            is_late[place] = true;
+        }
+    }
+    let mut is_late = is_late.into_iter();
+    jobs.extract_if(.., |_| is_late.next() == Some(true)).collect()
+}
+
+/// How many of `jobs`, which are in order of deadline, lie up to the last that has little laxity.
+fn count_urgent(jobs: &[Job], now: Time, rate: Rate) -> usize {
+    let (mut bytes, mut urgent) = (0, 0);
+    for (place, job) in jobs.iter().enumerate() {
+        bytes += job.bytes;
+        if job.due - (now + rate.time_for(bytes)) < job.allowed.mul_f64(URGENT_LAXITY) {
+            urgent = place + 1;
+        }
+    }
+    urgent
+}

@@ -51,7 +51,9 @@ impl Secret {
     }
 
     pub fn tag(&self, message: MessageId) -> Tag {
-        Tag(u64::from_be_bytes(self.derive(b"tag", number(message))))
+        let mut tag = self.derive(b"tag", number(message));
+        tag[0] = message.partition_byte();
+        Tag(u64::from_be_bytes(tag))
     }
 
     fn derive<const N: usize>(&self, label: &[u8], number: u64) -> [u8; N] {
@@ -71,6 +73,7 @@ fn number(message: MessageId) -> u64 {
 }
 
 /// Protects one direction. Whoever seals must never use a number twice for different bytes.
+#[derive(Clone)]
 pub(crate) struct Cipher {
     key: Option<Key>,
     iv: Nonce,

@@ -21,14 +21,13 @@ fn the_shortest_message_finishes_first_and_the_link_stays_full() {
 
 /// Rules G8 and G9.
 #[test]
-fn a_sender_serves_its_shortest_message_first_and_gives_other_credit_back() {
+fn a_sender_serves_its_shortest_message_first() {
     let mut network = Network::new(4);
     let began = network.now;
     let calls = [1, 2, 3].map(|host| network.call(0, host, SINK, payload((4 - host) * 4_000_000)));
     assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     assert!(network.ended_at(calls[2]) - began < 4_500 * US);
     assert!(Rate::of(24_000_000, network.now - began) > Rate::from_gbps(9.0));
-    assert!(network.hosts[1].bulk.counters().credit_returned > 0);
     network.assert_nothing_is_left();
 }
 
@@ -64,7 +63,7 @@ fn credit_held_by_silent_senders_goes_to_the_others() {
 
 /// Rules G2 and G7.
 #[test]
-fn a_sender_that_wakes_from_a_pause_answers_only_the_last_nudge() {
+fn a_sender_that_wakes_from_a_pause_answers_only_the_last_fairness_grant() {
     let mut network = Network::new(2);
     let call = network.call(1, 0, SINK, payload(5_000_000));
     network.run(MS);
@@ -75,11 +74,11 @@ fn a_sender_that_wakes_from_a_pause_answers_only_the_last_nudge() {
 
     let waiting = network.sent.split_off(asleep_from);
     assert!(waiting.len() > 10);
-    waiting.iter().for_each(|nudge| network.hosts[1].bulk.handle_packet(network.now, &nudge.bytes, false));
+    waiting.iter().for_each(|grant| network.hosts[1].bulk.handle_packet(network.now, &grant.bytes, false));
     network.hosts[1].frozen = false;
     network.run(US);
     let answers = network.sent[asleep_from..].iter().filter(|packet| packet.bytes[0] == wire::kind::DATA);
-    assert!(answers.filter(|packet| packet.priority >= Priority::TOP_SCHEDULED).count() == 1);
+    assert!(answers.filter(|packet| packet.priority >= Priority::TOP).count() == 1);
     assert!(network.finish(call).is_ok());
     network.assert_nothing_is_left();
 }

@@ -27,18 +27,9 @@ fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
     }
 }
 
-/// Asks for the first chunk.
-fn nudge(number: u32, patience: Duration) -> Grant {
-    let (number, chunks) = (GrantNumber(number), Chunks::run(Chunk(0), 1));
-    Grant {
-        number,
-        chunks,
-        priority: Priority::TOP,
-        nudge: true,
-        knock: false,
-        void_below: GrantNumber(0),
-        patience,
-    }
+/// Asks for the first chunk, ahead of its turn.
+fn fairness_grant(number: u32) -> Grant {
+    Grant { number: GrantNumber(number), chunks: Chunks::run(Chunk(0), 1), priority: Priority::TOP }
 }
 
 /// Rule M1.
@@ -51,26 +42,21 @@ fn terms_that_allow_a_head_larger_than_a_send_are_refused() {
     network.assert_nothing_is_left();
 }
 
-/// Rule G8.
+/// Rule G7. The member asks for fifty times what the link carries.
 #[test]
-fn one_receivers_endless_patience_does_not_keep_others_from_being_called_back() {
-    let mut network = Network::new(3);
-    network.call(0, MEMBER, ECHO, payload(20_000_000));
+fn a_members_one_chunk_grants_take_only_a_small_share_at_a_high_priority() {
+    let mut network = Network::new(2);
+    let calls = Vec::from_iter((0..8).map(|_| network.call(0, MEMBER, ECHO, payload(100_000))));
     let member = Member::welcome(&mut network, SessionId(1), usual_terms()).unwrap();
-    let shorter = network.call(0, 1, ECHO, payload(2_000_000));
-    network.run(200 * US);
-    // It is parked behind the shorter message, and called back when that is done. Its grants come last.
-    for number in 0..400 {
-        member.grant(&mut network, Seq(0), &nudge(number, Duration::from_secs(4_000)));
-        network.run(5 * US);
+    network.run(MS);
+    let (began, honest) = (network.now, network.call(0, 1, Method(3), payload(1_000_000)));
+    for number in 0..10_000 {
+        (0..calls.len() as u64).for_each(|seq| member.grant(&mut network, Seq(seq), &fairness_grant(number)));
+        network.run(US / 5);
     }
-    assert!(network.finish(shorter).is_ok());
-    network.run(3_000 * MS);
-
-    let began = network.now;
-    let calls = [1, 2].map(|host| network.call(0, host, Method(3), payload(host * 2_000_000)));
-    assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
-    assert!(network.now - began < 7 * MS, "{:?}", network.now - began);
+    let taken = Rate::of(latest(&network, kind::DATA).map(<[u8]>::len).sum(), network.now - began);
+    assert!(taken > Rate::from_gbps(0.5) && taken < Rate::from_gbps(2.5), "{} Gbit/s", taken.gbps());
+    assert!(network.has_ended(honest) && network.finish(honest).is_ok());
 }
 
 /// Rule S4.
@@ -149,7 +135,7 @@ fn a_grant_that_comes_again_is_not_served_again() {
     let member = Member::welcome(&mut network, SessionId(1), usual_terms()).unwrap();
     network.run(MS);
     for number in [0, 1, 0, 200, 1, 200] {
-        member.grant(&mut network, Seq(0), &nudge(number, MS));
+        member.grant(&mut network, Seq(0), &fairness_grant(number));
         network.run(MS);
     }
     assert_eq!(latest(&network, kind::DATA).count(), 3);

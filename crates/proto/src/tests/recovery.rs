@@ -82,16 +82,18 @@ fn chunks_that_come_out_of_a_long_queue_are_not_granted_again_behind_themselves(
     let mut network = warm();
     let (mut chunks, began) = (0, network.now);
     network.script = Box::new(move |packet| {
-        chunks += u32::from(packet.bytes[0] == kind::DATA);
-        vec![if packet.bytes[0] == kind::DATA { 200 * MS + chunks * 100 * US } else { Duration::ZERO }]
+        let is_queued = packet.bytes[0] == kind::DATA || packet.priority.level() == 0;
+        chunks += u32::from(is_queued);
+        vec![if is_queued { 200 * MS + chunks * 100 * US } else { Duration::ZERO }]
     });
     network.call(0, 1, HOLD, payload(1_000_000));
-    network.run(190 * MS);
-    let sent_before = network.sent.len();
     network.run_until(began + 204 * MS, |_| false);
-    assert!(network.hosts[1].bulk.counters().chunks_late > 20);
-    let more = network.sent[sent_before..].iter().filter(|packet| packet.bytes[0] == kind::DATA).count();
-    assert!(more <= 2, "{more}");
+    let scheduled =
+        network.sent.iter().filter(|packet| packet.bytes[0] == kind::DATA && packet.priority.level() == 0);
+    let mut chunks = Vec::from_iter(scheduled.map(|packet| &packet.bytes[14..18]));
+    chunks.sort_unstable();
+    assert!(chunks.len() > 20 && chunks.is_sorted_by(|one, next| one < next), "{chunks:?}");
+    assert_eq!(network.hosts[1].bulk.counters().chunks_lost, 0);
     network.assert_nothing_is_left();
 }
 

@@ -142,23 +142,13 @@ fn bulk_packets_match_the_vectors() {
         let message = MessageId { session: SessionId(SESSION), seq: Seq(7), leg: Leg::Response };
         let (tag, number, mut out) = (secret.tag(message), GrantNumber(2), [0; 64]);
         let [data, grants] = [Purpose::Data, Purpose::Grants].map(|purpose| secret.cipher(purpose(message)));
-        let (chunks, priority) = (Chunks::run(Chunk(40), 1), Priority::TOP_SCHEDULED);
-        let grant = Grant {
-            number,
-            chunks,
-            priority,
-            nudge: true,
-            knock: true,
-            void_below: GrantNumber(1),
-            patience: 200 * US,
-        };
+        let grant = Grant { number, chunks: Chunks::run(Chunk(40), 1), priority: Priority::TOP };
         let length = grant.seal(tag, &grants, &mut out);
         assert_vector(&format!("{mode}.grant"), &out[..length]);
         for (name, header, cipher, body) in [
-            ("data", Header::data(tag, &grant, Chunk(40), 9 * US, true), &data, &b"tail"[..]),
-            ("done", Header::bare(kind::DONE, tag, number), &grants, &[]),
-            ("busy", Header::bare(kind::BUSY, tag, number), &data, &[]),
-            ("ready", Header::bare(kind::READY, tag, number), &data, &[]),
+            ("data", Header::data(tag, &grant, Chunk(40), 9 * US), &data, &b"tail"[..]),
+            ("done", Header::done(tag), &grants, &[]),
+            ("marker", Header::marker(tag, number, Priority::TOP), &data, &[]),
         ] {
             let length = header.seal(cipher, body, &mut out);
             assert_vector(&format!("{mode}.{name}"), &out[..length]);

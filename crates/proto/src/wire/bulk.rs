@@ -6,17 +6,15 @@ use std::time::Duration;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use super::{Dropped, Sealed, from_micros, kind, put, to_micros};
+use super::{Dropped, Sealed, kind, put};
 use crate::crypto::{Cipher, TRAILER_BYTES};
 use crate::handoff::LongMessage;
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Tag};
 
-/// The grant is a nudge, or the data answers one.
-const NUDGE: u8 = 0x08;
-/// On data that answers a nudge: the sender has better things to send.
-const BUSY: u8 = 0x10;
-/// The nudge is a knock.
-const KNOCK: u8 = 0x20;
+/// The longest time that a packet can say its grant was held.
+pub(crate) const MAX_HELD: Duration = Duration::from_micros(u16::MAX as u64);
+/// The length of a grant.
+pub const GRANT_BYTES: usize = BARE_BYTES + size_of::<U64>();
 
 /// The length of a packet with no body.
 pub(crate) const BARE_BYTES: usize = size_of::<Header>() + TRAILER_BYTES;
@@ -58,8 +56,8 @@ impl Layout {
 #[repr(C)]
 pub(crate) struct Header {
     pub kind: u8,
-    /// A priority in the low three bits, then [`NUDGE`], [`BUSY`] and [`KNOCK`].
-    flags: u8,
+    /// In the low three bits.
+    priority: u8,
     tag: U64,
     grant: U32,
     chunk: U32,
@@ -67,21 +65,25 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    /// For `DONE`, `BUSY` and `READY`, which say no more than this.
-    pub fn bare(kind: u8, tag: Tag, grant: GrantNumber) -> Self {
-        // No message has so many chunks, so these keep the nonces apart from those of data.
-        let chunk = (u32::MAX - u32::from(kind)).into();
-        Self { kind, flags: 0, tag: tag.0.into(), grant: grant.0.into(), chunk, held_us: 0.into() }
+    pub fn new(kind: u8, tag: Tag, grant: GrantNumber, chunk: Chunk, priority: Priority) -> Self {
+        let (tag, grant, chunk) = (tag.0.into(), grant.0.into(), chunk.0.into());
+        Self { kind, priority: priority.level() as u8, tag, grant, chunk, held_us: 0.into() }
+    }
+
+    /// No message has so many chunks, so the nonce is that of no grant.
+    pub fn done(tag: Tag) -> Self {
+        Self::new(kind::DONE, tag, GrantNumber(0), Chunk(u32::MAX), Priority::TOP)
+    }
+
+    /// A probe is answered at two priorities, so the nonce depends on that.
+    pub fn marker(tag: Tag, probe: GrantNumber, priority: Priority) -> Self {
+        Self::new(kind::MARKER, tag, probe, Chunk(u32::MAX - priority.level() as u32), priority)
     }
 
     /// For a chunk that answers `grant`, which the sender has had for `held`.
-    pub fn data(tag: Tag, grant: &Grant, chunk: Chunk, held: Duration, busy: bool) -> Self {
-        Self {
-            flags: grant.flags() | if busy { BUSY } else { 0 },
-            chunk: chunk.0.into(),
-            held_us: u16::try_from(held.as_micros()).unwrap_or(u16::MAX).into(),
-            ..Self::bare(kind::DATA, tag, grant.number)
-        }
+    pub fn data(tag: Tag, grant: &Grant, chunk: Chunk, held: Duration) -> Self {
+        let held_us = (held.min(MAX_HELD).as_micros() as u16).into();
+        Self { held_us, ..Self::new(kind::DATA, tag, grant.number, chunk, grant.priority) }
     }
 
     pub fn tag(&self) -> Tag {
@@ -97,19 +99,11 @@ impl Header {
     }
 
     pub fn priority(&self) -> Priority {
-        Priority::from_low_bits(self.flags)
+        Priority::from_low_bits(self.priority)
     }
 
     pub fn held(&self) -> Duration {
         Duration::from_micros(self.held_us.get().into())
-    }
-
-    pub fn is_nudge(&self) -> bool {
-        self.flags & NUDGE != 0
-    }
-
-    pub fn sender_is_busy(&self) -> bool {
-        self.flags & BUSY != 0
     }
 
     /// Unique, because a sender serves each grant once (rule K4).
@@ -146,61 +140,32 @@ impl Packet<'_> {
 pub(crate) struct Grant {
     pub number: GrantNumber,
     pub chunks: Chunks,
-    /// The level that the chunks should ride.
+    /// The level that the answer should ride.
     pub priority: Priority,
-    /// A single chunk that shows the message is alive. It does not wait its turn at the sender.
-    pub nudge: bool,
-    /// A nudge whose chunk may be on its way. A sender that has sent it before only says `READY`.
-    pub knock: bool,
-    /// Earlier grants that have not been served yet should not be.
-    pub void_below: GrantNumber,
-    /// A sender that will not start on it within this time should give it back.
-    pub patience: Duration,
-}
-
-#[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
-#[repr(C)]
-struct RawGrant {
-    bits: U64,
-    void_below: U32,
-    patience_us: U32,
 }
 
 impl Grant {
+    /// It asks only for markers (rule G5).
+    pub fn is_probe(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    /// It asks for one chunk, ahead of its turn (rule G6).
+    pub fn is_for_fairness(&self) -> bool {
+        self.priority != Priority::SCHEDULED
+    }
+
     pub fn seal(&self, tag: Tag, cipher: &Cipher, out: &mut [u8]) -> usize {
-        let header = Header {
-            flags: self.flags(),
-            chunk: self.chunks.first.0.into(),
-            ..Header::bare(kind::GRANT, tag, self.number)
-        };
-        let raw = RawGrant {
-            bits: self.chunks.bits.into(),
-            void_below: self.void_below.0.into(),
-            patience_us: to_micros(self.patience),
-        };
-        header.seal(cipher, raw.as_bytes(), out)
+        let header = Header::new(kind::GRANT, tag, self.number, self.chunks.first, self.priority);
+        header.seal(cipher, U64::new(self.chunks.bits).as_bytes(), out)
     }
 
     pub fn open(packet: &Packet<'_>, cipher: &Cipher, layout: Layout) -> Result<Self, Dropped> {
-        let mut raw = RawGrant::new_zeroed();
-        packet.open(cipher, raw.as_mut_bytes())?;
-        let chunks = Chunks { first: packet.header.chunk(), bits: raw.bits.get() };
-        let nudge = packet.header.is_nudge();
-        if chunks.is_empty() || chunks.end() > layout.end() || (nudge && chunks.len() > 1) {
-            return Err(Dropped::Malformed);
-        }
-        Ok(Self {
-            number: packet.header.grant(),
-            chunks,
-            priority: packet.header.priority(),
-            nudge,
-            knock: packet.header.flags & KNOCK != 0,
-            void_below: GrantNumber(raw.void_below.get()),
-            patience: from_micros(raw.patience_us),
-        })
-    }
-
-    fn flags(&self) -> u8 {
-        self.priority.level() as u8 | if self.nudge { NUDGE } else { 0 } | if self.knock { KNOCK } else { 0 }
+        let (header, mut bits) = (packet.header, U64::new_zeroed());
+        packet.open(cipher, bits.as_mut_bytes())?;
+        let chunks = Chunks { first: header.chunk(), bits: bits.get() };
+        let grant = Self { number: header.grant(), chunks, priority: header.priority() };
+        let is_valid = chunks.end() <= layout.end() && (chunks.len() == 1 || !grant.is_for_fairness());
+        if is_valid { Ok(grant) } else { Err(Dropped::Malformed) }
     }
 }

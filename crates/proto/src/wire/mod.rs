@@ -24,8 +24,6 @@ pub(crate) const IPV4_AND_UDP_BYTES: usize = 28;
 const IPV6_AND_UDP_BYTES: usize = 48;
 /// Preamble, header, checksum and the gap between frames.
 pub(crate) const ETHERNET_BYTES: usize = 38;
-/// The most packets that the kernel takes in one batch.
-pub(crate) const MAX_BATCH_PACKETS: usize = 64;
 
 /// A packet's first byte.
 pub(crate) mod kind {
@@ -39,8 +37,7 @@ pub(crate) mod kind {
     pub const GRANT: u8 = 0x10;
     pub const DONE: u8 = 0x11;
     pub const DATA: u8 = 0x12;
-    pub const BUSY: u8 = 0x13;
-    pub const READY: u8 = 0x14;
+    pub const MARKER: u8 = 0x13;
 }
 
 pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {

@@ -110,7 +110,6 @@ impl Solo {
             secret: self.secret,
             tuned: (self.hosts == Hosts::Tuned).then(|| Tuned {
                 busy_caller: false,
-                reserve_bytes: 0,
                 express: vec![seat.clone()],
                 bulk: vec![seat.clone()],
                 issuer: seat.clone(),

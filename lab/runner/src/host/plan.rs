@@ -40,8 +40,6 @@ pub struct HostPlan {
 pub struct Tuned {
     /// Whether the host issues tens of thousands of calls a second.
     pub busy_caller: bool,
-    /// How much memory to keep ready for arriving messages.
-    pub reserve_bytes: usize,
     /// One for each thread that carries short calls.
     pub express: Vec<Seat>,
     /// One for each thread that carries long messages.

@@ -24,11 +24,6 @@ const CORES_AN_EXPRESS_THREAD: usize = 8;
 const PEERS_AN_EXPRESS_THREAD: usize = 2;
 const MAX_EXPRESS_THREADS: usize = 4;
 const MAX_BULK_THREADS: usize = 4;
-/// A host that receives this much bulk in all has a reserve of memory.
-const BYTES_TO_RESERVE: u64 = 4_000_000;
-/// All reserves together have this much for each core of the machine, and one reserve has no more than the second.
-const RESERVE_BYTES_A_CORE: usize = 128 << 20;
-const MAX_RESERVE_BYTES: usize = 384 << 20;
 
 /// What a trace asks of a machine.
 #[derive(Debug)]
@@ -136,15 +131,6 @@ impl Load {
         } else {
             1
         }
-    }
-
-    /// How much memory this host keeps ready for arriving messages. Those that get any share a fixed sum equally,
-    /// whatever the sizes of their messages.
-    pub fn reserve_bytes(&self, host: usize) -> usize {
-        let receives = |bytes: &u64| *bytes >= BYTES_TO_RESERVE;
-        let receivers = self.tally.received_bytes.iter().filter(|bytes| receives(bytes)).count();
-        let share = || (self.cores * RESERVE_BYTES_A_CORE / receivers).min(MAX_RESERVE_BYTES);
-        if receives(&self.tally.received_bytes[host]) { share() } else { 0 }
     }
 
     /// Whether this host issues so many calls that it may need more than one thread for them.

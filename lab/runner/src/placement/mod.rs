@@ -238,16 +238,10 @@ impl Placement {
     pub fn tuned(&self, host: usize, load: &Load) -> Option<Tuned> {
         self.sets.is_empty().then(|| Tuned {
             busy_caller: load.is_busy_caller(host),
-            reserve_bytes: if self.has_pollers() { load.reserve_bytes(host) } else { 0 },
             express: self.lane_seats(Thread::Express, host, load.host_express_threads(host)),
             bulk: self.lane_seats(Thread::Bulk, host, load.host_bulk_threads(host)),
             issuer: self.seat(Thread::Issuer(host)).clone(),
         })
-    }
-
-    /// Whether any thread polls, as in a run that is to be timed.
-    fn has_pollers(&self) -> bool {
-        !self.seats.is_empty()
     }
 
     /// The seat of the threads that compare long messages, for milliseconds at a time.

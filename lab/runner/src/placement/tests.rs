@@ -91,17 +91,16 @@ fn shard_senders_and_checkers_sleep_in_different_parts_of_the_pool() {
 }
 
 #[test]
-fn a_host_that_sends_as_many_shards_as_it_receives_gets_two_bulk_threads_and_its_receivers_a_reserve() {
+fn a_host_that_sends_as_many_shards_as_it_receives_gets_two_bulk_threads() {
     let mut workload = built_in("incast");
     let one_way = Load::of(&workload, 32);
-    assert_eq!((one_way.host_bulk_threads(0), one_way.reserve_bytes(1)), (1, 0));
+    assert_eq!(one_way.host_bulk_threads(0), 1);
     let shards = workload.trace.iter().filter(|row| !row.is_short());
     let back: Vec<_> = shards.map(|row| Row { src: row.dst, dst: row.src, ..*row }).collect();
     let receiver = back[0].dst.index();
     workload.trace.extend(back);
     let both_ways = Load::of(&workload, 32);
     assert_eq!((both_ways.host_bulk_threads(0), both_ways.host_bulk_threads(receiver)), (2, 1));
-    assert!(both_ways.reserve_bytes(receiver) > 0);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Lanebreak itself, with keys on, through the public API alone.
 //!
-//! A plain host is the README's program, and sets nothing. A tuned one gets the link's rate, a reserve of memory, and
+//! A plain host is the README's program, and sets nothing. A tuned one gets the link's rate and
 //! threads that poll.
 
 use std::net::SocketAddr;
@@ -87,10 +87,6 @@ fn addressed(Request { row, address, backup, body, .. }: Request) -> (Hedged<Soc
 fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {
     if let Some(fabric) = plan.network.fabric() {
         builder = builder.mtu(fabric.mtu as usize).link_gbps(fabric.link_bits_per_second as f64 / 1e9);
-    }
-    // A killed host's successor does without, since it has to be back on time.
-    if plan.incarnation == 0 {
-        builder = builder.reserve_bytes(tuned.reserve_bytes);
     }
     let pool = plan.pool.clone();
     builder

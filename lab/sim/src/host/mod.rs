@@ -1,7 +1,7 @@
 //! A host: a machine on which one process at a time runs the protocol's lanes.
 //!
-//! As in the library, an endpoint with several lane threads is that many pairs of lanes, and each peer belongs to
-//! one pair, by its address. A kill drops the process with all that it knew; a pause stops it and its sockets fill.
+//! As in the library, each peer belongs to one express thread, by its address, and each long message to one bulk
+//! thread, by its tag. A kill drops the process with all that it knew; a pause stops it and its sockets fill.
 //! A plain host also has a [`Processor`], which makes its threads late, and a thread for its [`Application`].
 
 mod application;
@@ -12,6 +12,8 @@ mod memory;
 mod processor;
 mod shard;
 mod thread;
+
+use std::net::SocketAddr;
 
 use lanebreak_proto::{self as proto, MAX_BATCH_BYTES, Time};
 use lanebreak_udp::shard_of;
@@ -87,6 +89,7 @@ pub(crate) struct Machine {
     shards: Vec<Shard>,
     application: Application,
     processor: Option<Processor>,
+    express_threads: usize,
     incarnation: u32,
     is_paused: bool,
     running_since_ns: u64,
@@ -106,6 +109,7 @@ impl Machine {
             processor: script.hosts[host.index()].is_plain.then(processor),
             host,
             shards: Shard::process(host, 0, script),
+            express_threads: script.hosts[host.index()].lane_threads(&script.workload.topology) as usize,
             incarnation: 0,
             is_paused: false,
             running_since_ns: 0,
@@ -118,7 +122,7 @@ impl Machine {
 
     pub fn set_dead(&mut self, is_dead: bool, script: &Script) {
         if is_dead {
-            self.shards.drain(..).for_each(|shard| shard.add_counters_to(&mut self.past_counters));
+            Shard::add_counters(&std::mem::take(&mut self.shards), &mut self.past_counters);
             self.application = Application::default();
         } else if self.shards.is_empty() {
             self.incarnation += 1;
@@ -162,7 +166,10 @@ impl Machine {
     }
 
     pub fn receive(&mut self, packet: Packet, agenda: &mut Agenda) {
-        let Some(lane) = self.lane_for(packet.cargo.from, packet.cargo.lane) else { return };
+        let Some(mut lane) = self.lane_for(packet.cargo.from, packet.cargo.lane) else { return };
+        if lane.kind == LaneKind::Bulk {
+            lane.shard = proto::partition_of(packet.cargo.bytes(), self.shards.len()) as u8;
+        }
         let (capacity_bytes, is_plain) = (self.socket_bytes, self.processor.is_some());
         match self.thread(lane).offer(packet, agenda.now_ns(), capacity_bytes, is_plain) {
             true => self.rouse(agenda.now_ns(), lane, agenda),
@@ -187,11 +194,11 @@ impl Machine {
             LaneKind::Express => self.run_express(lane, context, buffer),
             LaneKind::Bulk => self.run_bulk(lane, context, buffer),
         };
-        let shard = &mut self.shards[usize::from(lane.shard)];
-        let (other, tasks) = (shard.carry_handoffs().map(|kind| LaneId { kind, ..lane }), shard.take_tasks());
+        let (others, tasks) = (self.carry_handoffs(lane), self.shards[usize::from(lane.shard)].take_tasks());
         let has_tasks = !tasks.is_empty();
         tasks.into_iter().for_each(|task| self.application.add(now_ns, task));
-        let sleepers = u64::from(other.is_some_and(|other| self.thread(other).schedule.is_asleep(now_ns)))
+        let sleepers = others.iter().filter(|&&other| self.thread(other).schedule.is_asleep(now_ns)).count()
+            as u64
             + u64::from(has_tasks && self.application.schedule.is_asleep(now_ns));
         if sleepers > 0 {
             context.spend(&mut self.thread(lane).schedule, sleepers * WAKE_UP_NS);
@@ -202,13 +209,13 @@ impl Machine {
         if let Some(at_ns) = next_ns {
             self.wake_by(at_ns, lane, agenda);
         }
-        if let Some(other) = other {
+        for other in others {
             self.rouse(now_ns, other, agenda);
         }
         if has_tasks {
             self.rouse_application(now_ns, agenda);
         }
-        self.peak_held_bytes = self.peak_held_bytes.max(self.shards.iter().map(Shard::held_bytes).sum());
+        self.peak_held_bytes = self.peak_held_bytes.max(Shard::held_bytes(&self.shards));
     }
 
     /// Runs a plain host's application, unless this wake has been superseded.
@@ -264,8 +271,7 @@ impl Machine {
     ) -> Option<u64> {
         let next_ns = self.shards[usize::from(lane.shard)].run_express(context, buffer);
         if let Some(wire_bytes) = self.thread(lane).leaving_wire_bytes() {
-            let each_bytes = wire_bytes / self.shards.len();
-            self.shards.iter_mut().for_each(|shard| shard.yield_link(context.now, each_bytes));
+            self.shards[0].bulk.common.egress.handle_express_traffic(context.now, wire_bytes);
         }
         next_ns
     }
@@ -276,13 +282,41 @@ impl Machine {
         context: &mut Context,
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) -> Option<u64> {
-        let others = (0..).zip(&self.shards).filter(|&(shard, _)| shard != lane.shard);
-        let siblings = others.map(|(_, shard)| shard.load()).sum();
-        self.shards[usize::from(lane.shard)].run_bulk(siblings, context, buffer)
+        let next_ns = self.shards[usize::from(lane.shard)].run_bulk(context, buffer);
+        if std::mem::take(&mut self.shards[usize::from(lane.shard)].bulk.had_news) {
+            (0..)
+                .zip(&mut self.shards)
+                .for_each(|(index, shard)| shard.bulk.keeps_timer = index == lane.shard);
+        }
+        next_ns
+    }
+
+    /// Carries over what a lane that has just run has left for others, and names them.
+    fn carry_handoffs(&mut self, from: LaneId) -> Vec<LaneId> {
+        let (own, mut others) = (usize::from(from.shard), Vec::new());
+        while let Some(order) =
+            self.shards[own].express.to_bulk.pop_front().or_else(|| self.shards[own].bulk.refusals.pop())
+        {
+            let shard = order.partition(self.shards.len());
+            self.shards[shard].bulk.orders.push_back(order);
+            others.push(LaneId { shard: shard as u8, kind: LaneKind::Bulk, ..from });
+        }
+        while let Some(report) = self.shards[own].bulk.to_express.pop_front() {
+            let shard = self.express_shard(report.peer);
+            self.shards[usize::from(shard)].express.from_bulk.push_back(report);
+            others.push(LaneId { shard, kind: LaneKind::Express, ..from });
+        }
+        others.sort_unstable();
+        others.dedup();
+        others
+    }
+
+    fn express_shard(&self, peer: SocketAddr) -> u8 {
+        shard_of(peer, self.express_threads) as u8
     }
 
     fn lane_for(&self, peer: Host, kind: LaneKind) -> Option<LaneId> {
-        let shard = || shard_of(address_of(peer), self.shards.len()) as u8;
+        let shard = || self.express_shard(address_of(peer));
         (!self.shards.is_empty()).then(|| LaneId { host: self.host, shard: shard(), kind })
     }
 
@@ -317,7 +351,7 @@ impl Machine {
     /// Adds what all of its processes counted to the run's totals.
     pub fn add_to(&self, counters: &mut Counters) {
         let mut own = self.past_counters.clone();
-        self.shards.iter().for_each(|shard| shard.add_counters_to(&mut own));
+        Shard::add_counters(&self.shards, &mut own);
         if let Some(processor) = &self.processor {
             *counters.host_cpu_s.get_or_insert(0.0) += processor.spent_ns as f64 / SECOND as f64;
         }

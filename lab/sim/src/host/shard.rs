@@ -1,10 +1,10 @@
-//! An express lane and its bulk lane, each on a thread of its own.
+//! An express thread and a bulk thread. A plain host has one express thread, so those of its other shards lie idle.
 
-use lanebreak_proto::{Counters, Express, Load, MAX_BATCH_BYTES, Time};
+use lanebreak_proto::{Counters, Express, MAX_BATCH_BYTES};
 use lanebreak_workload::Host;
 
 use super::application::Task;
-use super::bulk::BulkLane;
+use super::bulk::{BulkLane, Common};
 use super::express::ExpressLane;
 use super::memory::Pool;
 use super::thread::Thread;
@@ -13,9 +13,9 @@ use crate::network::LaneKind;
 use crate::script::{HostScript, Script};
 
 pub(super) struct Shard {
-    express: ExpressLane,
+    pub express: ExpressLane,
     express_thread: Thread,
-    bulk: BulkLane,
+    pub bulk: BulkLane,
     bulk_thread: Thread,
 }
 
@@ -23,6 +23,8 @@ impl Shard {
     /// The shards of a process that is starting.
     pub fn process(host: Host, incarnation: u32, script: &Script) -> Vec<Self> {
         let own @ HostScript { config, is_plain, .. } = &script.hosts[host.index()];
+        let count = own.bulk_threads(&script.workload.topology);
+        let common = Common::new(config, count as usize, Pool::new(script.options.stand_ins, *is_plain));
         let shard = |number| {
             // The protocol hashes its seed, so it is enough that none repeats.
             let parts =
@@ -31,11 +33,11 @@ impl Shard {
             Self {
                 express: ExpressLane::new(Express::new(config.clone(), script.keys.clone(), seed)),
                 express_thread: Thread::default(),
-                bulk: BulkLane::new(config.clone(), Pool::new(script.options.stand_ins, *is_plain)),
+                bulk: BulkLane::new(config, common.clone()),
                 bulk_thread: Thread::default(),
             }
         };
-        (0..own.lane_threads(&script.workload.topology)).map(shard).collect()
+        (0..count).map(shard).collect()
     }
 
     pub fn thread(&mut self, kind: LaneKind) -> &mut Thread {
@@ -58,46 +60,27 @@ impl Shard {
         self.express_thread.run(&mut self.express, context, buffer)
     }
 
-    pub fn run_bulk(
-        &mut self,
-        siblings: Load,
-        context: &mut Context,
-        buffer: &mut [u8; MAX_BATCH_BYTES],
-    ) -> Option<u64> {
-        self.bulk.protocol.handle_siblings(siblings);
+    pub fn run_bulk(&mut self, context: &mut Context, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<u64> {
         self.bulk_thread.run(&mut self.bulk, context, buffer)
     }
 
-    /// Carries over what the lane that has just run has left for the other, and names the other if there was any.
-    pub fn carry_handoffs(&mut self) -> Option<LaneKind> {
-        if !self.express.to_bulk.is_empty() {
-            self.bulk.from_express.append(&mut self.express.to_bulk);
-            return Some(LaneKind::Bulk);
-        }
-        (!self.bulk.to_express.is_empty()).then(|| {
-            self.express.from_bulk.append(&mut self.bulk.to_express);
-            LaneKind::Express
-        })
-    }
-
-    pub fn yield_link(&mut self, now: Time, wire_bytes: usize) {
-        self.bulk.protocol.handle_express_traffic(now, wire_bytes);
-    }
-
-    pub fn load(&self) -> Load {
-        self.bulk.protocol.load()
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.express.protocol.held_bytes() + self.bulk.protocol.held_bytes()
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.express.protocol.is_empty() && self.bulk.protocol.is_empty()
+        self.express.protocol.is_empty()
+            && self.bulk.partition.is_empty()
+            && self.bulk.common.scheduler().is_empty()
     }
 
-    pub fn add_counters_to(&self, total: &mut Counters) {
-        *total += self.express.protocol.counters();
-        *total += self.bulk.protocol.counters();
+    /// The memory that a process holds.
+    pub fn held_bytes(process: &[Self]) -> usize {
+        let of_bulk = process.first().map_or(0, |shard| shard.bulk.common.scheduler().held_bytes());
+        of_bulk + process.iter().map(|shard| shard.express.protocol.held_bytes()).sum::<usize>()
+    }
+
+    pub fn add_counters(process: &[Self], total: &mut Counters) {
+        process.first().inspect(|shard| *total += shard.bulk.common.scheduler().counters());
+        for shard in process {
+            *total += shard.express.protocol.counters();
+            *total += shard.bulk.partition.counters();
+        }
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lanebreak_proto::{MAX_BATCH_BYTES, Time, Transmit};
+use lanebreak_proto::{MAX_BATCH_BYTES, Partition, Time, Transmit};
 use lanebreak_workload::{MS, US};
 
 use super::Context;
@@ -19,8 +19,6 @@ use crate::network::{Batch, LaneKind, Packet};
 const BATCHES_PER_TURN: usize = 16;
 /// A turn fires a few dozen timers, and no lane has this many turns' worth.
 const MAX_OVERDUE_TURNS: u32 = 100_000;
-/// How much of its own a bulk socket may have in the host's queue: what Linux makes of the library's setting.
-const BULK_SEND_BUFFER_BYTES: usize = 256 << 10;
 /// The next three are the library's. A lane polls for this long after its last work.
 const POLL_NS: u64 = 150 * US;
 /// If the socket was empty this recently, the protocol is told that packets have not waited in it.
@@ -49,6 +47,10 @@ pub(super) trait Lane {
         context: &mut Context,
         buffer: &mut [u8; MAX_BATCH_BYTES],
     ) -> Option<Transmit>;
+    /// What limits its send buffer, if it is a bulk lane.
+    fn partition(&mut self) -> Option<&mut Partition> {
+        None
+    }
     /// Whether the send that it has just made ends the turn.
     fn should_read(&self, _now: Time) -> bool {
         false
@@ -88,7 +90,9 @@ pub(super) struct Thread {
     overdue_turns: u32,
     /// Reaches the link once its cost has been spent.
     leaving: Option<Batch>,
-    /// The bulk batches in the host's queue: when each will have left, and its size.
+    is_data: bool,
+    is_full: bool,
+    /// The batches of bulk data in the host's queue: when each will have left, and its size.
     unsent: VecDeque<(u64, usize)>,
 }
 
@@ -126,7 +130,7 @@ impl Thread {
         let most_batches = if context.is_plain() { L::PLAIN_BATCHES_PER_TURN } else { BATCHES_PER_TURN };
         if let Some(batch) = self.leaving.take() {
             let gone_ns = context.network.send(&batch, context.agenda);
-            self.unsent.extend((L::KIND == LaneKind::Bulk).then(|| (gone_ns, batch.wire_bytes())));
+            self.unsent.extend(self.is_data.then(|| (gone_ns, batch.wire_bytes())));
         }
         if let Some(later_ns) = context.delay(&mut self.schedule) {
             return Some(later_ns);
@@ -150,15 +154,12 @@ impl Thread {
                 return Some(context.spend(&mut self.schedule, std::mem::take(&mut self.unpaid_ns)));
             }
         }
-        if let Some(room_ns) = self.blocked_until(context.now_ns) {
-            self.stage = Stage::Idle;
-            context.rest(&mut self.schedule, POLL_NS);
-            return Some(if self.socket.is_empty() { room_ns } else { context.now_ns });
-        }
+        let room_ns = lane.partition().and_then(|partition| self.full_until(partition, context));
         if let Stage::Sending { batches: batches @ 1.. } = &mut self.stage
             && let Some(transmit) = lane.poll_transmit(context, buffer)
         {
             *batches = if lane.should_read(context.now) { 0 } else { *batches - 1 };
+            self.is_data = L::KIND == LaneKind::Bulk && transmit.ecn_capable;
             self.leaving = Some(Batch::new(context.host, L::KIND, transmit, buffer));
             return Some(self.pay(SEND_NS + transmit.bytes as u64 * SEND_KB_NS / 1_000, context));
         }
@@ -167,7 +168,7 @@ impl Thread {
         }
         self.emptied_ns = context.now_ns;
         context.rest(&mut self.schedule, POLL_NS);
-        self.rest(context.now_ns, lane.next_due_ns(context))
+        self.rest(context.now_ns, lane.next_due_ns(context).into_iter().chain(room_ns).min())
     }
 
     /// Spends the cost of one batch, which on a plain host is `plain_ns` more. Returns when that is over.
@@ -177,8 +178,8 @@ impl Thread {
     }
 
     /// A thread that can be late judges its timers by when it began to read, or answers that lie unread would look lost.
-    fn fire_timers(&mut self, lane: &mut impl Lane, context: &Context) {
-        if !context.is_plain() {
+    fn fire_timers<L: Lane>(&mut self, lane: &mut L, context: &Context) {
+        if !context.is_plain() || L::KIND == LaneKind::Bulk {
             return lane.handle_timeout(context.now);
         }
         let is_emptied = self.socket.front().is_none_or(|&(_, arrived_ns, _)| arrived_ns > self.began_ns);
@@ -200,17 +201,28 @@ impl Thread {
         due_ns.map(|at_ns| at_ns.max(now_ns + 1))
     }
 
-    /// When the send buffer will next have more room, if it is full.
-    fn blocked_until(&mut self, now_ns: u64) -> Option<u64> {
-        self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= now_ns));
-        let bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
-        self.unsent.front().filter(|_| bytes >= BULK_SEND_BUFFER_BYTES).map(|&(gone_ns, _)| gone_ns)
+    /// When the send buffer will next have room, if it is full. Linux wakes a sender when half of it is free.
+    fn full_until(&mut self, partition: &mut Partition, context: &Context) -> Option<u64> {
+        self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= context.now_ns));
+        let mut bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
+        if self.is_full && bytes <= partition.queue_limit_bytes() / 2 {
+            partition.handle_room(context.now, bytes == 0);
+            self.is_full = false;
+        } else if !self.is_full && bytes >= partition.queue_limit_bytes() {
+            partition.handle_full();
+            self.is_full = true;
+        }
+        let makes_room = |&&(_, gone_bytes): &&(u64, usize)| {
+            bytes -= gone_bytes;
+            bytes <= partition.queue_limit_bytes() / 2
+        };
+        self.is_full.then(|| self.unsent.iter().find(makes_room))?.map(|&(gone_ns, _)| gone_ns)
     }
 
     /// Reads the turn's packets. Returns false if it must first spend the cost of a batch.
-    fn read(&mut self, lane: &mut impl Lane, context: &mut Context) -> bool {
+    fn read<L: Lane>(&mut self, lane: &mut L, context: &mut Context) -> bool {
         let (now_ns, is_plain) = (context.now_ns, context.is_plain());
-        let is_stale = is_plain && now_ns - self.emptied_ns > NEGLIGIBLE_WAIT_NS;
+        let is_stale = L::KIND == LaneKind::Bulk || is_plain && now_ns - self.emptied_ns > NEGLIGIBLE_WAIT_NS;
         while let (Stage::Reading { batches, paid }, Some((packet, arrived_ns, bytes))) =
             (&mut self.stage, self.socket.front())
         {

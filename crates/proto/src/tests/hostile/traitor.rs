@@ -167,10 +167,10 @@ impl Attack<'_> {
             grant.chunks.bits &= !input.number(64);
             grant.number.0 ^= if lie & 1 == 0 { 0 } else { input.number(32) as u32 };
             grant.priority = if lie & 2 == 0 { grant.priority } else { Priority::from_low_bits(lie >> 5) };
-            grant.nudge ^= lie & 4 != 0;
+            grant.chunks.first.0 += u32::from(lie & 12 == 12);
             let held = input.micros();
             while let Some(chunk) = grant.chunks.pop_first() {
-                let header = Header::data(session.tag(message), &grant, chunk, held, lie & 8 != 0);
+                let header = Header::data(session.tag(message), &grant, chunk, held);
                 session.send_bulk(&mut self.network, message, header, &ZEROS[..layout.bytes(chunk).len()]);
             }
         }
@@ -178,9 +178,16 @@ impl Attack<'_> {
 
     fn send_any_bulk(&mut self, at: usize, seq: Seq) {
         let (session, input) = (&self.sessions[at], &mut self.input);
-        let kind = input.pick(&[kind::BUSY, kind::READY, kind::DATA, kind::DONE, kind::GRANT]);
+        let kind = input.pick(&[kind::MARKER, kind::MARKER + 1, kind::DATA, kind::DONE, kind::GRANT]);
         let message = session.message(seq, kind >= kind::DATA);
-        let mut header = Header::bare(kind, session.tag(message), GrantNumber(input.number(32) as u32));
+        let number = GrantNumber(input.number(32) as u32);
+        let mut header = Header::new(
+            kind,
+            session.tag(message),
+            number,
+            Chunk(u32::MAX),
+            Priority::from_low_bits(number.0 as u8),
+        );
         let mut body = &[][..];
         if input.flag() {
             header.as_mut_bytes()[14..].iter_mut().for_each(|byte| *byte = input.byte());
@@ -223,14 +230,12 @@ fn echo(input: &mut Input<'_>) -> Echo {
 }
 
 fn grant(input: &mut Input<'_>) -> Grant {
-    let grant = Grant {
-        number: GrantNumber(input.number(32) as u32),
-        chunks: Chunks { first: Chunk(input.number(32) as u32), bits: input.number(64) },
-        priority: Priority::from_low_bits(input.byte()),
-        nudge: input.flag(),
-        knock: false,
-        void_below: GrantNumber(input.number(32) as u32),
-        patience: input.micros(),
-    };
-    Grant { knock: grant.number.0 % 2 == 1, ..grant }
+    let number = GrantNumber(input.number(32) as u32);
+    let chunks = Chunks { first: Chunk(input.number(32) as u32), bits: input.number(64) };
+    let level = input.byte();
+    Grant {
+        number,
+        chunks,
+        priority: if input.flag() { Priority::from_low_bits(level) } else { Priority::SCHEDULED },
+    }
 }

@@ -1,0 +1,98 @@
+//! The host's own link, which all partitions and the express lane send through (rule G8).
+//!
+//! A short call waits in the NIC behind whatever bulk is already there. So where the link's rate is known, bulk is
+//! paced just under it, leaves room for what others send, and goes in small bursts while the express lane is active.
+//! Threads share this without a lock. A race between them costs at most one burst too many in the NIC.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::fairness::{FAIRNESS_BURST, fairness_gap};
+use crate::MAX_BATCH_BYTES;
+use crate::config::Config;
+use crate::units::{Rate, Time};
+
+/// Bulk is paced at this part of the link's rate, so that any queue in front of the link drains.
+const PACE: f64 = 0.995;
+/// The link's time that a burst takes: a full batch at 10 Gbit/s, and a third of that beside short calls.
+const BURST: Duration = Duration::from_micros(55);
+const SMALL_BURST: Duration = Duration::from_micros(18);
+/// Small bursts cost every hop more work, so they end this long after the express lane last sent.
+const SMALL_FOR: Duration = Duration::from_millis(5);
+/// However much others send, they delay bulk by at most this many bursts' time.
+const MAX_YIELD_BURSTS: u32 = 6;
+
+/// The state of the link that an endpoint sends through.
+#[derive(Debug)]
+pub struct Egress {
+    pace: Option<Rate>,
+    max_yield: Duration,
+    /// When the link will have sent all that it was given.
+    idle_at: AtomicU64,
+    /// The same, as it was just after the latest burst of bulk.
+    burst_ends_at: AtomicU64,
+    small_until: AtomicU64,
+    /// When the next chunk may leave at a priority that its receiver chose.
+    fairness_at: AtomicU64,
+}
+
+impl Egress {
+    /// An idle link.
+    pub fn new(config: &Config) -> Self {
+        let pace = config.link.map(|link| link.times(PACE));
+        let max_yield = MAX_YIELD_BURSTS * pace.map_or(BURST, |pace| BURST.max(pace.time_for(config.mtu)));
+        let (idle_at, burst_ends_at, small_until, fairness_at) = Default::default();
+        Self { pace, max_yield, idle_at, burst_ends_at, small_until, fairness_at }
+    }
+
+    /// Learns that the express lane has just put `wire_bytes` on the link.
+    pub fn handle_express_traffic(&self, now: Time, wire_bytes: usize) {
+        self.small_until.store((now + SMALL_FOR).0, Relaxed);
+        self.handle_control_traffic(now, wire_bytes);
+    }
+
+    /// Learns that grants have taken `wire_bytes` of the link.
+    pub fn handle_control_traffic(&self, now: Time, wire_bytes: usize) {
+        let limit = Time(self.burst_ends_at.load(Relaxed)) + self.max_yield;
+        if now < limit {
+            self.charge(now, wire_bytes, limit);
+        }
+    }
+
+    pub(super) fn on_burst(&self, now: Time, wire_bytes: usize) {
+        self.burst_ends_at.store(self.charge(now, wire_bytes, Time::NEVER).0, Relaxed);
+    }
+
+    fn charge(&self, now: Time, wire_bytes: usize, limit: Time) -> Time {
+        let Some(pace) = self.pace else { return Time(0) };
+        let after =
+            |idle_at: u64| (Time(idle_at).max(now) + pace.time_for(wire_bytes)).min(limit).0.max(idle_at);
+        let (Ok(before) | Err(before)) = self.idle_at.fetch_update(Relaxed, Relaxed, |at| Some(after(at)));
+        Time(after(before))
+    }
+
+    pub(super) fn on_fairness_chunk(&self, now: Time, wire_bytes: usize, messages: usize) {
+        self.fairness_at.fetch_max((now - FAIRNESS_BURST).0, Relaxed);
+        self.fairness_at.fetch_add(fairness_gap(self.pace, wire_bytes, messages).as_nanos() as u64, Relaxed);
+    }
+
+    pub(super) fn fairness_at(&self) -> Time {
+        Time(self.fairness_at.load(Relaxed))
+    }
+
+    pub(super) fn idle_at(&self) -> Time {
+        Time(self.idle_at.load(Relaxed))
+    }
+
+    /// Whether the express lane has sent lately.
+    pub(super) fn has_short_calls(&self, now: Time) -> bool {
+        now.0 < self.small_until.load(Relaxed)
+    }
+
+    /// About how long the next burst may be, for a thread that needs `lead` to wake up for the one after.
+    pub(super) fn burst_bytes(&self, now: Time, lead: Duration) -> usize {
+        let burst = if self.has_short_calls(now) { SMALL_BURST } else { BURST };
+        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(lead)))
+    }
+}

@@ -1,0 +1,168 @@
+//! One thread's share of the bulk lane: the bytes of its messages, in both directions.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::identity::Identity;
+use super::reassembler::Reassembler;
+use super::scheduler::ACTIVE_FLOWS;
+use super::sender::Sender;
+use super::{Egress, Memory, News};
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::handoff::{Order, Report, ToBulk, ToExpress};
+use crate::units::Time;
+use crate::wire::bulk::Packet;
+use crate::wire::{Dropped, Transmit, kind};
+use crate::{MAX_BATCH_BYTES, Stall};
+
+/// The byte of a bulk packet that says which partition it is for: the first of its tag (rule K3).
+pub const PARTITION_BYTE: usize = 2;
+
+/// How many partitions suit a process with so many cores. One thread carries 10 to 30 Gbit/s, and less on a busy core.
+pub fn partitions_for(cores: usize) -> usize {
+    cores.clamp(1, ACTIVE_FLOWS)
+}
+
+/// Which of `count` partitions a bulk packet is for.
+pub fn partition_of(packet: &[u8], count: usize) -> usize {
+    packet.get(PARTITION_BYTE).map_or(0, |&byte| usize::from(byte) % count)
+}
+
+/// Opens the chunks of the messages that it owns, and serves their grants.
+pub struct Partition {
+    reassembler: Reassembler,
+    sender: Sender,
+    context: Context,
+}
+
+/// What both directions use.
+pub(super) struct Context {
+    pub memory: Box<dyn Memory>,
+    pub counters: Counters,
+    pub stalls: VecDeque<Stall>,
+    handoffs: VecDeque<ToExpress>,
+}
+
+impl Context {
+    /// Tells the express lane what became of a message.
+    pub fn report(&mut self, message: &Identity, report: Report) {
+        self.counters.messages_shed +=
+            u64::from(matches!(report, Report::Refused { .. } | Report::Withdrawn { .. }));
+        self.handoffs.push_back(ToExpress { peer: message.peer, id: message.id, report });
+    }
+}
+
+impl Partition {
+    /// A partition that takes buffers from `memory`, and shares `egress` with the endpoint's others.
+    pub fn new(config: &Config, memory: Box<dyn Memory>, egress: Arc<Egress>) -> Self {
+        let (counters, stalls, handoffs) = Default::default();
+        Self {
+            reassembler: Reassembler::new(config),
+            sender: Sender::new(config, egress),
+            context: Context { memory, counters, stalls, handoffs },
+        }
+    }
+
+    /// Takes an order from the express lane, or a refusal from the scheduler.
+    pub fn handle_handoff(&mut self, now: Time, ToBulk(order): ToBulk) {
+        let context = &mut self.context;
+        match order {
+            Order::Send(message, data) => self.sender.start(now, Identity::new(now, &message), data),
+            Order::Receive { message, head, into } => {
+                self.reassembler.start(Identity::new(now, &message), &head, into, context);
+            }
+            Order::StopSending(id) => self.sender.stop(id, context),
+            Order::StopReceiving(id) => self.reassembler.stop(now, id, None, context),
+            Order::Refuse(id, retry_after) => {
+                self.reassembler.stop(now, id, Some(Report::Refused { retry_after }), context);
+            }
+            Order::Discard(message) => context.memory.release(message),
+        }
+    }
+
+    /// Takes one UDP payload, which has `waited` in the socket. `marked` is whether a switch set its ECN field to
+    /// "congestion experienced".
+    pub fn handle_packet(&mut self, now: Time, waited: Duration, packet: &[u8], marked: bool) {
+        let context = &mut self.context;
+        context.counters.packets_received += 1;
+        let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
+            kind::DATA => self.reassembler.handle_data(now, waited, &packet, marked, context),
+            kind::MARKER => self.reassembler.handle_marker(&packet),
+            kind::GRANT => self.sender.handle_grant(now - waited, &packet),
+            kind::DONE => self.sender.handle_done(&packet, context),
+            _ => Err(Dropped::Malformed),
+        });
+        if let Err(dropped) = handled {
+            dropped.count(&mut context.counters);
+        }
+    }
+
+    /// Does what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.sender.handle_timeout(now, &mut self.context);
+    }
+
+    /// When something will next be due, sending included.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.sender.next_timeout()
+    }
+
+    /// Whether there is anything for the scheduler.
+    pub fn has_news(&self) -> bool {
+        !self.reassembler.news.is_empty()
+    }
+
+    /// All that is for the scheduler, which must get it in this order.
+    pub fn take_news(&mut self) -> impl Iterator<Item = News> {
+        self.reassembler.news.drain(..)
+    }
+
+    /// The next thing for the express lane.
+    pub fn poll_handoff(&mut self) -> Option<ToExpress> {
+        self.context.handoffs.pop_front()
+    }
+
+    /// The next report of a message that was held up. They pile up until taken.
+    pub fn poll_stall(&mut self) -> Option<Stall> {
+        self.context.stalls.pop_front()
+    }
+
+    /// Writes the next `DONE`. Like a grant, it should not wait behind data.
+    pub fn poll_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.reassembler.write_done(buffer).inspect(|_| self.context.counters.packets_sent += 1)
+    }
+
+    /// Writes the next answer to a grant, if the link has room for it.
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+        let transmit = self.sender.poll_transmit(now, buffer)?;
+        self.context.counters.packets_sent += transmit.packets() as u64;
+        Some(transmit)
+    }
+
+    /// How much of what [`poll_transmit`](Self::poll_transmit) gives may wait in this host at once.
+    pub fn queue_limit_bytes(&self) -> usize {
+        self.sender.queue_limit.bytes()
+    }
+
+    /// Learns that so much is waiting. It sends nothing more until there is [room](Self::handle_room).
+    pub fn handle_full(&mut self) {
+        self.sender.queue_limit.on_full();
+    }
+
+    /// Learns that half of it has left, or that all has and the queue `ran_dry`.
+    pub fn handle_room(&mut self, now: Time, ran_dry: bool) {
+        self.sender.handle_room(now, ran_dry);
+    }
+
+    /// Totals so far.
+    pub fn counters(&self) -> &Counters {
+        &self.context.counters
+    }
+
+    /// Whether nothing is under way and nothing is left over.
+    pub fn is_empty(&self) -> bool {
+        self.reassembler.is_empty() && self.sender.is_empty()
+    }
+}

@@ -1,0 +1,215 @@
+//! Opens arriving chunks into their places (rule G2), and tells the scheduler which have come.
+//!
+//! Nothing is believed until its packet has been opened, and a chunk that has arrived is never written again.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::identity::Identity;
+use super::memory::fetch_ahead;
+use super::news::{Allowance, Arrival, Event, News};
+use super::partition::Context;
+use super::{Buffer, Memory};
+use crate::Stall;
+use crate::config::Config;
+use crate::handoff::{PeersMessage, Report};
+use crate::units::{Chunk, Chunks, Tag, Time};
+use crate::wire::bulk::{Header, Packet};
+use crate::wire::{Dropped, Transmit};
+
+pub(super) struct Reassembler {
+    memory_bytes: usize,
+    messages: FxHashMap<Tag, Message>,
+    tags: FxHashMap<PeersMessage, Tag>,
+    /// Whole messages whose senders have not been told.
+    done: VecDeque<Identity>,
+    pub news: Vec<News>,
+}
+
+struct Message {
+    identity: Identity,
+    storage: Storage,
+    /// A bit for each chunk, as far as the highest that has arrived.
+    arrived: Vec<u64>,
+    missing: u32,
+    /// When it last got a new byte.
+    progress_at: Time,
+}
+
+/// A message that waits its turn gets a chunk now and then, and keeps those in a small vector. So fifty waiting shards
+/// cost the memory of the few that are moving, and the same few buffers are used over and over while they are warm.
+enum Storage {
+    Staged(Vec<u8>, Allowance),
+    Buffer(Box<dyn Buffer>),
+}
+
+impl Reassembler {
+    pub fn new(config: &Config) -> Self {
+        let (messages, tags, done, news) = Default::default();
+        Self { memory_bytes: config.memory_bytes, messages, tags, done, news }
+    }
+
+    /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
+    pub fn start(
+        &mut self,
+        identity: Identity,
+        head: &[u8],
+        into: Option<Box<dyn Buffer>>,
+        context: &mut Context,
+    ) {
+        if into.is_none() && identity.layout.length > self.memory_bytes {
+            return context.report(&identity, Report::TooLarge);
+        }
+        // Only a member that searched for two messages with one tag finds them. The second is left to expire.
+        if self.messages.contains_key(&identity.tag) {
+            return;
+        }
+        let (storage, allowance) = match into {
+            Some(buffer) => (Storage::Buffer(starting_with(head, buffer)), None),
+            None => {
+                let allowance = Allowance::default();
+                (Storage::Staged(head.to_vec(), allowance.clone()), Some(allowance))
+            }
+        };
+        let (tag, missing, progress_at) = (identity.tag, identity.layout.end().0, identity.began);
+        self.news.push(News(tag, Event::Began(Box::new(identity.clone()), allowance)));
+        self.tags.insert((identity.peer, identity.id), tag);
+        self.messages.insert(tag, Message { identity, storage, arrived: Vec::new(), missing, progress_at });
+    }
+
+    /// Gives a message up, unless it has ended already.
+    pub fn stop(&mut self, now: Time, id: PeersMessage, report: Option<Report>, context: &mut Context) {
+        let Some(message) = self.tags.get(&id).copied().and_then(|tag| self.remove(tag)) else { return };
+        context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
+        if let Some(report) = report {
+            context.report(&message.identity, report);
+        }
+    }
+
+    fn remove(&mut self, tag: Tag) -> Option<Message> {
+        let message = self.messages.remove(&tag)?;
+        self.tags.remove(&(message.identity.peer, message.identity.id));
+        self.news.push(News(tag, Event::Ended));
+        Some(message)
+    }
+
+    /// Takes a chunk that has `waited` in the socket, and that a switch may have `marked`.
+    pub fn handle_data(
+        &mut self,
+        now: Time,
+        waited: Duration,
+        packet: &Packet<'_>,
+        marked: bool,
+        context: &mut Context,
+    ) -> Result<(), Dropped> {
+        let tag = packet.header.tag();
+        let message = self.messages.get_mut(&tag).ok_or(Dropped::Stray)?;
+        message.open(packet, &mut *context.memory)?;
+        if now != message.progress_at {
+            context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
+            message.progress_at = now;
+        }
+        context.counters.bulk_bytes_received += packet.body.len() as u64;
+        context.counters.chunks_marked += u64::from(marked);
+
+        let is_whole = message.missing == 0;
+        self.tell_of_chunk(now - waited, packet.header, marked);
+        if is_whole && let Some(Message { identity, storage, .. }) = self.remove(tag) {
+            context.report(&identity, Report::Received(storage.finish(identity.layout.length)));
+            self.done.push_back(identity);
+        }
+        Ok(())
+    }
+
+    /// Adds a chunk to the latest news if it can, so that the scheduler works once for a batch.
+    fn tell_of_chunk(&mut self, at: Time, header: &Header, marked: bool) {
+        let (grant, marked) = (header.grant(), usize::from(marked));
+        if let Some(News(tag, Event::Arrived(latest))) = self.news.last_mut()
+            && (*tag, latest.grant) == (header.tag(), grant)
+            && latest.chunks.insert(header.chunk())
+        {
+            latest.marked += marked;
+        } else {
+            let (chunks, priority, held) = (Chunks::run(header.chunk(), 1), header.priority(), header.held());
+            self.news.push(News(
+                header.tag(),
+                Event::Arrived(Arrival { grant, chunks, priority, marked, at, held }),
+            ));
+        }
+    }
+
+    pub fn handle_marker(&mut self, packet: &Packet<'_>) -> Result<(), Dropped> {
+        let header = packet.header;
+        packet.open(&self.messages.get(&header.tag()).ok_or(Dropped::Stray)?.identity.data, &mut [])?;
+        self.news.push(News(header.tag(), Event::Marker(header.grant(), header.priority())));
+        Ok(())
+    }
+
+    pub fn write_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let message = self.done.pop_front()?;
+        Some(message.control(Header::done(message.tag).seal(&message.grants, &[], buffer)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.tags.is_empty() && self.done.is_empty() && self.news.is_empty()
+    }
+}
+
+impl Message {
+    fn open(&mut self, packet: &Packet<'_>, memory: &mut dyn Memory) -> Result<(), Dropped> {
+        let (layout, chunk @ Chunk(index)) = (self.identity.layout, packet.header.chunk());
+        let (word, bit) = ((index / u64::BITS) as usize, 1 << (index % u64::BITS));
+        if chunk >= layout.end() {
+            return Err(Dropped::Malformed);
+        }
+        if self.arrived.get(word).is_some_and(|bits| bits & bit != 0) {
+            return Err(Dropped::Replayed);
+        }
+        // A forgery scribbles only on a chunk that is still missing, and so will be written again.
+        let place =
+            self.storage.window(layout.bytes(chunk), layout.length, memory).ok_or(Dropped::Malformed)?;
+        fetch_ahead(place);
+        packet.open(&self.identity.data, place)?;
+        if word >= self.arrived.len() {
+            self.arrived.resize(word + 1, 0);
+        }
+        self.arrived[word] |= bit;
+        self.missing -= 1;
+        Ok(())
+    }
+}
+
+impl Storage {
+    /// The place for some bytes of a message of this `length`, unless they are beyond its allowance.
+    fn window(&mut self, range: Range<usize>, length: usize, memory: &mut dyn Memory) -> Option<&mut [u8]> {
+        if let Self::Staged(staged, allowance) = self {
+            match allowance.bytes() {
+                allowed if allowed >= length => {
+                    *self = Self::Buffer(starting_with(staged, memory.allocate(length)))
+                }
+                allowed if allowed >= range.end => staged.resize(staged.len().max(range.end), 0),
+                _ => return None,
+            }
+        }
+        Some(match self {
+            Self::Staged(staged, _) => &mut staged[range],
+            Self::Buffer(buffer) => buffer.window(range),
+        })
+    }
+
+    fn finish(self, length: usize) -> Bytes {
+        match self {
+            Self::Staged(staged, _) => staged.into(),
+            Self::Buffer(buffer) => buffer.finish(length),
+        }
+    }
+}
+
+fn starting_with(start: &[u8], mut buffer: Box<dyn Buffer>) -> Box<dyn Buffer> {
+    buffer.window(0..start.len()).copy_from_slice(start);
+    buffer
+}

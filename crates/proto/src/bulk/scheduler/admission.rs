@@ -1,0 +1,84 @@
+//! Which messages wait, which are refused, and which get memory (rules A1 to A3, and A5).
+
+use std::time::Duration;
+
+use super::Scheduler;
+use crate::bulk::plan::{Class, Job, PLAN_EVERY};
+use crate::handoff::{Leg, Order, ToBulk};
+use crate::units::{Tag, Time};
+
+/// A message that has had no byte for this long gives up its buffer to one that waits for memory.
+const ABANDONED_AFTER: Duration = Duration::from_millis(500);
+
+impl Scheduler {
+    pub(super) fn plan(&mut self, now: Time) {
+        // A message whose sender is absent is no load on the link. But the caller of such a request may be alive, and
+        // learns that it was not executed only if it is refused in time.
+        let jobs = self.messages.values().filter_map(|message| {
+            let job = Job::new(&message.identity, message.remaining_bytes());
+            let is_expiring = message.identity.id.leg == Leg::Request && job.is_due_by(now + PLAN_EVERY);
+            (!message.is_absent() || is_expiring).then_some(job)
+        });
+        let jobs = jobs.collect();
+        let plan = self.planner.plan(now, self.messages.len(), jobs);
+        plan.refused.into_iter().for_each(|tag| self.refuse(tag, plan.retry_after));
+        for (tag, class) in plan.classes {
+            if let Some(message) = self.messages.get_mut(&tag)
+                && ![class, Class::Passing].contains(&message.class)
+            {
+                message.class = class;
+                self.rebook(tag);
+            }
+        }
+        if !self.waiting_for_memory.is_empty() {
+            self.evict_abandoned(now);
+            self.offer_memory();
+        }
+    }
+
+    /// The message stays until its partition says that it has ended, since only then is its memory free.
+    fn refuse(&mut self, tag: Tag, retry_after: Duration) {
+        let message = &self.messages[&tag].identity;
+        self.refusals.push_back(ToBulk(Order::Refuse((message.peer, message.id), retry_after)));
+    }
+
+    /// Otherwise a live sender's message would wait for a dead one's buffer until both were late.
+    fn evict_abandoned(&mut self, now: Time) {
+        let abandoned = self.messages.iter().find(|(_, message)| {
+            let has_buffer = message.allowance.is_some() && message.staged().is_none();
+            // Otherwise a stray packet now and then would keep the buffer until the deadline.
+            let is_old = now - message.identity.began > message.identity.deadline - now;
+            has_buffer && message.is_absent() && (is_old || now >= message.progress_at + ABANDONED_AFTER)
+        });
+        if let Some((&tag, _)) = abandoned {
+            self.refuse(tag, PLAN_EVERY);
+        }
+    }
+
+    /// Returns whether a message has room for all of its bytes. If not, it waits for memory.
+    pub(super) fn find_memory(&mut self, tag: Tag) -> bool {
+        let Some(message) = self.messages.get_mut(&tag) else { return false };
+        let has_room =
+            message.staged().is_none_or(|allowance| self.buffers.reserve(&message.identity, allowance));
+        if message.waits_for_memory == has_room {
+            message.waits_for_memory = !has_room;
+            self.counters.memory_waits += u64::from(!has_room);
+            self.rebook(tag);
+        }
+        has_room
+    }
+
+    /// Gives memory to those that wait for it, best first, until the endpoint has none left.
+    pub(super) fn offer_memory(&mut self) {
+        let mut next = self.waiting_for_memory.first().copied();
+        while let Some(rank) = next {
+            let message = &self.messages[&rank.tag];
+            if message.staged().is_some_and(|allowance| !self.buffers.has_room(&message.identity, allowance))
+            {
+                return;
+            }
+            next = self.waiting_for_memory.range(rank..).nth(1).copied();
+            self.find_memory(rank.tag);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The limit on the memory of arriving messages (rule A5).
+
+use std::net::SocketAddr;
+
+use rustc_hash::FxHashMap;
+
+use crate::bulk::identity::Identity;
+use crate::bulk::news::Allowance;
+
+#[derive(Debug)]
+pub(super) struct Buffers {
+    limit_bytes: usize,
+    total: Held,
+    /// Only peers that hold something.
+    by_peer: FxHashMap<SocketAddr, Held>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Held {
+    bytes: usize,
+    /// How many messages have their whole buffer.
+    buffers: usize,
+}
+
+impl Buffers {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, total: Held::default(), by_peer: FxHashMap::default() }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.total.bytes
+    }
+
+    /// Whether the endpoint has room for all of a message. The first buffer always fits, so that what other messages
+    /// have staged cannot keep a message out for good.
+    pub fn has_room(&self, message: &Identity, allowance: &Allowance) -> bool {
+        self.total.has_room(message.layout.length - allowance.bytes(), self.limit_bytes)
+    }
+
+    /// Allows all of a message, if the endpoint has room and its sender then holds no more than half.
+    pub fn reserve(&mut self, message: &Identity, allowance: &Allowance) -> bool {
+        let of_peer = self.by_peer.get(&message.peer).copied().unwrap_or_default();
+        let fits = self.has_room(message, allowance)
+            && of_peer.has_room(message.layout.length - allowance.bytes(), self.limit_bytes / 2);
+        if fits {
+            self.set(message, allowance, message.layout.length);
+        }
+        fits
+    }
+
+    /// Allows so many `bytes` of a message, whatever the limit.
+    pub fn set(&mut self, message: &Identity, allowance: &Allowance, bytes: usize) {
+        let (before, length) = (allowance.bytes(), message.layout.length);
+        let of_peer = self.by_peer.entry(message.peer).or_default();
+        for held in [&mut self.total, &mut *of_peer] {
+            held.bytes = held.bytes + bytes - before;
+            held.buffers = held.buffers + usize::from(bytes == length) - usize::from(before == length);
+        }
+        if *of_peer == Held::default() {
+            self.by_peer.remove(&message.peer);
+        }
+        allowance.set(bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.total == Held::default() && self.by_peer.is_empty()
+    }
+}
+
+impl Held {
+    fn has_room(self, more_bytes: usize, limit_bytes: usize) -> bool {
+        self.buffers == 0 || self.bytes + more_bytes <= limit_bytes
+    }
+}

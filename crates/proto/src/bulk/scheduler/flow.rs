@@ -1,0 +1,71 @@
+//! The messages of one sender that one partition owns. They share a path and a thread, and so a window.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::pacer::RoundTrip;
+use super::window::Window;
+use crate::bulk::news::Arrival;
+use crate::bulk::plan::Rank;
+use crate::rtt::{Rtt, drift_over};
+use crate::units::{Rate, Time};
+use crate::wire::bulk::MAX_HELD;
+
+/// Loss cuts no window below what carries this on an empty path, or random loss on a long path would make calls miss
+/// their deadlines.
+const LEAST_GBPS: f64 = 0.1;
+
+/// A sender's express address, and a partition.
+pub(super) type FlowKey = (SocketAddr, usize);
+
+#[derive(Debug)]
+pub(super) struct Flow {
+    pub messages: usize,
+    /// Those that want grants or are silent, best first.
+    pub queue: BTreeSet<Rank>,
+    /// Where it stands among the scheduler's candidates.
+    pub listed: Option<Rank>,
+    /// Granted and not arrived, apart from what silent messages hold.
+    pub credit_bytes: usize,
+    /// It gets one when its turn first comes.
+    pub window: Option<Window>,
+    /// From a grant to the reading of its first chunk, less the time that the sender held it.
+    pub rtt: Rtt,
+    /// The least time that such a round trip has spent in the network.
+    pub base_rtt: Duration,
+}
+
+impl Flow {
+    /// `round_trip` is the least that the sender's session has seen, which no queue of this flow's is part of.
+    pub fn new(round_trip: Duration) -> Self {
+        let (messages, queue, listed, credit_bytes, window) = Default::default();
+        Self {
+            messages,
+            queue,
+            listed,
+            credit_bytes,
+            window,
+            rtt: Rtt::new(round_trip),
+            base_rtt: round_trip,
+        }
+    }
+
+    /// Takes the first answer to a grant that was `issued` then. The time
+    /// that a thread at either end waited for a core is no queue.
+    pub fn time_round_trip(&mut self, now: Time, issued: Time, arrival: &Arrival) -> Option<RoundTrip> {
+        if arrival.held >= MAX_HELD {
+            return None;
+        }
+        self.rtt.sample((now - issued).saturating_sub(arrival.held));
+        let (in_network, doubt) =
+            ((arrival.at - issued).saturating_sub(arrival.held), drift_over(arrival.held));
+        self.base_rtt = self.base_rtt.min(in_network + doubt);
+        let queued = in_network.saturating_sub(self.base_rtt);
+        Some(RoundTrip { whole: queued.max(now - issued), base: self.base_rtt, queued })
+    }
+
+    pub fn least_window_bytes(&self, chunk_bytes: usize) -> usize {
+        Rate::from_gbps(LEAST_GBPS).bytes_in(self.base_rtt).max(chunk_bytes)
+    }
+}

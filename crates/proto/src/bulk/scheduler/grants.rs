@@ -1,0 +1,134 @@
+//! The three kinds of grant: scheduled (rule G3), probe (rule G5) and fairness (rule G6).
+
+use super::window::{INITIAL_BYTES, Window};
+use super::{FlowKey, Scheduler};
+use crate::bulk::fairness::{FAIRNESS_AFTER, FAIRNESS_BURST, fairness_gap};
+use crate::units::{Chunk, Chunks, Priority, Tag, Time};
+use crate::wire::Transmit;
+use crate::wire::bulk::BARE_BYTES;
+
+/// So many flows get credit at once. Beside TCP, an endpoint takes the share of that many connections.
+pub(in crate::bulk) const ACTIVE_FLOWS: usize = 8;
+
+impl Scheduler {
+    /// Writes the next grant, of at most [`GRANT_BYTES`](crate::GRANT_BYTES).
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let transmit = self
+            .write_probe(buffer)
+            .or_else(|| self.write_fairness_grant(now, buffer))
+            .or_else(|| self.write_scheduled_grant(now, buffer))?;
+        self.counters.packets_sent += 1;
+        Some(transmit)
+    }
+
+    fn write_probe(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        loop {
+            let Some(message) = self.messages.get_mut(&self.probes.pop_front()?) else { continue };
+            self.counters.bulk_probes_sent += 1;
+            let number = message.board.take_number();
+            return Some(message.write_grant(
+                number,
+                Chunks { first: Chunk(0), bits: 0 },
+                Priority::SCHEDULED,
+                buffer,
+            ));
+        }
+    }
+
+    /// Asks for one chunk of the message that has waited longest. It rides the top priority, and so gets through when
+    /// short calls fill the link. It is outside the windows and the scoreboard: if it is lost, the next turn comes.
+    fn write_fairness_grant(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let messages = self.messages.len();
+        while now >= self.fairness.empty_at() {
+            let tag = self.fairness_timers.pop(now, |tag| Some(self.messages.get(&tag)?.fairness_due))?;
+            let message = self.messages.get_mut(&tag)?;
+            let is_starved = now >= message.progress_at + FAIRNESS_AFTER;
+            let next_turn = if is_starved { now } else { message.progress_at } + FAIRNESS_AFTER;
+            self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
+            let Some(chunk) = message.board.any_missing().filter(|_| is_starved) else { continue };
+
+            if let Some(allowance) = message.staged() {
+                let end = message.identity.layout.bytes(chunk).end;
+                self.buffers.set(&message.identity, allowance, end.max(allowance.bytes()));
+            }
+            let gap =
+                fairness_gap(self.known_rate.or(self.pacer.estimate()), message.chunk_bytes(), messages);
+            self.fairness.charge(now, gap, FAIRNESS_BURST);
+            self.pacer.on_grant(now, message.chunk_bytes());
+            self.counters.fairness_grants_sent += 1;
+            message.unanswered_turns += 1;
+            let number = message.board.take_number();
+            let transmit = message.write_grant(number, Chunks::run(chunk, 1), Priority::TOP, buffer);
+            self.rebook(tag);
+            return Some(transmit);
+        }
+        None
+    }
+
+    fn write_scheduled_grant(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let (tag, count) = loop {
+            let (tag, count) = self.choose(now)?;
+            if self.find_memory(tag) {
+                break (tag, count);
+            }
+        };
+        let window = Window::new(self.window_bytes(self.messages[&tag].flow));
+        let message = self.messages.get_mut(&tag)?;
+        self.flows.get_mut(&message.flow)?.window.get_or_insert(window);
+        if message.board.in_flight() == 0 {
+            message.probing.since = now;
+        }
+        let (number, chunks) = message.board.grant(now, count)?;
+        self.pacer.on_grant(now, chunks.len() * message.chunk_bytes());
+        self.counters.grants_sent += 1;
+        let transmit = message.write_grant(number, chunks, Priority::SCHEDULED, buffer);
+        self.rebook(tag);
+        Some(transmit)
+    }
+
+    /// The best message whose flow has room, and how many chunks to grant it, if the cap and the pacer allow.
+    fn choose(&mut self, now: Time) -> Option<(Tag, usize)> {
+        self.is_paced = false;
+        if self.candidates.is_empty() {
+            self.pacer.on_idle();
+            return None;
+        }
+        let cap_bytes = self.pacer.cap_bytes();
+        let choice = self.candidates.iter().take(ACTIVE_FLOWS).find_map(|best| {
+            let message = &self.messages[&best.tag];
+            let window_bytes = if self.may_be_shut_out { 0 } else { self.window_bytes(message.flow) };
+            let chunk_bytes = message.chunk_bytes();
+            // A grant is at most half a window, so that the other half keeps the path busy meanwhile.
+            let batch = self.pacer.quantum_bytes() / (chunk_bytes + BARE_BYTES);
+            let count =
+                batch.min(window_bytes.min(cap_bytes) / 2 / chunk_bytes).clamp(1, message.board.wanted());
+            let credit_bytes = self.flows[&message.flow].credit_bytes;
+            let has_room = credit_bytes == 0 || credit_bytes + count * chunk_bytes <= window_bytes;
+            has_room.then_some((best.tag, count, count * chunk_bytes))
+        });
+        let is_ready = self.pacer.is_ready(now);
+        let Some((tag, count, bytes)) = choice else {
+            // If nothing arrives first, the pacer will be ready and find the same.
+            self.window_limited_at = self.window_limited_at.max(if is_ready { now } else { Time(0) });
+            self.is_paced = !is_ready;
+            return None;
+        };
+        let is_capped = self.credit_bytes > 0 && self.credit_bytes + bytes > cap_bytes;
+        self.is_paced = !is_ready && !is_capped;
+        (is_ready && !is_capped).then_some((tag, count))
+    }
+
+    /// A flow that has not begun starts from the best of those that are under way, since they most likely share its
+    /// bottleneck (RFC 9040).
+    fn window_bytes(&self, key: FlowKey) -> usize {
+        let of = |key: FlowKey| self.flows[&key].window.map(|window| window.bytes());
+        of(key).unwrap_or_else(|| {
+            let active = self
+                .candidates
+                .iter()
+                .take(ACTIVE_FLOWS)
+                .filter_map(|best| of(self.messages[&best.tag].flow));
+            active.max().map_or(INITIAL_BYTES, |bytes| bytes.min(INITIAL_BYTES))
+        })
+    }
+}

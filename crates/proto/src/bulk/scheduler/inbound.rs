@@ -1,0 +1,117 @@
+//! What the scheduler knows of one long message on its way to us.
+
+use std::time::Duration;
+
+use super::flow::FlowKey;
+use super::scoreboard::Scoreboard;
+use crate::bulk::identity::Identity;
+use crate::bulk::news::Allowance;
+use crate::bulk::plan::{Class, Rank};
+use crate::units::{Chunks, GrantNumber, Priority, Time};
+use crate::wire::Transmit;
+use crate::wire::bulk::Grant;
+
+/// Probes back off up to this far apart.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(super) struct Inbound {
+    pub identity: Identity,
+    pub flow: FlowKey,
+    pub board: Scoreboard,
+    pub class: Class,
+    /// `None` if it goes into its caller's own buffer.
+    pub allowance: Option<Allowance>,
+    pub waits_for_memory: bool,
+    pub probing: Probing,
+    /// When it last got a new byte.
+    pub progress_at: Time,
+    /// The fairness grants since its sender last answered anything.
+    pub unanswered_turns: u32,
+    /// When its two timers are set for.
+    pub recovery_due: Time,
+    pub fairness_due: Time,
+    pub booked: Booked,
+}
+
+/// What the scheduler's lists and totals include of a message.
+#[derive(Debug, Default)]
+pub(super) struct Booked {
+    pub credit_bytes: usize,
+    pub queued: Option<Rank>,
+    pub waiting: Option<Rank>,
+}
+
+/// What has been done about open grants that bring nothing (rule G5).
+#[derive(Debug, Default)]
+pub(super) struct Probing {
+    /// When scheduled data last came, or the first grant or latest probe left.
+    pub since: Time,
+    /// The probes since scheduled data last came.
+    pub count: u32,
+    /// When the first of those that have had no answer left.
+    pub unanswered_since: Option<Time>,
+    /// Its sender is dead, stalled or busy with better messages. So its credit is not in the network, and counts
+    /// against no window.
+    pub is_silent: bool,
+}
+
+impl Probing {
+    /// The second probe follows as quickly as the first, and then the timeout doubles.
+    pub fn due(&self, timeout: Duration) -> Time {
+        let backed_off = timeout.saturating_mul(2_u32.saturating_pow(self.count.saturating_sub(1)));
+        self.since + backed_off.min(MAX_PROBE_TIMEOUT).max(timeout)
+    }
+}
+
+impl Inbound {
+    pub fn new(identity: Identity, flow: FlowKey, class: Class, allowance: Option<Allowance>) -> Self {
+        Self {
+            board: Scoreboard::new(identity.layout.end()),
+            progress_at: identity.began,
+            identity,
+            flow,
+            class,
+            allowance,
+            waits_for_memory: false,
+            probing: Probing::default(),
+            unanswered_turns: 0,
+            recovery_due: Time::NEVER,
+            fairness_due: Time::NEVER,
+            booked: Booked::default(),
+        }
+    }
+
+    pub fn chunk_bytes(&self) -> usize {
+        self.identity.layout.chunk_bytes
+    }
+
+    pub fn remaining_bytes(&self) -> usize {
+        self.board.missing() * self.chunk_bytes()
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.class.rank(&self.identity, self.remaining_bytes())
+    }
+
+    /// Whether its sender has ignored a fairness grant for a whole turn, which even a busy one does not.
+    pub fn is_absent(&self) -> bool {
+        self.unanswered_turns > 1
+    }
+
+    /// Its allowance, unless that covers all of it.
+    pub fn staged(&self) -> Option<&Allowance> {
+        self.allowance.as_ref().filter(|allowance| allowance.bytes() < self.identity.layout.length)
+    }
+
+    pub fn write_grant(
+        &self,
+        number: GrantNumber,
+        chunks: Chunks,
+        priority: Priority,
+        buffer: &mut [u8],
+    ) -> Transmit {
+        let Identity { tag, grants, .. } = &self.identity;
+        self.identity.control(Grant { number, chunks, priority }.seal(*tag, grants, buffer))
+    }
+}

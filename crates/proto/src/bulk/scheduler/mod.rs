@@ -1,0 +1,336 @@
+//! The receiver's decisions: which chunks to ask for, and when (sections G, B and A).
+//!
+//! This file owns the messages and their flows, and takes the partitions' news. [`grants`] writes the three kinds of
+//! grant, and [`admission`] plans and finds memory. Each policy is a piece of its own: the [`scoreboard`] finds losses,
+//! a [`window`] limits a flow, and the [`pacer`] the endpoint.
+//!
+//! Whatever changes a message ends by calling [`Scheduler::rebook`], which brings lists, totals and timer up to date.
+
+mod admission;
+mod buffers;
+mod flow;
+mod grants;
+mod inbound;
+mod pacer;
+mod scoreboard;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::buffers::Buffers;
+use self::flow::{Flow, FlowKey};
+pub(super) use self::grants::ACTIVE_FLOWS;
+use self::inbound::{Inbound, Probing};
+use self::pacer::Pacer;
+use self::scoreboard::Answer;
+use super::fairness::FAIRNESS_AFTER;
+use super::identity::Identity;
+use super::news::{Allowance, Arrival, Event, News};
+use super::plan::{Planner, Rank, relist};
+use super::shaper::Shaper;
+use crate::config::Config;
+use crate::counters::Counters;
+use crate::handoff::ToBulk;
+use crate::timers::{TIMERS_PER_TURN, Timers};
+use crate::units::{GrantNumber, Priority, Rate, Tag, Time};
+
+/// The least probe timeout. A needless probe costs three small packets.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_micros(250);
+/// The reordering window is a quarter of the base round trip (RFC 8985), plus an allowance. That doubles, up to the
+/// second of these, when a chunk comes that was taken for lost, and falls back to the first as real losses are found.
+const MIN_REORDERING: Duration = Duration::from_micros(20);
+const MAX_REORDERING: Duration = Duration::from_millis(4);
+/// A sender that holds grants for longer than this and a round trip has credit enough, so its window does not grow.
+const MAX_HOLD: Duration = Duration::from_micros(500);
+
+/// Decides what the senders of an endpoint's long messages may send.
+pub struct Scheduler {
+    partitions: usize,
+    known_rate: Option<Rate>,
+    fixed_probe_timeout: Option<Duration>,
+    messages: FxHashMap<Tag, Inbound>,
+    flows: FxHashMap<FlowKey, Flow>,
+    /// The best message of each flow, unless that is silent.
+    candidates: BTreeSet<Rank>,
+    waiting_for_memory: BTreeSet<Rank>,
+    /// The sum of the flows' credit.
+    credit_bytes: usize,
+    /// When the flows' windows last held back what the pacer allowed.
+    window_limited_at: Time,
+    /// Whether only the pacer holds the next grant back.
+    is_paced: bool,
+    /// No scheduled data has come since a sender last fell silent. Its answer may only be queued behind short calls
+    /// that fill the link, and credit for others would then stay in the port.
+    may_be_shut_out: bool,
+    pacer: Pacer,
+    reordering: Duration,
+    recovery_timers: Timers<Tag>,
+    probes: VecDeque<Tag>,
+    fairness_timers: Timers<Tag>,
+    fairness: Shaper,
+    planner: Planner,
+    buffers: Buffers,
+    refusals: VecDeque<ToBulk>,
+    counters: Counters,
+}
+
+impl Scheduler {
+    /// The scheduler of an endpoint with so many partitions.
+    pub fn new(config: &Config, partitions: usize) -> Self {
+        Self {
+            partitions,
+            known_rate: config.goodput(),
+            fixed_probe_timeout: config.tuning.fixed_resend,
+            messages: FxHashMap::default(),
+            flows: FxHashMap::default(),
+            candidates: BTreeSet::new(),
+            waiting_for_memory: BTreeSet::new(),
+            credit_bytes: 0,
+            window_limited_at: Time(0),
+            is_paced: false,
+            may_be_shut_out: false,
+            pacer: Pacer::new(config),
+            reordering: MIN_REORDERING,
+            recovery_timers: Timers::default(),
+            probes: VecDeque::new(),
+            fairness_timers: Timers::default(),
+            fairness: Shaper::default(),
+            planner: Planner::new(config.goodput()),
+            buffers: Buffers::new(config.memory_bytes),
+            refusals: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Takes what a partition has to tell.
+    pub fn handle_news(&mut self, now: Time, News(tag, event): News) {
+        match event {
+            Event::Began(identity, allowance) => self.add(now, *identity, allowance),
+            Event::Arrived(arrival) => self.on_arrival(now, tag, &arrival),
+            Event::Marker(number, priority) => self.on_marker(now, tag, number, priority),
+            Event::Ended => return self.remove(tag),
+        }
+        self.rebook(tag);
+    }
+
+    fn add(&mut self, now: Time, identity: Identity, allowance: Option<Allowance>) {
+        let (tag, key) = (identity.tag, (identity.peer, identity.id.partition(self.partitions)));
+        self.flows.entry(key).or_insert_with(|| Flow::new(identity.round_trip)).messages += 1;
+        if let Some(allowance) = &allowance {
+            self.buffers.set(&identity, allowance, identity.layout.head_bytes);
+        }
+        let class = self.planner.admit(now, identity.layout.length);
+        let mut message = Inbound::new(identity, key, class, allowance);
+        self.fairness_timers.set(tag, &mut message.fairness_due, now + FAIRNESS_AFTER);
+        self.messages.insert(tag, message);
+    }
+
+    fn remove(&mut self, tag: Tag) {
+        let Some(mut message) = self.messages.remove(&tag) else { return };
+        relist(&mut self.waiting_for_memory, &mut message.booked.waiting, None);
+        self.credit_bytes -= message.booked.credit_bytes;
+        if let Some(flow) = self.flows.get_mut(&message.flow) {
+            relist(&mut flow.queue, &mut message.booked.queued, None);
+            flow.credit_bytes -= message.booked.credit_bytes;
+            flow.messages -= 1;
+        }
+        self.relist_flow(message.flow);
+        if let Some(allowance) = &message.allowance {
+            self.buffers.set(&message.identity, allowance, 0);
+            self.offer_memory();
+        }
+        if self.messages.is_empty() {
+            self.pacer.pause();
+        }
+    }
+
+    fn on_arrival(&mut self, now: Time, tag: Tag, arrival: &Arrival) {
+        let Some(message) = self.messages.get_mut(&tag) else { return };
+        let (count, is_scheduled) = (arrival.chunks.len(), arrival.priority == Priority::SCHEDULED);
+        let bytes = count * message.chunk_bytes();
+        if is_scheduled {
+            (message.probing, self.may_be_shut_out) = (Probing { since: now, ..Probing::default() }, false);
+        } else if message.is_absent() {
+            // The sender is back, so what it was asked for meanwhile is worth a probe at once.
+            message.probing.count = 0;
+        }
+        (message.progress_at, message.unanswered_turns) = (now, 0);
+        self.planner.on_carried(bytes);
+        let heeded_marks = self.pacer.heeds_marks();
+        self.pacer.on_arrival(now, arrival.at, bytes, is_scheduled && arrival.marked < count);
+        if heeded_marks && !self.pacer.heeds_marks() {
+            // The cuts were for somebody else's queue.
+            self.flows.values_mut().for_each(|flow| flow.window = None);
+        }
+
+        let (key, chunk_bytes) = (message.flow, message.chunk_bytes());
+        match message.board.on_arrival(now, arrival.grant, arrival.chunks) {
+            Some(answer) => self.on_answer(now, key, chunk_bytes, arrival, answer),
+            None if is_scheduled => {
+                self.counters.chunks_late += count as u64;
+                self.reordering = MAX_REORDERING.min(2 * self.reordering);
+                if let Some(window) = self.flows.get_mut(&key).and_then(|flow| flow.window.as_mut()) {
+                    window.on_late(count);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Takes what chunks that answer an open grant say about their path.
+    fn on_answer(&mut self, now: Time, key: FlowKey, chunk_bytes: usize, arrival: &Arrival, answer: Answer) {
+        let (Some(flow), Answer { issued, is_first }) = (self.flows.get_mut(&key), answer) else { return };
+        if is_first && let Some(round_trip) = flow.time_round_trip(now, issued, arrival) {
+            self.pacer.on_round_trip(round_trip);
+        }
+        let bytes = arrival.chunks.len() * chunk_bytes;
+        let marked_bytes = if self.pacer.heeds_marks() { arrival.marked * chunk_bytes } else { 0 };
+        if marked_bytes > 0 {
+            self.pacer.on_congestion();
+        }
+        let Some(window) = &mut flow.window else { return };
+        window.on_arrival(now, issued, bytes, marked_bytes, chunk_bytes);
+        // A window grows only while it is what keeps the link from being full (RFC 7661).
+        let was_the_limit = self.window_limited_at >= issued && arrival.held < MAX_HOLD + flow.base_rtt;
+        if was_the_limit || window.bytes() < window::INITIAL_BYTES {
+            window.grow(issued, bytes, chunk_bytes);
+        }
+    }
+
+    /// A marker at any priority shows that the sender has served all that was granted before its probe. At the
+    /// scheduled one it has also followed those chunks through every queue.
+    fn on_marker(&mut self, now: Time, tag: Tag, number: GrantNumber, priority: Priority) {
+        let Some(message) = self.messages.get_mut(&tag) else { return };
+        if message.board.is_fresh_marker(number) {
+            (message.probing.unanswered_since, message.probing.is_silent, message.unanswered_turns) =
+                (None, false, 0);
+        }
+        if priority == Priority::SCHEDULED {
+            message.board.on_marker(now, number);
+        }
+    }
+
+    /// Brings the lists, the totals and the recovery timer up to date with a message.
+    fn rebook(&mut self, tag: Tag) {
+        let Some(message) = self.messages.get_mut(&tag) else { return };
+        let Some(flow) = self.flows.get_mut(&message.flow) else { return };
+        if message.board.in_flight() == 0 {
+            message.probing = Probing::default();
+        }
+        let is_silent = message.probing.is_silent;
+        let credit_bytes = if is_silent { 0 } else { message.board.in_flight() * message.chunk_bytes() };
+        let before = std::mem::replace(&mut message.booked.credit_bytes, credit_bytes);
+        flow.credit_bytes = flow.credit_bytes + credit_bytes - before;
+        self.credit_bytes = self.credit_bytes + credit_bytes - before;
+
+        // A silent message keeps its place, so that worse ones do not heap more credit on the same sender.
+        let rank =
+            (!message.is_absent() && (message.board.wanted() > 0 || is_silent)).then(|| message.rank());
+        let (queued, waiting) = if message.waits_for_memory { (None, rank) } else { (rank, None) };
+        relist(&mut flow.queue, &mut message.booked.queued, queued);
+        relist(&mut self.waiting_for_memory, &mut message.booked.waiting, waiting);
+
+        let loss_at = message.board.overtaken_at().map(|at| at + flow.base_rtt / 4 + self.reordering);
+        let timeout = probe_timeout(flow, self.fixed_probe_timeout);
+        let probe_at = (message.board.in_flight() > 0).then(|| message.probing.due(timeout));
+        if let Some(at) = loss_at.into_iter().chain(probe_at).min() {
+            self.recovery_timers.advance(tag, &mut message.recovery_due, at);
+        }
+        let key = message.flow;
+        self.relist_flow(key);
+    }
+
+    fn relist_flow(&mut self, key: FlowKey) {
+        let Some(flow) = self.flows.get_mut(&key) else { return };
+        let best = flow.queue.first().copied().filter(|best| !self.messages[&best.tag].probing.is_silent);
+        relist(&mut self.candidates, &mut flow.listed, best);
+        if flow.messages == 0 {
+            self.flows.remove(&key);
+        }
+    }
+
+    /// Does a bounded amount of what is due.
+    pub fn handle_timeout(&mut self, now: Time) {
+        for _ in 0..TIMERS_PER_TURN {
+            let due_of = |tag| Some(self.messages.get(&tag)?.recovery_due);
+            let Some(tag) = self.recovery_timers.pop(now, due_of) else { break };
+            self.recover(now, tag);
+            self.rebook(tag);
+        }
+        if self.planner.due().is_some_and(|due| now >= due) {
+            self.plan(now);
+        }
+    }
+
+    /// Wants again what has been overtaken (rule G4), and probes for what has only been silent (rule G5).
+    fn recover(&mut self, now: Time, tag: Tag) {
+        let Some(message) = self.messages.get_mut(&tag) else { return };
+        let Some(flow) = self.flows.get_mut(&message.flow) else { return };
+        message.recovery_due = Time::NEVER;
+        if let Some(loss) = message.board.detect_loss(now, flow.base_rtt / 4 + self.reordering) {
+            self.counters.chunks_lost += loss.chunks as u64;
+            self.reordering = MIN_REORDERING.max(self.reordering * 15 / 16);
+            self.pacer.on_congestion();
+            let least_bytes = flow.least_window_bytes(message.chunk_bytes());
+            flow.window
+                .iter_mut()
+                .for_each(|window| window.on_loss(now, loss.issued, loss.chunks, least_bytes));
+        }
+        let timeout = probe_timeout(flow, self.fixed_probe_timeout);
+        if message.board.in_flight() > 0 && now >= message.probing.due(timeout) {
+            // The answer may have to wait for a few packets, and on a link of unknown rate that may be long.
+            let slack =
+                self.pacer.estimate().map_or(MAX_REORDERING, |rate| rate.time_for(2 * message.chunk_bytes()));
+            let probing = &mut message.probing;
+            let is_silent = now >= *probing.unanswered_since.get_or_insert(now) + timeout.max(slack);
+            if is_silent && !probing.is_silent {
+                self.counters.silences += 1;
+                self.may_be_shut_out = true;
+            }
+            (probing.since, probing.count, probing.is_silent) = (now, probing.count + 1, is_silent);
+            self.probes.push_back(tag);
+        }
+    }
+
+    /// When something will next be due. Call it after `poll_transmit` has given `None`.
+    pub fn poll_timeout(&mut self) -> Option<Time> {
+        let recovery = self.recovery_timers.next(|tag| Some(self.messages.get(&tag)?.recovery_due));
+        let fairness = self.fairness_timers.next(|tag| Some(self.messages.get(&tag)?.fairness_due));
+        let paced = self.is_paced.then(|| self.pacer.due());
+        let dues = [Some(recovery), Some(fairness.max(self.fairness.empty_at())), paced, self.planner.due()];
+        dues.into_iter().flatten().min().filter(|&at| at != Time::NEVER)
+    }
+
+    /// The next message to refuse, as an order for its partition.
+    pub fn poll_refusal(&mut self) -> Option<ToBulk> {
+        self.refusals.pop_front()
+    }
+
+    /// Totals so far.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// The most that may be granted at once, as learned so far.
+    pub fn cap_bytes(&self) -> usize {
+        self.pacer.cap_bytes()
+    }
+
+    /// The memory reserved for arriving messages.
+    pub fn held_bytes(&self) -> usize {
+        self.buffers.held_bytes()
+    }
+
+    /// Whether nothing is under way and nothing is left over.
+    pub fn is_empty(&self) -> bool {
+        let listed = self.flows.len() + self.candidates.len() + self.waiting_for_memory.len();
+        self.messages.is_empty() && self.buffers.is_empty() && listed + self.credit_bytes == 0
+    }
+}
+
+fn probe_timeout(flow: &Flow, fixed: Option<Duration>) -> Duration {
+    fixed.unwrap_or(MIN_PROBE_TIMEOUT.max(flow.rtt.upper()))
+}

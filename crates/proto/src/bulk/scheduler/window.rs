@@ -1,0 +1,96 @@
+//! One flow's congestion window (rule B1): slow start and AIMD, with CUBIC's decrease for a loss (RFC 9438) and
+//! DCTCP's for ECN marks (RFC 8257). Nothing else shrinks it, and it is cut at most once a round trip.
+
+use crate::units::Time;
+
+/// Two full batches: one on the wire while the next is asked for. Grants are paced, so this is no burst.
+pub(super) const INITIAL_BYTES: usize = 128 << 10;
+/// What is left of the window after a loss.
+const LOSS_FACTOR: f64 = 0.7;
+/// DCTCP's `g`.
+const MARKING_GAIN: f64 = 1.0 / 16.0;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Window {
+    bytes: f64,
+    slow_start_threshold: f64,
+    /// DCTCP's `alpha`: the smoothed part of the bytes that were marked.
+    marking: f64,
+    /// When the present round trip began, and the bytes that have arrived in it: all, and the marked.
+    round: (Time, usize, usize),
+    /// Grants from before this time say nothing of the present window.
+    cut_at: Time,
+    undo: Option<Undo>,
+}
+
+/// The window before a cut for loss, and how many of the chunks that were taken for lost have not turned up since.
+#[derive(Clone, Copy, Debug)]
+struct Undo {
+    bytes: f64,
+    slow_start_threshold: f64,
+    chunks: usize,
+}
+
+impl Window {
+    pub fn new(bytes: usize) -> Self {
+        let (round, cut_at, undo) = Default::default();
+        Self { bytes: bytes as f64, slow_start_threshold: f64::INFINITY, marking: 1.0, round, cut_at, undo }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    /// Takes `bytes` that were granted at `issued`, of which `marked_bytes` met congestion.
+    pub fn on_arrival(
+        &mut self,
+        now: Time,
+        issued: Time,
+        bytes: usize,
+        marked_bytes: usize,
+        least_bytes: usize,
+    ) {
+        let (began, all, marked) = self.round;
+        self.round = (began, all + bytes, marked + marked_bytes);
+        if issued > began {
+            self.marking += MARKING_GAIN * (self.round.2 as f64 / self.round.1 as f64 - self.marking);
+            self.round = (now, 0, 0);
+        }
+        if marked_bytes > 0 && issued >= self.cut_at {
+            self.cut(now, 1.0 - self.marking / 2.0, least_bytes);
+        }
+    }
+
+    /// Grows for `bytes` that were granted at `issued`: by as much in slow start, and else by a chunk a round trip.
+    pub fn grow(&mut self, issued: Time, bytes: usize, chunk_bytes: usize) {
+        if issued >= self.cut_at {
+            let is_starting = self.bytes < self.slow_start_threshold;
+            self.bytes += bytes as f64 * if is_starting { 1.0 } else { chunk_bytes as f64 / self.bytes };
+        }
+    }
+
+    /// Takes the loss of `chunks` that were granted at `issued` or before.
+    pub fn on_loss(&mut self, now: Time, issued: Time, chunks: usize, least_bytes: usize) {
+        if issued >= self.cut_at {
+            let Self { bytes, slow_start_threshold, .. } = *self;
+            self.cut(now, LOSS_FACTOR, least_bytes);
+            self.undo = Some(Undo { bytes, slow_start_threshold, chunks });
+        } else if let Some(undo) = &mut self.undo {
+            undo.chunks += chunks;
+        }
+    }
+
+    /// Takes `chunks` that had been taken for lost. If all were only reordered, the cut is undone (RFC 3708).
+    pub fn on_late(&mut self, chunks: usize) {
+        if let Some(undo) = self.undo.take_if(|undo| undo.chunks <= chunks) {
+            (self.bytes, self.slow_start_threshold) = (self.bytes.max(undo.bytes), undo.slow_start_threshold);
+        } else if let Some(undo) = &mut self.undo {
+            undo.chunks -= chunks;
+        }
+    }
+
+    fn cut(&mut self, now: Time, factor: f64, least_bytes: usize) {
+        self.bytes = (self.bytes * factor).max(self.bytes.min(least_bytes as f64));
+        (self.slow_start_threshold, self.cut_at, self.undo) = (self.bytes, now, None);
+    }
+}

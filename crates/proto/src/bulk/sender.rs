@@ -1,0 +1,307 @@
+//! Serves grants, best message first, as fast as the link takes them (rules G7 and G8).
+//!
+//! It has no timer for loss: a receiver that wants something again asks for it. A grant is served at most once
+//! (rule K4), a message's scheduled grants are served in the order of their arrival, and no grant escapes the pacer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Egress;
+use super::fairness::FAIRNESS_AFTER;
+use super::identity::Identity;
+use super::memory::fetch_ahead;
+use super::partition::Context;
+use super::plan::{Class, Job, Planner, Rank, relist};
+use super::queue_limit::QueueLimit;
+use crate::MAX_BATCH_BYTES;
+use crate::config::Config;
+use crate::crypto::ReplayWindow;
+use crate::handoff::{PeersMessage, Report};
+use crate::parts::Parts;
+use crate::units::{Chunk, GrantNumber, Priority, Tag, Time};
+use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
+use crate::wire::{Dropped, Transmit};
+
+/// The most grants that one message holds. Enough for 400 Gbit/s at a round trip of 5 ms.
+const MAX_GRANTS: usize = 8_192;
+/// The next burst is made at least this long before the link needs it, and earlier by as much as the thread wakes late.
+const LEAD: Duration = Duration::from_micros(3);
+const MAX_LEAD: Duration = Duration::from_micros(100);
+/// A receiver that has let this many turns for a fairness grant go by is taken to want nothing.
+const ABSENT_AFTER_TURNS: u32 = 6;
+
+pub(super) struct Sender {
+    messages: FxHashMap<Tag, Outbound>,
+    tags: FxHashMap<PeersMessage, Tag>,
+    /// The messages that hold scheduled grants, best first.
+    ready: BTreeSet<Rank>,
+    /// The messages that hold a fairness grant, in order of arrival.
+    starved: VecDeque<Tag>,
+    /// A probe whose marker has left at the scheduled priority, and has yet to at the top one.
+    half_answered: Option<(Tag, GrantNumber)>,
+    planner: Planner,
+    egress: Arc<Egress>,
+    pub queue_limit: QueueLimit,
+    /// When the pacer last asked to be called again, and by how much such calls have been late.
+    paced_until: Option<Time>,
+    lateness: Duration,
+}
+
+struct Outbound {
+    identity: Identity,
+    data: Parts,
+    class: Class,
+    listed: Option<Rank>,
+    /// Oldest first.
+    scheduled: VecDeque<Held>,
+    /// Only the latest is kept.
+    fairness: Option<Held>,
+    /// The grants that have been accepted. Serving one twice would use its nonces twice.
+    seen: ReplayWindow,
+    granted_at: Option<Time>,
+    /// One past the highest chunk sent.
+    sent_to: Chunk,
+}
+
+/// What is left of a grant, and when it reached this host.
+struct Held {
+    grant: Grant,
+    since: Time,
+}
+
+impl Sender {
+    pub fn new(config: &Config, egress: Arc<Egress>) -> Self {
+        Self {
+            messages: FxHashMap::default(),
+            tags: FxHashMap::default(),
+            ready: BTreeSet::new(),
+            starved: VecDeque::new(),
+            half_answered: None,
+            planner: Planner::new(config.goodput()),
+            egress,
+            queue_limit: QueueLimit::new(),
+            paced_until: None,
+            lateness: Duration::ZERO,
+        }
+    }
+
+    pub fn start(&mut self, now: Time, identity: Identity, data: Parts) {
+        // Only a member that searched for two messages with one tag finds them. The second is left to expire.
+        if self.messages.contains_key(&identity.tag) {
+            return;
+        }
+        self.tags.insert((identity.peer, identity.id), identity.tag);
+        let (listed, scheduled, fairness, seen, granted_at, sent_to) = Default::default();
+        let (tag, class) = (identity.tag, self.planner.admit(now, data.len()));
+        let message =
+            Outbound { identity, data, class, listed, scheduled, fairness, seen, granted_at, sent_to };
+        self.messages.insert(tag, message);
+    }
+
+    pub fn stop(&mut self, id: PeersMessage, context: &mut Context) {
+        if let Some(&tag) = self.tags.get(&id) {
+            self.remove(tag, None, context);
+        }
+    }
+
+    fn remove(&mut self, tag: Tag, report: Option<Report>, context: &mut Context) {
+        let Some(mut message) = self.messages.remove(&tag) else { return };
+        relist(&mut self.ready, &mut message.listed, None);
+        self.tags.remove(&(message.identity.peer, message.identity.id));
+        context.memory.release(message.data.body);
+        if let Some(report) = report {
+            context.report(&message.identity, report);
+        }
+    }
+
+    /// Takes a grant that reached this host at `since`.
+    pub fn handle_grant(&mut self, since: Time, packet: &Packet<'_>) -> Result<(), Dropped> {
+        let (tag, number) = (packet.header.tag(), packet.header.grant().0.into());
+        let message = self.messages.get_mut(&tag).ok_or(Dropped::Stray)?;
+        if !message.seen.is_new(number) {
+            return Err(Dropped::Replayed);
+        }
+        let grant = Grant::open(packet, &message.identity.grants, message.identity.layout)?;
+        message.seen.record(number);
+        message.granted_at = Some(since);
+        if grant.is_for_fairness() {
+            if message.fairness.replace(Held { grant, since }).is_none() {
+                self.starved.push_back(tag);
+            }
+            return Ok(());
+        }
+        // A probe that nothing has followed says no more than the next grant will.
+        if message.scheduled.back().is_some_and(|last| last.grant.is_probe()) {
+            message.scheduled.pop_back();
+        }
+        if message.scheduled.len() == MAX_GRANTS {
+            return Err(Dropped::NoRoom);
+        }
+        message.scheduled.push_back(Held { grant, since });
+        message.relist(&mut self.ready);
+        Ok(())
+    }
+
+    pub fn handle_done(&mut self, packet: &Packet<'_>, context: &mut Context) -> Result<(), Dropped> {
+        let tag = packet.header.tag();
+        packet.open(&self.messages.get(&tag).ok_or(Dropped::Stray)?.identity.grants, &mut [])?;
+        self.remove(tag, Some(Report::Sent), context);
+        Ok(())
+    }
+
+    /// Lets go of what has expired, withdraws what is proved not to fit, and orders the rest (rule A4).
+    pub fn handle_timeout(&mut self, now: Time, context: &mut Context) {
+        if self.planner.due().is_none_or(|due| now < due) {
+            return;
+        }
+        self.queue_limit.relax();
+        let expired = self.messages.iter().filter(|(_, message)| now >= message.identity.deadline);
+        for tag in Vec::from_iter(expired.map(|(&tag, _)| tag)) {
+            self.remove(tag, Some(Report::Sent), context);
+        }
+        let jobs = self.messages.values().filter_map(|message| message.job(now)).collect();
+        let plan = self.planner.plan(now, self.messages.len(), jobs);
+        for tag in plan.refused {
+            self.remove(tag, Some(Report::Withdrawn { retry_after: plan.retry_after }), context);
+        }
+        for (tag, class) in plan.classes {
+            if let Some(message) =
+                self.messages.get_mut(&tag).filter(|message| message.class != Class::Passing)
+            {
+                message.class = class;
+                message.relist(&mut self.ready);
+            }
+        }
+    }
+
+    pub fn handle_room(&mut self, now: Time, ran_dry: bool) {
+        self.queue_limit.on_room(ran_dry, self.egress.has_short_calls(now));
+    }
+
+    pub fn next_timeout(&self) -> Option<Time> {
+        self.send_at().into_iter().chain(self.planner.due()).min()
+    }
+
+    /// When there will be something that may leave.
+    fn send_at(&self) -> Option<Time> {
+        if self.queue_limit.is_reached() {
+            return None;
+        }
+        let link_at = self.egress.idle_at() - self.lead();
+        match self.ready.is_empty() && self.half_answered.is_none() {
+            true => (!self.starved.is_empty()).then(|| link_at.max(self.egress.fairness_at())),
+            false => Some(link_at),
+        }
+    }
+
+    fn lead(&self) -> Duration {
+        MAX_LEAD.min(LEAD + 2 * self.lateness)
+    }
+
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let send_at = self.send_at();
+        if send_at.is_none_or(|at| now < at) {
+            self.paced_until = send_at;
+            return None;
+        }
+        if let Some(asked) = self.paced_until.take() {
+            self.lateness = (self.lateness * 7 + MAX_LEAD.min(now - asked)) / 8;
+        }
+        let transmit = self
+            .finish_answer(buffer)
+            .or_else(|| self.serve_starved(now, buffer))
+            .or_else(|| self.serve_best(now, buffer))?;
+        self.egress.on_burst(now, transmit.wire_bytes());
+        self.planner.on_carried(transmit.bytes - transmit.packets() * BARE_BYTES);
+        Some(transmit)
+    }
+
+    fn finish_answer(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let (tag, probe) = self.half_answered.take()?;
+        Some(self.messages.get(&tag)?.write_marker(probe, Priority::TOP, buffer))
+    }
+
+    fn serve_starved(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        while now >= self.egress.fairness_at() {
+            let Some(message) = self.messages.get_mut(&self.starved.pop_front()?) else { continue };
+            let mut held = message.fairness.take()?;
+            let transmit = message.write_data(now, &mut held, 0, buffer);
+            self.egress.on_fairness_chunk(now, transmit.wire_bytes(), self.messages.len());
+            return Some(transmit);
+        }
+        None
+    }
+
+    fn serve_best(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let (tag, limit_bytes) = (
+            self.ready.first()?.tag,
+            self.egress.burst_bytes(now, self.lead()).min(self.queue_limit.burst_bytes()),
+        );
+        let message = self.messages.get_mut(&tag)?;
+        let mut held = message.scheduled.pop_front()?;
+        let transmit = if held.grant.is_probe() {
+            self.half_answered = Some((tag, held.grant.number));
+            message.write_marker(held.grant.number, held.grant.priority, buffer)
+        } else {
+            message.write_data(now, &mut held, limit_bytes, buffer)
+        };
+        if !held.grant.chunks.is_empty() {
+            message.scheduled.push_front(held);
+        }
+        message.relist(&mut self.ready);
+        Some(transmit)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.tags.is_empty() && self.ready.is_empty() && self.starved.is_empty()
+    }
+}
+
+impl Outbound {
+    fn remaining_bytes(&self) -> usize {
+        self.data.len() - self.identity.layout.offset(self.sent_to)
+    }
+
+    /// What it needs of the link, unless its receiver is not asking for it.
+    fn job(&self, now: Time) -> Option<Job> {
+        let is_wanted = self.granted_at.is_some_and(|at| now < at + ABSENT_AFTER_TURNS * FAIRNESS_AFTER);
+        (is_wanted && self.remaining_bytes() > 0).then(|| Job::new(&self.identity, self.remaining_bytes()))
+    }
+
+    fn relist(&mut self, ready: &mut BTreeSet<Rank>) {
+        let rank =
+            (!self.scheduled.is_empty()).then(|| self.class.rank(&self.identity, self.remaining_bytes()));
+        relist(ready, &mut self.listed, rank);
+    }
+
+    fn write_marker(&self, probe: GrantNumber, priority: Priority, buffer: &mut [u8]) -> Transmit {
+        let bytes = Header::marker(self.identity.tag, probe, priority).seal(&self.identity.data, &[], buffer);
+        Transmit { priority, ..self.identity.control(bytes) }
+    }
+
+    /// Writes the next chunks of a grant, at least one and about `limit_bytes` at most, and takes them out of it.
+    fn write_data(&mut self, now: Time, held: &mut Held, limit_bytes: usize, buffer: &mut [u8]) -> Transmit {
+        let Identity { tag, layout, data: cipher, .. } = &self.identity;
+        let segment_bytes = layout.chunk_bytes + BARE_BYTES;
+        // What is left goes in equal sends, rather than in full ones and a scrap.
+        let most = (limit_bytes.min(MAX_BATCH_BYTES) / segment_bytes).max(1);
+        let count = held.grant.chunks.len().div_ceil(held.grant.chunks.len().div_ceil(most));
+        let mut bytes = 0;
+        for _ in 0..count {
+            let Some(chunk) = held.grant.chunks.pop_first() else { break };
+            let body = &self.data.get(layout.bytes(chunk));
+            fetch_ahead(body);
+            bytes += Header::data(*tag, &held.grant, chunk, now - held.since).seal(
+                cipher,
+                body,
+                &mut buffer[bytes..],
+            );
+            self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
+        }
+        let (priority, segment_bytes) = (held.grant.priority, segment_bytes.min(bytes));
+        Transmit { priority, segment_bytes, ecn_capable: true, ..self.identity.control(bytes) }
+    }
+}
