@@ -1,24 +1,37 @@
 //! Buffers for long messages.
 //!
 //! Fresh memory costs more to fault in than to fill, and freeing it stalls a thread for milliseconds. So a
-//! buffer comes back to a shelf when its message is dropped, a worker keeps a spare one ready, and workers do all freeing.
+//! buffer comes back to a shelf when its message is dropped, and workers do all freeing.
+//!
+//! No huge pages are asked for. Under a hypervisor one can take 20 ms to fault in, and the process's other threads then
+//! queue behind it for the memory lock. Small pages spread the same cost over the packets that fill them.
 
 mod lent;
-mod pages;
 
-use std::ops::Range;
+use std::ops::{DerefMut, Range};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanebreak_proto::{Buffer, Memory};
+use memmap2::MmapMut;
 
 pub(crate) use self::lent::Lent;
-use self::pages::{Block, LARGE_BYTES, fault_in, new_block};
 use crate::workers::Workers;
 
 /// A buffer that has not been used for this long goes back to the system.
 const KEEP_FOR: Duration = Duration::from_secs(10);
+/// From this size on, a buffer is mapped, so that nothing has to clear it at once, and is freed by a worker.
+const LARGE_BYTES: usize = 1 << 20;
+
+type Block = Box<dyn DerefMut<Target = [u8]> + Send>;
+
+fn new_block(capacity: usize) -> Block {
+    match (capacity >= LARGE_BYTES).then(|| MmapMut::map_anon(capacity)) {
+        Some(Ok(map)) => Box::new(map),
+        _ => Box::new(vec![0; capacity]),
+    }
+}
 
 /// The memory that is not in use.
 pub(crate) struct Shelves {
@@ -31,8 +44,6 @@ struct State {
     /// A shelf for each power of two, with the time at which each block was put there. The last on a shelf was used
     /// most recently, and is the warmest.
     blocks: [Vec<(Block, Instant)>; 32],
-    /// For which shelves a spare is being made.
-    ordered: [bool; 32],
     /// Of all the blocks.
     bytes: usize,
 }
@@ -53,23 +64,12 @@ impl Shelves {
         drop(state);
     }
 
-    /// A block that is ready for a message, and whether to make a spare for the next one like it.
-    fn take(&self, bytes: usize) -> (Option<Block>, bool) {
-        let (shelf, mut state) = (shelf_for(bytes), self.state());
-        let block = state.blocks[shelf].pop().map(|(block, _)| block);
-        state.bytes -= block.as_ref().map_or(0, |block| block.len());
-        let wants_spare = bytes.next_power_of_two() >= LARGE_BYTES
-            && state.blocks[shelf].is_empty()
-            && !state.ordered[shelf];
-        state.ordered[shelf] |= wants_spare;
-        (block, wants_spare)
-    }
-
-    fn make_spare(&self, bytes: usize) {
-        let mut spare = new_block(bytes.next_power_of_two());
-        fault_in(&mut spare[..bytes]);
-        self.put(spare);
-        self.state().ordered[shelf_for(bytes)] = false;
+    /// A block that has held such a message before.
+    fn take(&self, bytes: usize) -> Option<Block> {
+        let mut state = self.state();
+        let (block, _) = state.blocks[shelf_for(bytes)].pop()?;
+        state.bytes -= block.len();
+        Some(block)
     }
 
     /// Keeps a block for the next message. Returns it if there is no place for it, and the caller must free it.
@@ -109,12 +109,7 @@ impl Pool {
 
 impl Memory for Pool {
     fn allocate(&mut self, bytes: usize) -> Box<dyn Buffer> {
-        let (ready, wants_spare) = self.0.shelves.take(bytes);
-        if wants_spare {
-            let shelves = self.0.shelves.clone();
-            self.0.workers.run(move || shelves.make_spare(bytes));
-        }
-        let block = ready.or_else(|| Some(new_block(bytes.next_power_of_two())));
+        let block = self.0.shelves.take(bytes).or_else(|| Some(new_block(bytes.next_power_of_two())));
         Box::new(Pooled { block, length: bytes, home: Arc::downgrade(&self.0) })
     }
 
