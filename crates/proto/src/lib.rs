@@ -21,6 +21,7 @@ mod bulk;
 mod config;
 mod counters;
 mod crypto;
+pub mod driver;
 mod express;
 mod failure;
 mod handoff;

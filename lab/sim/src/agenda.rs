@@ -6,9 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use lanebreak_workload::Host;
-
-use crate::host::LaneId;
+use crate::host::ThreadId;
 use crate::network::{HeldPacket, PortId, StreamId};
 
 const WHEEL_NS: usize = 4096;
@@ -25,10 +23,8 @@ pub(crate) enum Event {
     Arrival(PortId),
     /// A packet that was held back goes on its way.
     Release(HeldPacket),
-    /// A lane may have work.
-    Wake(LaneId),
-    /// A plain host's application may have work.
-    Tasks(Host),
+    /// A thread may have work.
+    Wake(ThreadId),
     /// A neighbour's stream may have a packet to send.
     Stream(StreamId),
 }

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use lanebreak_proto::MAX_BATCH_BYTES;
 use lanebreak_switch::model::Fault as PortFault;
 use lanebreak_workload::{Action, Fault, Host, Payloads, US};
 
 use crate::agenda::{Agenda, Event};
-use crate::host::{Chore, Machine, Surroundings};
+use crate::host::{Machine, Scratch, Surroundings, Task};
 use crate::network::{Network, Packet};
 use crate::recorder::Recorder;
 use crate::script::Script;
@@ -25,8 +24,7 @@ pub(crate) struct Region<'a> {
     started: usize,
     /// The indices of the faults in force.
     active_faults: BTreeSet<u32>,
-    /// Where a lane writes what it sends.
-    buffer: Box<[u8; MAX_BATCH_BYTES]>,
+    scratch: Scratch,
 }
 
 impl<'a> Region<'a> {
@@ -41,7 +39,7 @@ impl<'a> Region<'a> {
             rows,
             started: 0,
             active_faults: BTreeSet::new(),
-            buffer: Box::new([0; MAX_BATCH_BYTES]),
+            scratch: Scratch::default(),
         }
     }
 
@@ -60,7 +58,7 @@ impl<'a> Region<'a> {
             for (turn, &(src, distance)) in (0..).zip(pairs) {
                 let (peer, machine) =
                     (Host(src.0.wrapping_add(distance)), &mut self.machines[src.index() - self.first_host]);
-                machine.assign(turn * CONNECT_GAP_NS, Chore::Connect(peer), peer, agenda);
+                machine.assign(turn * CONNECT_GAP_NS, Task::Connect(peer), agenda);
             }
         }
     }
@@ -87,13 +85,9 @@ impl<'a> Region<'a> {
             Event::Release(held) => {
                 _ = network.handle_release(held, agenda).map(|packet| self.deliver(packet))
             }
-            Event::Wake(lane) => self.machines[lane.host.index() - self.first_host].wake(
-                lane,
-                &mut self.surroundings,
-                &mut self.buffer,
-            ),
-            Event::Tasks(host) => {
-                self.machines[host.index() - self.first_host].run_tasks(&mut self.surroundings)
+            Event::Wake(thread) => {
+                let machine = &mut self.machines[thread.host.index() - self.first_host];
+                machine.wake(thread, &mut self.surroundings, &mut self.scratch)
             }
             Event::Stream(stream) => network.handle_stream(stream, agenda),
             Event::Row => self.start_rows(),
@@ -114,17 +108,15 @@ impl<'a> Region<'a> {
             .receive(packet, &mut self.surroundings.agenda);
     }
 
-    /// Hands over every row that starts now, so that the calls of a step reach their lanes together.
+    /// Hands over every row that starts now, a step at a time.
     fn start_rows(&mut self) {
         let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
         let (now_ns, trace, rows) = (agenda.now_ns(), &script.workload.trace, &self.rows[self.started..]);
         let due = rows.iter().take_while(|&&row| recorder.zero_ns + trace[row].start_ns == now_ns).count();
         let step_of = |row: usize| trace[row].step.map(|step| (step, trace[row].src));
         for step in rows[..due].chunk_by(|&a, &b| step_of(a).is_some() && step_of(a) == step_of(b)) {
-            for &row in step {
-                let machine = &mut self.machines[trace[row].src.index() - self.first_host];
-                machine.assign(now_ns, Chore::Issue { row, step: step[0] }, trace[row].dst, agenda);
-            }
+            let machine = &mut self.machines[trace[step[0]].src.index() - self.first_host];
+            machine.assign(now_ns, Task::Issue(step.to_vec()), agenda);
         }
         self.started += due;
         self.expect_next_row();

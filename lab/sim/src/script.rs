@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning, partitions_for};
+use lanebreak_proto::{Config, Key, Keys, Rate, Time, Tuning, driver, partitions_for};
 use lanebreak_workload::{Action, Host, Setup, Topology, Workload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -32,8 +32,6 @@ pub(crate) struct HostScript {
     pub clock: Clock,
     /// Whether its threads sleep, share cores, and pay for all that they do.
     pub is_plain: bool,
-    /// Whether it makes hedged calls.
-    pub hedges: bool,
 }
 
 /// A host's own clock.
@@ -87,16 +85,9 @@ impl<'a> Script<'a> {
         };
         let busy = workload.faults.iter().filter(|fault| fault.action == Action::Busy);
         let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));
-        let hedgers =
-            FxHashSet::from_iter(workload.trace.iter().filter_map(|row| row.backup.and(Some(row.src))));
         let host = |number| {
             let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));
-            HostScript {
-                config: config.clone(),
-                clock: Clock::TRUE,
-                is_plain,
-                hedges: hedgers.contains(&Host(number)),
-            }
+            HostScript { config: config.clone(), clock: Clock::TRUE, is_plain }
         };
         let mut key = [0; 32];
         fastrand::Rng::with_seed(options.seed).fill(&mut key);
@@ -157,10 +148,16 @@ impl<'a> Script<'a> {
 }
 
 impl HostScript {
-    /// Of each lane. The library's default is one. Threads here share out the peers, so a host that hedges has one
-    /// too: both legs of a call belong to one thread.
-    pub fn lane_threads(&self, topology: &Topology) -> u64 {
-        if self.is_plain || self.hedges { 1 } else { topology.lane_threads }
+    /// Of each kind: one for each thread that may read a socket.
+    pub fn express_partitions(&self, topology: &Topology) -> usize {
+        driver::express_partitions(
+            (if self.is_plain { topology.host_cores } else { topology.lane_threads }) as usize,
+        )
+    }
+
+    /// The endpoint's own. Where the application's workers read, one is enough.
+    pub fn express_threads(&self, topology: &Topology) -> usize {
+        if self.is_plain { 1 } else { self.express_partitions(topology).min(topology.lane_threads as usize) }
     }
 
     pub fn bulk_threads(&self, topology: &Topology) -> u64 {

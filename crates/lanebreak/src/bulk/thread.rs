@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
 use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Time, Transmit, partition_of};
 use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
@@ -15,10 +16,6 @@ use super::{Report, Shared};
 use crate::memory::Pool;
 use crate::{Lane, Polling};
 
-/// A turn reads and sends at most this many batches, so that neither direction waits long for the other.
-const BATCHES_PER_TURN: usize = 2;
-/// It makes at most this many grants, and leaves the rest for the next.
-const GRANTS_PER_TURN: usize = 32;
 /// How often the first thread has unused buffers freed.
 const TRIM_EVERY: Duration = Duration::from_secs(5);
 
@@ -67,7 +64,7 @@ impl Thread {
     }
 
     pub fn run(mut self) {
-        let (shared, mut inbox) = (self.shared.clone(), Inbox::new(BATCHES_PER_TURN));
+        let (shared, mut inbox) = (self.shared.clone(), Inbox::new(BULK_BATCHES_PER_TURN));
         let shard = &shared.shards[self.index];
         if shared.settings.bulk_polling == Polling::Briefly {
             lanebreak_udp::lengthen_time_slice();
@@ -173,7 +170,7 @@ impl Thread {
             let wire_bytes = shared.express_wire_bytes.swap(0, Relaxed);
             shared.egress.handle_express_traffic(shared.clock.now(), wire_bytes);
         }
-        for _ in 0..BATCHES_PER_TURN {
+        for _ in 0..BULK_BATCHES_PER_TURN {
             let Some(transmit) = self.partition.poll_transmit(shared.clock.now(), &mut self.buffer) else {
                 return false;
             };

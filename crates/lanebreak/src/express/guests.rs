@@ -8,10 +8,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, ThreadId};
 use std::{fmt, io, mem::MaybeUninit};
 
+use lanebreak_proto::driver::MAX_EXPRESS_PARTITIONS;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 
-use super::{MAX_PARTITIONS, Partition};
+use super::Partition;
 
 /// In place of a partition's position, in an event.
 const DOORBELL: u64 = u64::MAX;
@@ -72,7 +73,7 @@ impl Reader {
     }
 
     fn read_within(&self, timeout: Option<&Timespec>) -> bool {
-        let mut events = [MaybeUninit::uninit(); MAX_PARTITIONS + 1];
+        let mut events = [MaybeUninit::uninit(); MAX_EXPRESS_PARTITIONS + 1];
         // Only a signal makes it fail.
         let events = epoll::wait(&self.epoll, &mut events, timeout).map_or(&[][..], |(events, _)| events);
         let is_ready = |position| events.iter().any(|event| [position, DOORBELL].contains(&event.data.u64()));

@@ -33,10 +33,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Config, Express, Key, Keys, ToExpress};
+use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
 
 pub use self::guests::Reader;
-pub(crate) use self::partition::{BATCH_TIME, Partition};
+pub(crate) use self::partition::Partition;
 pub(crate) use self::port::Port;
 pub(crate) use self::readers::{Polls, Summons};
 pub(crate) use self::state::Command;
@@ -48,9 +48,6 @@ use crate::metrics::{Latencies, Meter};
 use crate::serve::{Dispatcher, Ledger, Routes};
 use crate::slot::Slot;
 use crate::{Polling, Stats};
-
-/// Eight of each kind carry the busiest host that the design is for, with room to spare.
-const MAX_PARTITIONS: usize = 8;
 
 pub(crate) struct ExpressLane {
     /// `each` that call, and then `each` that serve.
@@ -71,7 +68,7 @@ impl ExpressLane {
     pub fn partitions_for(settings: &Settings) -> usize {
         let polls = settings.express_polling != Polling::Briefly;
         let threads = if polls { settings.express_threads } else { settings.cores };
-        threads.next_power_of_two().min(MAX_PARTITIONS)
+        driver::express_partitions(threads)
     }
 
     /// `ports` are those of [`Port::bind_all`].
@@ -120,7 +117,7 @@ impl ExpressLane {
     }
 
     fn thread_of(&self, partition: usize, threads: usize) -> usize {
-        partition % self.each % threads
+        driver::thread_of(partition, self.each, threads)
     }
 }
 

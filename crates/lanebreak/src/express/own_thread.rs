@@ -10,16 +10,15 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
+use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY};
 use lanebreak_udp::Inbox;
 
 use super::Partition;
 use super::presence::{ATTENDED, VISITED, WANTED};
-use super::scaling::{CallerLoad, ThreadLoad};
+use super::scaling::ThreadLoad;
 use crate::Polling;
 use crate::lanes::Lanes;
 
-/// Also how late a timer can be while the application has the partition.
-const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// For this long after the application's last sign, it is expected back.
 const LEASE: Duration = Duration::from_millis(100);
 /// The least sleep while a timer is due, which means that the lock is held or that timers come thick and fast.
@@ -161,8 +160,12 @@ impl OwnThread {
     }
 
     fn balance_callers(&mut self, now: Time) {
-        if self.number == 0 {
-            self.caller_load.balance(now, &self.lanes.express);
+        let lane = &self.lanes.express;
+        let busy_ns = || lane.partitions[..lane.each].iter().map(|caller| caller.busy_ns.load(Relaxed)).sum();
+        if self.number == 0
+            && let Some(in_use) = self.caller_load.balance(now, lane.each, busy_ns)
+        {
+            lane.callers_in_use.store(in_use, Relaxed);
         }
     }
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
+use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ};
 use lanebreak_proto::{NewCall, Read, Time};
 use lanebreak_udp::Inbox;
 
@@ -33,10 +34,6 @@ const LOCK_SPIN: Duration = Duration::from_micros(40);
 const MAX_TURNS: usize = 16;
 /// Packets are dropped while this much mail waits, as they would be by a full socket.
 const MAX_MAIL: usize = 8_192;
-/// While a thread runs handlers, their answers wait this long at most for others that can leave with them.
-pub(crate) const BATCH_TIME: Duration = Duration::from_micros(50);
-/// The most batches that one read takes from the socket.
-const BATCHES_PER_READ: usize = 32;
 
 thread_local! {
     // Each is taken out while it is in use, since a handler or a waker may start a turn of its own.

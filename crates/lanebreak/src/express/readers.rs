@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
 use lanebreak_proto::Time;
+use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
 use rustc_hash::FxBuildHasher;
 use tokio::io::unix::AsyncFd;
@@ -27,9 +28,6 @@ use super::guests::Guests;
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
 
-/// How long a waiter polls. Waking a thread costs up to 100 us in a virtual machine, and a reply needs one waking
-/// at its server.
-const POLL_FOR: Duration = Duration::from_micros(200);
 /// The most waits that go without polling after it has failed again and again.
 const MAX_BACKOFF: u32 = 1_024;
 /// In place of the hash of a runtime, which is odd.

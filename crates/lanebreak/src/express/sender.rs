@@ -9,16 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
+use lanebreak_proto::driver::{SHARE_ABOVE, shares_sends};
 use lanebreak_proto::{Sends, Transmit};
 use lanebreak_udp::{Ecn, Envelope};
 
 use super::Partition;
 use super::presence::WANTED;
-
-/// Sends that take longer than this are shared: twice what waking a thread takes in a virtual machine.
-const SHARE_ABOVE: Duration = Duration::from_micros(150);
-/// The same where the helpers are awake already.
-const SHARE_ABOVE_IF_POLLING: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(super) struct Sender {
@@ -37,9 +33,8 @@ impl Sender {
 impl Partition {
     pub(super) fn send_all(&self, sends: &mut Sends) {
         let (sender, lane, sends) = (&self.shared().sender, &self.lanes().express, sends.drain());
-        let expected =
-            Duration::from_nanos(sends.len().saturating_sub(1) as u64 * sender.send_ns.load(Relaxed));
-        if lane.cores == 1 || expected <= if lane.polls { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE } {
+        let per_send = Duration::from_nanos(sender.send_ns.load(Relaxed));
+        if lane.cores == 1 || !shares_sends(sends.len(), per_send, lane.polls) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));

@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
+use lanebreak_proto::driver::BATCH_TIME;
 use tokio::runtime::Handle;
 use tracing::Instrument;
 
 use super::handler::Reply;
 use super::{Job, Request};
-use crate::express::BATCH_TIME;
 use crate::spans;
 
 /// A slow first poll adds this to a handler's debt, and a quick one takes one off. So one that lost its core once is

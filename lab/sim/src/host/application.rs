@@ -1,39 +1,49 @@
 //! The program on top of the library: it issues its host's rows, serves those of others, and awaits its calls.
 //!
-//! On a tuned host that happens in the express lane, and costs nothing. On a plain host it happens in tasks, on one
-//! thread that stands for Tokio's workers. Every call and every answer then crosses between that thread and the lane.
+//! This is what the program does, and when. Its [workers](super::express) do it.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanebreak_proto::{Failure, Request};
+use lanebreak_proto::{
+    Answer, CallHandle, Express, Failure, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
+};
 use lanebreak_workload::Host;
 
 use super::Context;
-use super::costs::TASK_NS;
-use super::express::Chore;
-use super::processor::Schedule;
-use crate::network::host_at;
+use crate::network::address_of;
+use crate::script::Quirk;
 
-/// Something for the application to do.
-pub(super) enum Task {
-    /// Hand a call or an answer to the lane that deals with this peer.
-    Post(Host, Chore),
-    Serve(Request),
-    End(usize, Result<Bytes, Failure>),
+/// A call's row, or `None` if it only opens a session.
+pub(super) type Token = Option<usize>;
+
+/// Something that the application means to do.
+pub(crate) enum Task {
+    Connect(Host),
+    /// Start these rows as one step.
+    Issue(Vec<usize>),
+    Cancel {
+        partition: usize,
+        call: CallHandle,
+    },
+    Serve {
+        partition: usize,
+        request: Request,
+    },
+    Answer {
+        partition: usize,
+        row: usize,
+        id: RequestId,
+    },
+    /// Resume whatever awaits a call.
+    End(Token, Result<Bytes, Failure>),
 }
 
-/// A plain host's application thread.
 #[derive(Default)]
 pub(super) struct Application {
-    /// The one wake on the agenda that counts.
-    pub wake_ns: Option<u64>,
-    pub schedule: Schedule,
     /// By when each is due, and then in the order they were added.
     tasks: BTreeMap<(u64, u64), Task>,
     added: u64,
-    /// What the tasks that are running will have handed to the lanes, each with when it was due.
-    pub posted: Vec<(u64, Host, Chore)>,
 }
 
 impl Application {
@@ -42,31 +52,81 @@ impl Application {
         self.added += 1;
     }
 
-    /// Runs the tasks that are due, and says when to go on.
-    pub fn run(&mut self, context: &mut Context) -> Option<u64> {
-        let (now_ns, mut work_ns) = (context.now_ns, 0);
-        while let Some(task) = self.tasks.first_entry().filter(|task| task.key().0 <= now_ns) {
-            work_ns += TASK_NS;
-            match task.remove_entry() {
-                ((due_ns, _), Task::Post(peer, chore)) => self.posted.push((due_ns, peer, chore)),
-                (_, Task::Serve(request)) => {
-                    let (service_ns, answer) = start_handler(&request, context);
-                    self.add(now_ns + service_ns, Task::Post(host_at(request.peer), answer));
-                }
-                (_, Task::End(row, result)) => context.recorder.end(now_ns, row, result),
+    pub fn next_due_ns(&self) -> Option<u64> {
+        self.tasks.keys().next().map(|&(due_ns, _)| due_ns)
+    }
+
+    /// The first task that is due, and since when.
+    pub fn take(&mut self, now_ns: u64) -> Option<(u64, Task)> {
+        let ((due_ns, _), task) =
+            self.tasks.first_entry().filter(|task| task.key().0 <= now_ns)?.remove_entry();
+        Some((due_ns, task))
+    }
+
+    /// Starts a step that has been due since `due_ns`.
+    pub fn issue(
+        &mut self,
+        rows: Vec<usize>,
+        due_ns: u64,
+        (partition, protocol): (usize, &mut Express<Token>),
+        context: &mut Context,
+    ) {
+        let Context { script, clock, now, running_since_ns, .. } = *context;
+        let issued_ns = due_ns.max(running_since_ns);
+        let calls = rows.into_iter().map(|row| {
+            let call = NewCall {
+                peer: address_of(script.workload.trace[row].dst),
+                method: Method(row as u64),
+                preface: Box::default(),
+                body: context.recorder.issue(issued_ns, row),
+                issued: clock.read(issued_ns),
+                timeout: if let Some(Quirk::Timeout(timeout)) = script.quirk(row) {
+                    timeout
+                } else {
+                    MAX_TIMEOUT
+                },
+                one_way: false,
+                backup: script.workload.trace[row].backup.map(address_of),
+                fail_fast: script.options.fail_fast,
+                into: None,
+            };
+            (call, Some(row))
+        });
+        protocol.step(now, calls, |row, call| {
+            if let Some(Quirk::CancelledAfter { ns }) = row.and_then(|row| script.quirk(row)) {
+                self.add(issued_ns + ns, Task::Cancel { partition, call });
+            }
+        });
+    }
+
+    /// Gives a handler its first poll. Returns its answer if it is done at once. A row's number is the call's method.
+    pub fn serve(&mut self, partition: usize, request: &Request, context: &mut Context) -> Option<Answer> {
+        let row = request.method.0 as usize;
+        context.recorder.execute(context.now_ns, (context.host, context.incarnation), row, &request.body);
+        match context.script.workload.trace[row].service_ns {
+            0 => return Some(answer(row, context)),
+            service_ns => {
+                self.add(context.now_ns + service_ns, Task::Answer { partition, row, id: request.id })
             }
         }
-        if work_ns > 0 {
-            return Some(context.spend(&mut self.schedule, work_ns));
-        }
-        context.rest(&mut self.schedule, 0);
-        self.tasks.keys().next().map(|&(due_ns, _)| due_ns)
+        None
     }
 }
 
-/// Returns how long the handler takes, and what it does then. A row's number travels as the call's method.
-pub(super) fn start_handler(request: &Request, context: &mut Context) -> (u64, Chore) {
-    let row = request.method.0 as usize;
-    context.recorder.execute(context.now_ns, (context.host, context.incarnation), row, &request.body);
-    (context.script.workload.trace[row].service_ns, Chore::Answer { row, id: request.id })
+pub(super) fn has_handler(method: Method, context: &Context) -> bool {
+    context.script.quirk(method.0 as usize) != Some(Quirk::NoHandler)
+}
+
+pub(super) fn answer(row: usize, context: &Context) -> Answer {
+    match context.script.quirk(row) {
+        Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail")),
+        _ => Answer::Response(context.recorder.response(row)),
+    }
+}
+
+pub(super) fn end(token: Token, result: Result<Bytes, Failure>, context: &mut Context) {
+    match token {
+        Some(row) => context.recorder.end(context.now_ns, row, result),
+        None => context.recorder.connecting -= 1,
+    }
 }

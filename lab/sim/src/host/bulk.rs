@@ -1,116 +1,184 @@
 //! A thread of the bulk lane: one partition, and its turns at the host's scheduler.
+//!
+//! A turn is the library's: read, take the scheduler if there is news for it, grant, and send.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak_proto::{
-    Config, Egress, MAX_BATCH_BYTES, Partition, Scheduler, Time, ToBulk, ToExpress, Transmit,
-};
+use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
+use lanebreak_proto::{Config, Egress, Partition, Scheduler, ToBulk, ToExpress};
 use lanebreak_switch::model::Ecn;
 
 use super::Context;
 use super::memory::Pool;
-use super::thread::Lane;
-use crate::network::{LaneKind, Packet};
+use super::socket::{Arrival, Socket};
+use super::thread::Thread;
+use crate::network::{Batch, LaneKind};
+use crate::script::HostScript;
 
 /// What the bulk threads of one process share.
-#[derive(Clone)]
-pub(super) struct Common {
-    scheduler: Arc<Mutex<Scheduler>>,
-    pub egress: Arc<Egress>,
-    pool: Pool,
-}
-
-impl Common {
-    pub fn new(config: &Config, partitions: usize, pool: Pool) -> Self {
-        let scheduler = Arc::new(Mutex::new(Scheduler::new(config, partitions)));
-        Self { scheduler, egress: Arc::new(Egress::new(config)), pool }
-    }
-
-    pub fn scheduler(&self) -> MutexGuard<'_, Scheduler> {
-        self.scheduler.lock().expect("one thread uses a host at a time")
-    }
-}
-
 pub(super) struct BulkLane {
-    pub partition: Partition,
-    pub common: Common,
-    pub orders: VecDeque<ToBulk>,
-    pub to_express: VecDeque<ToExpress>,
-    /// The scheduler's, for whichever partitions they concern.
+    pub scheduler: Scheduler,
+    pub egress: Arc<Egress>,
+    /// For whichever partitions they concern.
     pub refusals: Vec<ToBulk>,
-    /// As in the library, the scheduler's timer is kept by the thread that last had news for it.
-    pub keeps_timer: bool,
-    pub had_news: bool,
+    pub reports: Vec<ToExpress>,
+    pool: Pool,
+    /// The thread that had the scheduler last keeps its timer.
+    keeper: u8,
 }
 
 impl BulkLane {
-    pub fn new(config: &Config, common: Common) -> Self {
-        let partition = Partition::new(config, Box::new(common.pool.clone()), common.egress.clone());
-        let (orders, to_express, refusals, keeps_timer, had_news) = Default::default();
-        Self { partition, common, orders, to_express, refusals, keeps_timer, had_news }
+    pub fn new(config: &Config, partitions: usize, pool: Pool) -> Self {
+        let (scheduler, egress) = (Scheduler::new(config, partitions), Arc::new(Egress::new(config)));
+        Self { scheduler, egress, refusals: Vec::new(), reports: Vec::new(), pool, keeper: 0 }
     }
 }
 
-impl Lane for BulkLane {
-    const KIND: LaneKind = LaneKind::Bulk;
-    const PLAIN_BATCHES_PER_TURN: usize = 4;
+#[derive(Clone, Copy)]
+enum Next {
+    Read,
+    HandIn,
+    Send { batches: usize },
+}
 
-    fn take_orders(&mut self, context: &mut Context) {
-        self.orders.drain(..).for_each(|handoff| self.partition.handle_handoff(context.now, handoff));
+pub(super) struct BulkThread {
+    pub thread: Thread,
+    pub socket: Socket,
+    pub partition: Partition,
+    pub orders: Vec<ToBulk>,
+    next: Next,
+    arrivals: Vec<Arrival>,
+    /// Grants and the like, which never wait for room.
+    control: VecDeque<Batch>,
+    /// Reaches the link once its cost has been spent. The flag is set for data.
+    leaving: Option<(Batch, bool)>,
+    /// The batches of data in the host's queue: when each will have left, and its size.
+    unsent: VecDeque<(u64, usize)>,
+    is_full: bool,
+}
+
+impl BulkThread {
+    pub fn new(thread: Thread, host: &HostScript, lane: &BulkLane) -> Self {
+        let partition = Partition::new(&host.config, Box::new(lane.pool.clone()), lane.egress.clone());
+        let (orders, arrivals, control, leaving, unsent, is_full) = Default::default();
+        let (socket, next) = (Socket::new(host), Next::Read);
+        Self { thread, socket, partition, orders, next, arrivals, control, leaving, unsent, is_full }
     }
 
-    fn handle_packet(&mut self, context: &mut Context, waited: Duration, packet: &Packet) {
-        self.partition.handle_packet(context.now, waited, packet.cargo.bytes(), packet.ecn == Ecn::Ce);
-    }
-
-    fn poll_timeout(&mut self) -> Option<Time> {
-        let scheduler = self.keeps_timer.then(|| self.common.scheduler().poll_timeout()).flatten();
-        self.partition.poll_timeout().into_iter().chain(scheduler).min()
-    }
-
-    fn handle_timeout(&mut self, now: Time) {
-        self.partition.handle_timeout(now);
-        self.had_news |= self.partition.has_news();
-        self.keeps_timer |= self.had_news;
-        if self.keeps_timer {
-            let mut scheduler = self.common.scheduler();
-            self.partition.take_news().for_each(|news| scheduler.handle_news(now, news));
-            scheduler.handle_timeout(now);
-            self.refusals.extend(std::iter::from_fn(|| scheduler.poll_refusal()));
+    /// Works until there is a cost to spend or nothing to do, and says when to go on.
+    pub fn run(&mut self, lane: &mut BulkLane, context: &mut Context) -> Option<u64> {
+        if let Some((batch, is_data)) = self.leaving.take() {
+            let gone_ns = context.network.send(&batch, context.agenda);
+            self.unsent.extend(is_data.then(|| (gone_ns, batch.wire_bytes())));
+        }
+        if let Some(later_ns) = context.delay(&mut self.thread.schedule) {
+            return Some(later_ns);
+        }
+        match self.next {
+            Next::Read => Some(self.read(context)),
+            Next::HandIn => {
+                lane.pool.set_time(context.now_ns);
+                self.hand_in(context);
+                self.schedule(lane, context);
+                self.report(lane, context);
+                self.next = Next::Send { batches: BULK_BATCHES_PER_TURN };
+                match lane.pool.take_faults_ns() {
+                    0 => self.send(BULK_BATCHES_PER_TURN, lane, context),
+                    faults_ns => Some(context.spend(&mut self.thread.schedule, faults_ns)),
+                }
+            }
+            Next::Send { batches } => self.send(batches, lane, context),
         }
     }
 
-    fn take_faults_ns(&mut self, now_ns: u64) -> u64 {
-        self.common.pool.take_faults_ns(now_ns)
+    fn read(&mut self, context: &mut Context) -> u64 {
+        self.arrivals.extend(self.socket.read(BULK_BATCHES_PER_TURN));
+        self.next = Next::HandIn;
+        self.thread.read(&self.arrivals, context)
     }
 
-    fn act(&mut self, context: &mut Context) {
-        self.to_express.extend(std::iter::from_fn(|| self.partition.poll_handoff()));
+    fn hand_in(&mut self, &mut Context { now, now_ns, .. }: &mut Context) {
+        self.orders.drain(..).for_each(|order| self.partition.handle_handoff(now, order));
+        for Arrival { packet, at_ns } in self.arrivals.drain(..) {
+            let waited = Duration::from_nanos(now_ns - at_ns);
+            self.partition.handle_packet(now, waited, packet.cargo.bytes(), packet.ecn == Ecn::Ce);
+        }
+        self.partition.handle_timeout(now);
+    }
+
+    /// Gives the scheduler this partition's news and the time, if it needs either, and takes its grants.
+    fn schedule(&mut self, lane: &mut BulkLane, context: &mut Context) {
+        let (now, scheduler) = (context.now, &mut lane.scheduler);
+        if !self.partition.has_news() && scheduler.poll_timeout().is_none_or(|due| now < due) {
+            return;
+        }
+        self.partition.take_news().for_each(|news| scheduler.handle_news(now, news));
+        scheduler.handle_timeout(now);
+        for _ in 0..GRANTS_PER_TURN {
+            let Some(grant) = scheduler.poll_transmit(now, context.buffer) else { break };
+            lane.egress.handle_control_traffic(now, grant.wire_bytes());
+            self.control.push_back(Batch::new(context.host, LaneKind::Bulk, grant, context.buffer));
+        }
+        lane.refusals.extend(std::iter::from_fn(|| scheduler.poll_refusal()));
+        lane.keeper = self.thread.id.index;
+    }
+
+    fn report(&mut self, lane: &mut BulkLane, context: &mut Context) {
+        lane.reports.extend(std::iter::from_fn(|| self.partition.poll_handoff()));
         while let Some(stall) = self.partition.poll_stall() {
             context.recorder.stall(context.now_ns, context.host, stall);
         }
+        while let Some(done) = self.partition.poll_done(context.buffer) {
+            self.control.push_back(Batch::new(context.host, LaneKind::Bulk, done, context.buffer));
+        }
     }
 
-    fn poll_transmit(
-        &mut self,
-        context: &mut Context,
-        buffer: &mut [u8; MAX_BATCH_BYTES],
-    ) -> Option<Transmit> {
-        let now = context.now;
-        let done = self.partition.poll_done(buffer);
-        done.or_else(|| self.keeps_timer.then(|| self.common.scheduler().poll_transmit(now, buffer))?)
-            .inspect(|control| self.common.egress.handle_control_traffic(now, control.wire_bytes()))
-            .or_else(|| self.partition.poll_transmit(now, buffer))
+    /// Sends one batch, or else ends the turn.
+    fn send(&mut self, batches: usize, lane: &mut BulkLane, context: &mut Context) -> Option<u64> {
+        let room_ns = self.full_until(context);
+        self.leaving = self.control.pop_front().map(|batch| (batch, false)).or_else(|| {
+            self.next = Next::Send { batches: batches.checked_sub(1)? };
+            let data = self.partition.poll_transmit(context.now, context.buffer)?;
+            Some((Batch::new(context.host, LaneKind::Bulk, data, context.buffer), true))
+        });
+        if let Some((batch, _)) = &self.leaving {
+            return Some(self.thread.send(batch, context));
+        }
+        self.report(lane, context);
+        let of_scheduler = (lane.keeper == self.thread.id.index).then(|| lane.scheduler.poll_timeout());
+        let timers = self.partition.poll_timeout().into_iter().chain(of_scheduler.flatten());
+        let due_ns = timers.map(|due| context.clock.when(due)).chain(room_ns).min();
+        let has_input = !self.socket.is_empty() || !self.orders.is_empty() || self.partition.has_news();
+        if batches == 0
+            || has_input
+            || !self.control.is_empty()
+            || due_ns.is_some_and(|ns| ns <= context.now_ns)
+        {
+            return Some(self.read(context));
+        }
+        self.next = Next::Read;
+        self.thread.rest(0, context);
+        due_ns
     }
 
-    fn partition(&mut self) -> Option<&mut Partition> {
-        Some(&mut self.partition)
-    }
-
-    fn next_due_ns(&mut self, context: &Context) -> Option<u64> {
-        let timer = self.poll_timeout().map(|time| context.clock.when(time));
-        self.orders.front().map(|_| context.now_ns).or(timer)
+    /// When the send buffer will next have room, if it is full. Linux wakes a sender when half of it is free.
+    fn full_until(&mut self, context: &Context) -> Option<u64> {
+        let partition = &mut self.partition;
+        self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= context.now_ns));
+        let mut bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
+        if self.is_full && bytes <= partition.queue_limit_bytes() / 2 {
+            partition.handle_room(context.now, bytes == 0);
+            self.is_full = false;
+        } else if !self.is_full && bytes >= partition.queue_limit_bytes() {
+            partition.handle_full();
+            self.is_full = true;
+        }
+        let makes_room = |&&(_, gone_bytes): &&(u64, usize)| {
+            bytes -= gone_bytes;
+            bytes <= partition.queue_limit_bytes() / 2
+        };
+        self.is_full.then(|| self.unsent.iter().find(makes_room))?.map(|&(gone_ns, _)| gone_ns)
     }
 }

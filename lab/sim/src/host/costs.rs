@@ -32,6 +32,8 @@ pub(super) const SEND_KB_NS: u64 = 300;
 pub(super) const READ_KB_NS: u64 = 400;
 /// Spawning or resuming one of the application's tasks. An estimate.
 pub(super) const TASK_NS: u64 = 2 * US;
+/// How long a call holds its partition's lock, on either kind of host. It decides only how many partitions make calls.
+pub(super) const LOCKED_CALL_NS: u64 = 2 * US;
 
 /// A page's size, and what its first touch costs. Measured. A huge page is no cheaper for each byte, because the
 /// hypervisor backs it with small ones.

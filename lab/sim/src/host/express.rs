@@ -1,187 +1,263 @@
-//! The express lane, and the application's calls and answers as they reach it.
+//! A thread that takes turns at the express lane: one of the application's workers, or one of the endpoint's own.
+//!
+//! | | Plain host | Tuned host |
+//! |---|---|---|
+//! | Starts calls, and gives answers that took time | a worker | a worker |
+//! | Reads sockets, and gives handlers their first poll | a worker | the own thread, which polls |
+//! | Fires timers | whoever reads, or the own thread at its next look | the own thread, on time |
+//! | Answers hellos, takes the bulk lane's reports, and helps with sends | the own thread | the own thread |
+//!
+//! On a plain host the own thread also reads a socket that the workers have neglected from one look to the next.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lanebreak_proto::{
-    Answer, CallHandle, Event, Express, MAX_BATCH_BYTES, MAX_TIMEOUT, Method, NewCall, Request, RequestId,
-    Time, ToBulk, ToExpress, Transmit, Verdict,
-};
-use lanebreak_workload::Host;
+use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ, LOOK_EVERY, POLL_FOR, shares_sends, thread_of};
+use lanebreak_proto::{Answer, Read, RequestId};
 
 use super::Context;
-use super::application::{Task, start_handler};
-use super::thread::Lane;
-use crate::network::{LaneKind, Packet, address_of};
-use crate::script::Quirk;
+use super::application::{self, Task};
+use super::costs::TASK_NS;
+use super::partition::{ExpressLane, Output, Partition};
+use super::socket::Arrival;
+use super::thread::{Role, Thread, send_ns};
+use crate::network::{Batch, address_of};
 
-/// Something that the application means to do.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Chore {
-    Connect(Host),
-    /// A step is named by its first row.
-    Issue {
-        step: usize,
-        row: usize,
-    },
-    Cancel(CallHandle),
-    Answer {
-        row: usize,
-        id: RequestId,
-    },
+const LOOK_NS: u64 = LOOK_EVERY.as_nanos() as u64;
+
+/// What a thread does once it has sent all that it has.
+#[derive(Clone, Copy)]
+enum Next {
+    FindWork,
+    Read,
+    Turn(Read),
+    RunTasks,
 }
 
-pub(super) struct ExpressLane {
-    /// A call's token is its row, or `None` if it only opens a session.
-    pub protocol: Express<Option<usize>>,
-    pub from_bulk: VecDeque<ToExpress>,
-    pub to_bulk: VecDeque<ToBulk>,
-    pub to_application: Vec<Task>,
-    /// Each with its true time.
-    pub chores: BTreeSet<(u64, Chore)>,
+pub(super) struct ExpressThread {
+    pub thread: Thread,
+    /// How many have its role.
+    peers: usize,
+    next: Next,
+    /// The partition that it is at, and whether as the workers' one reader.
+    partition: usize,
+    attends: bool,
+    /// Where its search for a socket begins, so that none is starved.
+    cursor: usize,
+    arrivals: Vec<Arrival>,
+    answers: Vec<(RequestId, Answer)>,
+    output: Output,
+    /// How many more of the partition's shared sends it takes.
+    helps: usize,
+    /// Reaches the link once its cost has been spent.
+    leaving: Option<Batch>,
+    /// It has started calls, so it polls before it sleeps.
+    awaits: bool,
 }
 
-impl ExpressLane {
-    pub fn new(protocol: Express<Option<usize>>) -> Self {
+impl ExpressThread {
+    pub fn new(thread: Thread, peers: usize) -> Self {
+        let (partition, attends, cursor, arrivals, answers, output, helps, leaving, awaits) =
+            Default::default();
+        let next = Next::FindWork;
         Self {
-            protocol,
-            from_bulk: VecDeque::new(),
-            to_bulk: VecDeque::new(),
-            to_application: Vec::new(),
-            chores: BTreeSet::new(),
+            thread,
+            peers,
+            next,
+            partition,
+            attends,
+            cursor,
+            arrivals,
+            answers,
+            output,
+            helps,
+            leaving,
+            awaits,
         }
     }
 
-    /// Starts `first` and the rest of its step, which the chores that follow it name.
-    fn issue(&mut self, step: usize, first: usize, due_ns: u64, context: &mut Context) {
-        let mut rows = vec![first];
-        while let Some(&(_, Chore::Issue { step: of, row })) = self.chores.first()
-            && of == step
-        {
-            self.chores.pop_first();
-            rows.push(row);
+    /// Whether it is on its way to look for work.
+    pub fn is_waking(&self) -> bool {
+        !self.thread.is_resting && matches!(self.next, Next::FindWork)
+    }
+
+    /// When it next has something to do, which may be in the past.
+    pub fn due_ns(&self, lane: &ExpressLane, is_plain: bool) -> Option<u64> {
+        let sockets = (0..=lane.partitions.len()).filter_map(|index| self.due_at(index, lane, is_plain));
+        sockets.chain(lane.application.next_due_ns().filter(|_| self.is_worker())).min()
+    }
+
+    /// Works until there is a cost to spend, and says when to go on. `None` means that it rests.
+    pub fn run(&mut self, lane: &mut ExpressLane, context: &mut Context) -> Option<u64> {
+        if let Some(batch) = self.leaving.take() {
+            context.network.send(&batch, context.agenda);
         }
-        let Context { script, clock, now, running_since_ns, .. } = *context;
-        let issued_ns = due_ns.max(running_since_ns);
-        let calls = rows.into_iter().map(|row| {
-            let call = NewCall {
-                peer: address_of(script.workload.trace[row].dst),
-                method: Method(row as u64),
-                preface: Box::default(),
-                body: context.recorder.issue(issued_ns, row),
-                issued: clock.read(issued_ns),
-                timeout: if let Some(Quirk::Timeout(timeout)) = script.quirk(row) {
-                    timeout
-                } else {
-                    MAX_TIMEOUT
-                },
-                one_way: false,
-                backup: script.workload.trace[row].backup.map(address_of),
-                fail_fast: script.options.fail_fast,
-                into: None,
+        if let Some(later_ns) = context.delay(&mut self.thread.schedule) {
+            return Some(later_ns);
+        }
+        loop {
+            if let Some(batch) = self.next_send(&mut lane.partitions[self.partition]) {
+                lane.egress.handle_express_traffic(context.now, batch.wire_bytes());
+                return Some(self.thread.send(self.leaving.insert(batch), context));
+            }
+            let work_ns = match self.next {
+                Next::FindWork => self.find_work(lane, context)?,
+                Next::Read => return Some(self.read(&mut lane.partitions[self.partition], context)),
+                Next::Turn(read) => self.turn(read, lane, context),
+                Next::RunTasks => self.run_tasks(lane, context),
             };
-            (call, Some(row))
-        });
-        self.protocol.step(now, calls, |row, handle| {
-            if let Some(Quirk::CancelledAfter { ns }) = row.and_then(|row| script.quirk(row)) {
-                self.chores.insert((issued_ns + ns, Chore::Cancel(handle)));
+            if context.if_plain(work_ns) > 0 {
+                return Some(context.spend(&mut self.thread.schedule, work_ns));
             }
-        });
-    }
-
-    fn serve(&mut self, request: Request, context: &mut Context) {
-        let (row, id) = (request.method.0 as usize, request.id);
-        if self.refuse_unknown(row, id, context) {
-            return;
-        }
-        if context.is_plain() {
-            return self.to_application.push(Task::Serve(request));
-        }
-        match start_handler(&request, context) {
-            (0, _) => self.answer(row, id, context),
-            (service_ns, answer) => _ = self.chores.insert((context.now_ns + service_ns, answer)),
         }
     }
 
-    fn refuse_unknown(&mut self, row: usize, id: RequestId, context: &Context) -> bool {
-        let is_unknown = context.script.quirk(row) == Some(Quirk::NoHandler);
-        if is_unknown {
-            self.protocol.answer(context.now, id, Answer::Verdict(Verdict::UnknownMethod));
-        }
-        is_unknown
+    fn is_worker(&self) -> bool {
+        self.thread.id.role == Role::Worker
     }
 
-    fn answer(&mut self, row: usize, id: RequestId, context: &Context) {
-        let answer = match context.script.quirk(row) {
-            Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail")),
-            _ => Answer::Response(context.recorder.response(row)),
+    fn next_send(&mut self, partition: &mut Partition) -> Option<Batch> {
+        self.output.sends.pop_front().or_else(|| {
+            self.helps = self.helps.min(partition.shared.len());
+            self.helps = self.helps.checked_sub(1)?;
+            partition.shared.pop_front()
+        })
+    }
+
+    /// When it should go to a partition. The index after the last stands for the socket of hellos.
+    fn due_at(&self, index: usize, lane: &ExpressLane, is_plain: bool) -> Option<u64> {
+        let Some(partition) = lane.partitions.get(index) else {
+            return lane.hellos.oldest_ns().filter(|_| !self.is_worker() && self.thread.id.index == 0);
         };
-        self.protocol.answer(context.now, id, answer);
-    }
-}
-
-impl Lane for ExpressLane {
-    const KIND: LaneKind = LaneKind::Express;
-    const PLAIN_BATCHES_PER_TURN: usize = 16;
-
-    fn take_orders(&mut self, context: &mut Context) {
-        self.from_bulk.drain(..).for_each(|handoff| self.protocol.handle_handoff(context.now, handoff));
-        while let Some(&(due_ns, chore)) =
-            self.chores.first().filter(|&&(due_ns, _)| due_ns <= context.now_ns)
+        let arrived_ns = partition.socket.oldest_ns();
+        if self.is_worker() {
+            return arrived_ns.filter(|_| is_plain && !partition.is_attended);
+        }
+        let owns = self.owns(index, lane);
+        if owns && !partition.mail.is_empty() || (owns || index < lane.each()) && !partition.shared.is_empty()
         {
-            self.chores.pop_first();
-            match chore {
-                Chore::Connect(peer) => _ = self.protocol.connect(context.now, address_of(peer), None),
-                Chore::Issue { step, row } => self.issue(step, row, due_ns, context),
-                Chore::Cancel(handle) => self.protocol.cancel(context.now, handle),
-                Chore::Answer { row, id } => self.answer(row, id, context),
+            return Some(0);
+        }
+        let (patience_ns, every_ns) = if is_plain { (LOOK_NS, LOOK_NS) } else { (0, 1) };
+        let due_ns = arrived_ns.map(|at_ns| at_ns + patience_ns).into_iter().chain(partition.due_ns).min();
+        due_ns.filter(|_| owns).and_then(|due_ns| due_ns.checked_next_multiple_of(every_ns))
+    }
+
+    fn owns(&self, partition: usize, lane: &ExpressLane) -> bool {
+        thread_of(partition, lane.each(), self.peers) == usize::from(self.thread.id.index)
+    }
+
+    /// Takes up the next socket or task, and returns what that costs a plain host. With none, it rests.
+    fn find_work(&mut self, lane: &mut ExpressLane, context: &mut Context) -> Option<u64> {
+        let (now_ns, sockets) = (context.now_ns, lane.partitions.len() + 1);
+        let due = (self.cursor..self.cursor + sockets).map(|index| index % sockets).find_map(|index| {
+            Some((index, self.due_at(index, lane, context.is_plain()).filter(|&due_ns| due_ns <= now_ns)?))
+        });
+        let task_by_ns = due.map_or(now_ns, |(_, due_ns)| due_ns);
+        if self.is_worker()
+            && let Some((due_ns, task)) = lane.application.take(task_by_ns)
+        {
+            return Some(self.start(task, due_ns, lane, context));
+        }
+        let Some((index, _)) = due else {
+            let poll_ns = if std::mem::take(&mut self.awaits) { POLL_FOR.as_nanos() as u64 } else { 0 };
+            self.thread.rest(poll_ns, context);
+            return None;
+        };
+        self.cursor = index + 1;
+        if index == lane.partitions.len() {
+            let hello = lane.hellos.pop()?;
+            (self.partition, self.next) = (lane.partition_of(&hello.packet), Next::Read);
+            self.arrivals.push(hello);
+            return Some(0);
+        }
+        (self.partition, self.attends) = (index, self.is_worker());
+        self.next = if self.attends || self.owns(index, lane) { Next::Read } else { Next::RunTasks };
+        lane.partitions[index].is_attended |= self.attends;
+        self.helps = lane.partitions[index].shared.len();
+        Some(0)
+    }
+
+    /// Reads the partition's socket, unless it has brought a hello from another. Returns when that is over.
+    fn read(&mut self, partition: &mut Partition, context: &mut Context) -> u64 {
+        self.next = Next::Turn(if self.arrivals.is_empty() {
+            self.arrivals.extend(partition.socket.read(BATCHES_PER_READ));
+            if partition.socket.is_empty() { Read::Emptied(context.now) } else { Read::Filled(context.now) }
+        } else {
+            Read::Skipped
+        });
+        self.thread.read(&self.arrivals, context)
+    }
+
+    /// Runs one of the application's tasks. Returns what that costs a plain host.
+    fn start(&mut self, task: Task, due_ns: u64, lane: &mut ExpressLane, context: &mut Context) -> u64 {
+        let (now, mut work_ns) = (context.now, TASK_NS);
+        self.next = Next::Turn(Read::Skipped);
+        match task {
+            Task::Connect(peer) => {
+                self.partition = lane.choose_caller(now, 0);
+                lane.partitions[self.partition].protocol.connect(now, address_of(peer), None);
+            }
+            Task::Issue(rows) => {
+                (self.partition, self.awaits) = (lane.choose_caller(now, rows.len()), true);
+                work_ns *= rows.len() as u64;
+                let protocol = &mut lane.partitions[self.partition].protocol;
+                lane.application.issue(rows, due_ns, (self.partition, protocol), context);
+            }
+            Task::Cancel { partition, call } => {
+                self.partition = partition;
+                lane.partitions[partition].protocol.cancel(now, call);
+            }
+            Task::Answer { partition, row, id } => {
+                self.partition = partition;
+                self.answers.push((id, application::answer(row, context)));
+            }
+            Task::Serve { partition, request } => {
+                self.partition = partition;
+                let answer = lane.application.serve(partition, &request, context);
+                self.answers.extend(answer.map(|answer| (request.id, answer)));
+            }
+            Task::End(token, result) => {
+                application::end(token, result, context);
+                self.next = Next::RunTasks;
             }
         }
+        work_ns
     }
 
-    fn handle_packet(&mut self, context: &mut Context, waited: Duration, packet: &Packet) {
-        let (from, to) = (packet.cargo.source(), address_of(packet.cargo.to));
-        self.protocol.handle_stale_packet(context.now, waited, from, to, packet.cargo.bytes());
-    }
+    /// Takes a turn, and shares its sends if they would take long.
+    fn turn(&mut self, read: Read, lane: &mut ExpressLane, context: &mut Context) -> u64 {
+        let protocol = &mut lane.partitions[self.partition].protocol;
+        self.answers.drain(..).for_each(|(id, answer)| protocol.answer(context.now, id, answer));
+        let more = lane.turn(self.partition, (read, &mut self.arrivals), &mut self.output, context);
+        self.next = if more { Next::Turn(Read::Skipped) } else { Next::RunTasks };
 
-    fn poll_timeout(&mut self) -> Option<Time> {
-        self.protocol.poll_timeout()
-    }
-
-    fn handle_timeout(&mut self, now: Time) {
-        self.protocol.handle_timeout(now);
-    }
-
-    fn act(&mut self, context: &mut Context) {
-        while let Some(event) = self.protocol.poll_event() {
-            match event {
-                Event::Ended(Some(row), result) if context.is_plain() => {
-                    self.to_application.push(Task::End(row, result))
-                }
-                Event::Ended(Some(row), result) => context.recorder.end(context.now_ns, row, result),
-                Event::Ended(None, _) => context.recorder.connecting -= 1,
-                Event::Announced { id, method, .. } => {
-                    _ = self.refuse_unknown(method.0 as usize, id, context)
-                }
-                Event::Request(request) => self.serve(request, context),
-                // A handler that has started runs to its end.
-                Event::Cancelled(_) => {}
-            }
+        let Output { sends, tasks } = &mut self.output;
+        // A plain host's own thread runs none of the application's code, and wakes a worker for it.
+        if context.is_plain() && self.thread.id.role == Role::Own {
+            tasks.drain(..).for_each(|task| lane.application.add(context.now_ns, task));
         }
-        self.to_bulk.extend(std::iter::from_fn(|| self.protocol.poll_handoff()));
+        let all_ns: u64 = sends.iter().map(|batch| send_ns(batch, context)).sum();
+        let per_send = Duration::from_nanos(all_ns / sends.len().max(1) as u64);
+        if context.has_other_cores() && shares_sends(sends.len(), per_send, !context.is_plain()) {
+            lane.partitions[self.partition].shared.append(sends);
+            self.helps = usize::MAX;
+        }
+        0
     }
 
-    fn poll_transmit(&mut self, _: &mut Context, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
-        self.protocol.poll_transmit(buffer)
-    }
-
-    fn should_read(&self, now: Time) -> bool {
-        self.protocol.should_read(now)
-    }
-
-    fn next_due_ns(&mut self, context: &Context) -> Option<u64> {
-        let timer = self.protocol.poll_timeout().map(|time| context.clock.when(time));
-        let chore = self.chores.first().map(|&(due_ns, _)| due_ns);
-        [timer, chore, self.from_bulk.front().map(|_| context.now_ns)].into_iter().flatten().min()
+    /// Resumes waiters and polls handlers, whose answers then leave together. With none left, it leaves the partition.
+    fn run_tasks(&mut self, lane: &mut ExpressLane, context: &mut Context) -> u64 {
+        let mut work_ns = 0;
+        while context.if_plain(work_ns) < BATCH_TIME.as_nanos() as u64
+            && let Some(task) = self.output.tasks.pop_front()
+        {
+            work_ns += self.start(task, context.now_ns, lane, context);
+        }
+        self.next = if self.answers.is_empty() { Next::RunTasks } else { Next::Turn(Read::Skipped) };
+        if work_ns == 0 {
+            lane.partitions[self.partition].is_attended &= !std::mem::take(&mut self.attends);
+            self.next = Next::FindWork;
+        }
+        work_ns
     }
 }

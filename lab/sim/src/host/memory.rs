@@ -37,12 +37,13 @@ impl Pool {
         Self { stand_ins, pages: is_cold.then(Arc::default) }
     }
 
-    /// Tells the pool the time, and returns the cost of the faults that have been taken since the last call.
-    pub fn take_faults_ns(&self, now_ns: u64) -> u64 {
-        self.pages.as_deref().map(lock).map_or(0, |mut pages| {
-            pages.now_ns = now_ns;
-            std::mem::take(&mut pages.unpaid_ns)
-        })
+    pub fn set_time(&self, now_ns: u64) {
+        self.pages.iter().for_each(|pages| lock(pages).now_ns = now_ns);
+    }
+
+    /// The cost of the faults that have been taken since the last call.
+    pub fn take_faults_ns(&self) -> u64 {
+        self.pages.as_ref().map_or(0, |pages| std::mem::take(&mut lock(pages).unpaid_ns))
     }
 }
 

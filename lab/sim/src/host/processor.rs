@@ -1,7 +1,8 @@
 //! A plain host's cores, and what keeps a thread from running on them. A tuned host has no such thing.
 //!
 //! - A thread that has gone to sleep takes a while to wake.
-//! - A piece of work takes the core that is free first, and is not interrupted.
+//! - A piece of work takes the core that is free first, and is not interrupted. A bulk thread gives way, so only other
+//!   bulk threads wait for it, and for as much longer as others have used its core meanwhile.
 //! - Beside the other threads of a `busy` fault, a thread gets its fair share as in Linux's EEVDF. Running makes its
 //!   *lag* negative. A thread with negative lag, on waking or at a tick, waits for the next tick, and that wait is
 //!   credited to its lag.
@@ -11,8 +12,7 @@ use fastrand::Rng;
 use super::costs::{TICK_NS, WAKE_UP_NS, WAKING_NS, WARM_WAKING_NS};
 
 pub(super) struct Processor {
-    /// When each core has finished the work that it has been given.
-    free_ns: Vec<u64>,
+    cores: Vec<Core>,
     /// How much of each core other threads want, from 0 to 1.
     pub busy_share: f64,
     /// By the host's own threads.
@@ -20,6 +20,14 @@ pub(super) struct Processor {
     /// Hosts do not tick together.
     tick_phase_ns: u64,
     rng: Rng,
+}
+
+/// When a core has finished the work that it has been given.
+#[derive(Clone, Copy, Default)]
+struct Core {
+    free_ns: u64,
+    /// But for that of threads which give way.
+    offered_ns: u64,
 }
 
 /// What the scheduler knows of one thread.
@@ -33,9 +41,14 @@ pub(super) struct Schedule {
     review_ns: u64,
     /// `None` until it has met a busy core.
     lag_ns: Option<i64>,
+    gives_way: bool,
 }
 
 impl Schedule {
+    pub fn new(gives_way: bool) -> Self {
+        Self { gives_way, ..Self::default() }
+    }
+
     pub fn is_asleep(&self, now_ns: u64) -> bool {
         self.resting_ns.is_some_and(|(_, polls_until_ns)| now_ns > polls_until_ns)
     }
@@ -44,7 +57,13 @@ impl Schedule {
 impl Processor {
     pub fn new(cores: usize, seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        Self { free_ns: vec![0; cores], busy_share: 0.0, spent_ns: 0, tick_phase_ns: rng.u64(..TICK_NS), rng }
+        Self {
+            cores: vec![Core::default(); cores],
+            busy_share: 0.0,
+            spent_ns: 0,
+            tick_phase_ns: rng.u64(..TICK_NS),
+            rng,
+        }
     }
 
     /// The thread has work. Returns when to ask again, unless it may run now.
@@ -65,9 +84,17 @@ impl Processor {
 
     /// The thread does a piece of work, once it has a core. Returns when it has finished.
     pub fn spend(&mut self, thread: &mut Schedule, now_ns: u64, work_ns: u64) -> u64 {
-        let free_ns = self.free_ns.iter_mut().min().expect("a host has a core");
-        *free_ns = now_ns.max(thread.ready_ns).max(*free_ns) + work_ns;
-        thread.ready_ns = *free_ns;
+        let wanted_ns = now_ns.max(thread.ready_ns);
+        let start_ns =
+            |core: &Core| wanted_ns.max(if thread.gives_way { core.free_ns } else { core.offered_ns });
+        let core = self.cores.iter_mut().min_by_key(|core| (start_ns(core), core.free_ns));
+        let core = core.expect("a host has a core");
+        let began_ns = start_ns(core);
+        thread.ready_ns = began_ns + work_ns;
+        core.free_ns = core.free_ns.max(began_ns) + work_ns;
+        if !thread.gives_way {
+            core.offered_ns = thread.ready_ns;
+        }
         thread.lag_ns.iter_mut().for_each(|lag_ns| *lag_ns -= (work_ns as f64 * self.busy_share) as i64);
         self.spent_ns += work_ns;
         thread.ready_ns
@@ -75,14 +102,13 @@ impl Processor {
 
     /// The thread is out of work. It polls for `poll_ns` if it can have a core to itself, and then sleeps.
     pub fn rest(&self, thread: &mut Schedule, now_ns: u64, poll_ns: u64) {
-        let may_poll = self.busy_share == 0.0 && self.free_ns.len() > 1;
+        let may_poll = self.busy_share == 0.0 && self.cores.len() > 1;
         let since_ns = now_ns.max(thread.ready_ns);
         thread.resting_ns = Some((since_ns, since_ns + if may_poll { poll_ns } else { 0 }));
     }
 
     fn wake(&mut self, thread: &mut Schedule, now_ns: u64) {
-        let is_warm =
-            self.rng.f64() < self.busy_share || self.free_ns.iter().all(|&free_ns| free_ns > now_ns);
+        let is_warm = self.rng.f64() < self.busy_share || self.cores.iter().all(|core| core.free_ns > now_ns);
         let waking_ns = if is_warm { WARM_WAKING_NS } else { self.draw_waking_ns() };
         let work_ns = waking_ns.min(WAKE_UP_NS);
         self.spend(thread, now_ns, work_ns);

@@ -58,3 +58,10 @@ fn work_waits_for_a_core() {
     };
     assert_eq!([ends_ns(1), ends_ns(2)], [[10, 20, 30], [10, 10, 20]]);
 }
+
+#[test]
+fn a_thread_that_gives_way_delays_only_its_like() {
+    let mut processor = Processor::new(1, 1);
+    let ends_ns = [true, false, true].map(|gives_way| processor.spend(&mut Schedule::new(gives_way), 0, 10));
+    assert_eq!(ends_ns, [10, 10, 30]);
+}

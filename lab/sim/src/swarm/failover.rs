@@ -9,11 +9,10 @@ pub(super) fn add(universe: &mut Universe, chance: &mut Chance) {
     if !chance.one_in(3) {
         add_long_outage(universe, chance);
     }
-    let Universe { workload, hosts, .. } = universe;
+    let workload = &mut universe.workload;
     let Some(rarity) = chance.pick(&[None, Some(1), Some(1), Some(3)]) else { return };
     for row in &mut workload.trace {
         row.backup = chance.one_in(rarity).then(|| chance.host(&workload.topology));
-        hosts[row.src.index()].hedges |= row.backup.is_some();
     }
 }
 

@@ -59,7 +59,6 @@ impl Universe {
             config: config(chance, &topology),
             clock: if true_clocks { Clock::TRUE } else { clock(chance) },
             is_plain: false,
-            hedges: false,
         });
         let mut universe = Self {
             hosts: hosts.collect(),

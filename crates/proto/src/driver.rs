@@ -1,0 +1,87 @@
+//! Policy for whoever drives the lanes: how much a turn takes on, which thread takes it, and how late it may be.
+//!
+//! The library and the simulator both read it from here, so a change to it shows in both.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// The most batches that one read takes from an express partition's socket.
+pub const BATCHES_PER_READ: usize = 32;
+/// While a thread runs handlers, their answers wait this long at most for others that can leave with them.
+pub const BATCH_TIME: Duration = Duration::from_micros(50);
+/// How long a waiter polls. Waking a thread costs up to 100 us in a virtual machine, and a reply needs one waking
+/// at its server.
+pub const POLL_FOR: Duration = Duration::from_micros(200);
+/// How often the endpoint's own thread looks at a partition that the application reads, and so how late a timer can be.
+pub const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// Sends that take longer than this are shared: twice what waking a thread takes in a virtual machine.
+pub const SHARE_ABOVE: Duration = Duration::from_micros(150);
+/// The same where the helpers are awake already.
+const SHARE_ABOVE_IF_POLLING: Duration = Duration::from_micros(10);
+
+/// A bulk turn reads and sends at most this many batches, so that neither direction waits long for the other.
+pub const BULK_BATCHES_PER_TURN: usize = 2;
+/// It makes at most this many grants, and leaves the rest for the next.
+pub const GRANTS_PER_TURN: usize = 32;
+
+/// Eight of each kind carry the busiest host that the design is for, with room to spare.
+pub const MAX_EXPRESS_PARTITIONS: usize = 8;
+/// Load is averaged over this long.
+pub const LOAD_WINDOW: Duration = Duration::from_millis(10);
+/// The part of the time for which a calling partition's lock should be held at most. Its one reader spends about as
+/// much again in the kernel.
+const MAX_LOCK_LOAD: f64 = 0.25;
+/// A calling partition stays in use for this long after it was last needed, which keeps its sessions warm.
+const KEEP_FOR: Duration = Duration::from_secs(5);
+
+/// How many express partitions of each kind an endpoint has, if so many `threads` may want one.
+pub fn express_partitions(threads: usize) -> usize {
+    threads.next_power_of_two().min(MAX_EXPRESS_PARTITIONS)
+}
+
+/// Which of the endpoint's own `threads` looks after a partition, among `each` that call and `each` that serve.
+/// A calling and a serving partition of the same rank go together.
+pub fn thread_of(partition: usize, each: usize, threads: usize) -> usize {
+    partition % each % threads
+}
+
+/// Whether other threads should help with a turn's `sends`, which take `per_send` each.
+pub fn shares_sends(sends: usize, per_send: Duration, helpers_poll: bool) -> bool {
+    per_send * sends.saturating_sub(1) as u32
+        > if helpers_poll { SHARE_ABOVE_IF_POLLING } else { SHARE_ABOVE }
+}
+
+/// How many calling partitions take new calls.
+///
+/// One is the cheapest and learns the fastest, since all sessions and all replies are in one place. So more are used
+/// only where one would be a queue.
+#[derive(Default)]
+pub struct CallerLoad {
+    since: Time,
+    busy_ns: u64,
+    needed_at: Time,
+    in_use: usize,
+}
+
+impl CallerLoad {
+    /// Returns how many of `each` to use, if a window has ended. `busy_ns` is the time for which their locks have been
+    /// held so far, added up.
+    pub fn balance(&mut self, now: Time, each: usize, busy_ns: impl FnOnce() -> u64) -> Option<usize> {
+        if now < self.since + LOAD_WINDOW {
+            return None;
+        }
+        let busy_ns = busy_ns();
+        let load = (busy_ns - self.busy_ns) as f64 / (now - self.since).as_nanos() as f64;
+        (self.since, self.busy_ns) = (now, busy_ns);
+        let needed = ((load / MAX_LOCK_LOAD).ceil() as usize).clamp(1, each);
+        if needed >= self.in_use || now >= self.needed_at + KEEP_FOR {
+            (self.needed_at, self.in_use) = (now, needed);
+        }
+        Some(self.in_use)
+    }
+}
+
+#[cfg(test)]
+#[path = "driver_tests.rs"]
+mod tests;

@@ -1,0 +1,172 @@
+//! The express lane's state: partitions that call, as many that serve, and a socket for hellos.
+//!
+//! As in the library, packets are sorted by [`Destination::of`], any thread may take a partition for a turn, and a turn
+//! ends in [`Express::finish_turn`]. A turn happens at one instant, so no thread ever finds a lock held.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanebreak_proto::driver::CallerLoad;
+use lanebreak_proto::{
+    Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Route, Sink, Time, ToBulk,
+    ToExpress, Verdict,
+};
+
+use super::Context;
+use super::application::{Application, Task, Token, has_handler};
+use super::costs::LOCKED_CALL_NS;
+use super::socket::{Arrival, Socket};
+use crate::network::{Batch, LaneKind, Packet, address_of};
+use crate::script::{HostScript, Script};
+
+pub(super) struct ExpressLane {
+    pub partitions: Vec<Partition>,
+    pub hellos: Socket,
+    pub application: Application,
+    pub orders: Vec<ToBulk>,
+    /// Bulk is paced to the link, so it is told what this lane puts there.
+    pub egress: Arc<Egress>,
+    caller_load: CallerLoad,
+    callers_in_use: usize,
+    steps: usize,
+    calls: u64,
+}
+
+pub(super) struct Partition {
+    pub protocol: Express<Token>,
+    pub socket: Socket,
+    /// From the bulk lane, which takes no turn itself.
+    pub mail: Vec<ToExpress>,
+    /// Sends that any thread may help with.
+    pub shared: VecDeque<Batch>,
+    /// The next timer as of the last turn, in true time.
+    pub due_ns: Option<u64>,
+    /// Whether a worker is running the task that reads this socket.
+    pub is_attended: bool,
+}
+
+/// What a turn leaves to the thread that took it.
+#[derive(Default)]
+pub(super) struct Output {
+    pub sends: VecDeque<Batch>,
+    /// Calls that have ended, and requests.
+    pub tasks: VecDeque<Task>,
+}
+
+impl ExpressLane {
+    /// `seed` gives each partition's.
+    pub fn new(
+        host: &HostScript,
+        script: &Script,
+        egress: Arc<Egress>,
+        seed: impl Fn(usize) -> [u8; 32],
+    ) -> Self {
+        let each = host.express_partitions(&script.workload.topology);
+        let partition = |index| {
+            let config = Config { partition: (index % each) as u8, partitions: each, ..host.config.clone() };
+            let protocol = Express::new(config, script.keys.clone(), seed(index));
+            let (mail, shared, due_ns, is_attended) = Default::default();
+            Partition { protocol, socket: Socket::new(host), mail, shared, due_ns, is_attended }
+        };
+        Self {
+            partitions: (0..2 * each).map(partition).collect(),
+            hellos: Socket::new(host),
+            application: Application::default(),
+            orders: Vec::new(),
+            egress,
+            caller_load: CallerLoad::default(),
+            callers_in_use: 1,
+            steps: 0,
+            calls: 0,
+        }
+    }
+
+    /// How many partitions there are of each kind.
+    pub fn each(&self) -> usize {
+        self.partitions.len() / 2
+    }
+
+    pub fn partition_of(&self, packet: &Packet) -> usize {
+        Destination::of(packet.cargo.bytes()).partition(self.each())
+    }
+
+    pub fn socket_for(&mut self, packet: &Packet) -> &mut Socket {
+        let index = self.partition_of(packet);
+        match packet.cargo.bytes().first() {
+            Some(&Route::HELLO) => &mut self.hellos,
+            _ => &mut self.partitions[index].socket,
+        }
+    }
+
+    pub fn post(&mut self, report: ToExpress) {
+        let index = report.destination().partition(self.each());
+        self.partitions[index].mail.push(report);
+    }
+
+    /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take turns.
+    pub fn choose_caller(&mut self, now: Time, calls: usize) -> usize {
+        let in_use = self.caller_load.balance(now, self.each(), || self.calls * LOCKED_CALL_NS);
+        self.callers_in_use = in_use.unwrap_or(self.callers_in_use);
+        self.calls += calls as u64;
+        self.steps += 1;
+        self.steps % self.callers_in_use
+    }
+
+    /// Hands in the mail and `arrivals`, and ends a turn. Returns whether more may be waiting to be sealed.
+    pub fn turn(
+        &mut self,
+        index: usize,
+        (read, arrivals): (Read, &mut Vec<Arrival>),
+        output: &mut Output,
+        context: &mut Context,
+    ) -> bool {
+        let (Partition { protocol, mail, due_ns, .. }, now) = (&mut self.partitions[index], context.now);
+        mail.drain(..).for_each(|report| protocol.handle_handoff(now, report));
+        for Arrival { packet: Packet { cargo, .. }, at_ns } in arrivals.drain(..) {
+            let waited = Duration::from_nanos(context.now_ns - at_ns);
+            protocol.handle_stale_packet(now, waited, cargo.source(), address_of(cargo.to), cargo.bytes());
+        }
+        let mut sends = context.sends.take().expect("one turn is taken at a time");
+        let mut events =
+            Events { partition: index, tasks: &mut output.tasks, orders: &mut self.orders, context };
+        let more = protocol.finish_turn(now, read, &mut events, &mut sends);
+        let batch = |(transmit, bytes)| Batch::new(context.host, LaneKind::Express, transmit, bytes);
+        output.sends.extend(sends.drain().map(batch));
+        *context.sends = Some(sends);
+        *due_ns = protocol.poll_timeout().map(|due| context.clock.when(due));
+        more
+    }
+}
+
+struct Events<'e, 'c, 'a> {
+    partition: usize,
+    tasks: &'e mut VecDeque<Task>,
+    orders: &'e mut Vec<ToBulk>,
+    context: &'e mut Context<'c, 'a>,
+}
+
+impl Sink<Token> for Events<'_, '_, '_> {
+    fn event(&mut self, event: Event<Token>) -> Option<(RequestId, Answer)> {
+        let context = &mut *self.context;
+        match event {
+            Event::Announced { id, method, .. }
+            | Event::Request(lanebreak_proto::Request { id, method, .. })
+                if !has_handler(method, context) =>
+            {
+                return Some((id, Answer::Verdict(Verdict::UnknownMethod)));
+            }
+            Event::Request(request) => {
+                self.tasks.push_back(Task::Serve { partition: self.partition, request })
+            }
+            Event::Ended(token, result) => self.tasks.push_back(Task::End(token, result)),
+            // A handler that has started runs to its end.
+            Event::Announced { .. } | Event::Cancelled(_) => {}
+        }
+        None
+    }
+
+    fn order(&mut self, order: ToBulk) {
+        self.orders.push(order);
+    }
+}
