@@ -22,6 +22,9 @@ const SMALL_BURST: Duration = Duration::from_micros(18);
 const SMALL_FOR: Duration = Duration::from_millis(5);
 /// However much others send, they delay bulk by at most this many bursts' time.
 const MAX_YIELD_BURSTS: u32 = 6;
+/// The next burst is made at least this long before the link needs it, and earlier by as much as threads wake late.
+const LEAD: Duration = Duration::from_micros(3);
+const MAX_LEAD: Duration = Duration::from_micros(100);
 
 /// The state of the link that an endpoint sends through.
 #[derive(Debug)]
@@ -33,6 +36,8 @@ pub struct Egress {
     /// The same, as it was just after the latest burst of bulk.
     burst_ends_at: AtomicU64,
     small_until: AtomicU64,
+    /// How late threads have been for their bursts. With a figure each, the one that began earliest would take every turn.
+    lateness_ns: AtomicU64,
     /// When the next chunk may leave at a priority that its receiver chose.
     fairness_at: AtomicU64,
 }
@@ -42,8 +47,8 @@ impl Egress {
     pub fn new(config: &Config) -> Self {
         let pace = config.link.map(|link| link.times(PACE));
         let max_yield = MAX_YIELD_BURSTS * pace.map_or(BURST, |pace| BURST.max(pace.time_for(config.mtu)));
-        let (idle_at, burst_ends_at, small_until, fairness_at) = Default::default();
-        Self { pace, max_yield, idle_at, burst_ends_at, small_until, fairness_at }
+        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at) = Default::default();
+        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at }
     }
 
     /// Learns that the express lane has just put `wire_bytes` on the link.
@@ -81,8 +86,18 @@ impl Egress {
         Time(self.fairness_at.load(Relaxed))
     }
 
-    pub(super) fn idle_at(&self) -> Time {
-        Time(self.idle_at.load(Relaxed))
+    pub(super) fn next_burst_at(&self) -> Time {
+        Time(self.idle_at.load(Relaxed)) - self.lead()
+    }
+
+    /// Learns that a thread came for its burst so `late`.
+    pub(super) fn on_waking(&self, late: Duration) {
+        let late_ns = late.min(MAX_LEAD).as_nanos() as u64;
+        self.lateness_ns.store((7 * self.lateness_ns.load(Relaxed) + late_ns) / 8, Relaxed);
+    }
+
+    fn lead(&self) -> Duration {
+        MAX_LEAD.min(LEAD + 2 * Duration::from_nanos(self.lateness_ns.load(Relaxed)))
     }
 
     /// Whether the express lane has sent lately.
@@ -90,9 +105,9 @@ impl Egress {
         now.0 < self.small_until.load(Relaxed)
     }
 
-    /// About how long the next burst may be, for a thread that needs `lead` to wake up for the one after.
-    pub(super) fn burst_bytes(&self, now: Time, lead: Duration) -> usize {
+    /// About how long the next burst may be. It lasts until a thread can have woken for the one after.
+    pub(super) fn burst_bytes(&self, now: Time) -> usize {
         let burst = if self.has_short_calls(now) { SMALL_BURST } else { BURST };
-        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(lead)))
+        self.pace.map_or(MAX_BATCH_BYTES, |pace| pace.bytes_in(burst.max(self.lead())))
     }
 }

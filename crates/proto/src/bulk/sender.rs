@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -27,9 +26,6 @@ use crate::wire::{Dropped, Transmit};
 
 /// The most grants that one message holds. Enough for 400 Gbit/s at a round trip of 5 ms.
 const MAX_GRANTS: usize = 8_192;
-/// The next burst is made at least this long before the link needs it, and earlier by as much as the thread wakes late.
-const LEAD: Duration = Duration::from_micros(3);
-const MAX_LEAD: Duration = Duration::from_micros(100);
 /// A receiver that has let this many turns for a fairness grant go by is taken to want nothing.
 const ABSENT_AFTER_TURNS: u32 = 6;
 
@@ -45,9 +41,8 @@ pub(super) struct Sender {
     planner: Planner,
     egress: Arc<Egress>,
     pub queue_limit: QueueLimit,
-    /// When the pacer last asked to be called again, and by how much such calls have been late.
+    /// When the pacer last asked to be called again.
     paced_until: Option<Time>,
-    lateness: Duration,
 }
 
 struct Outbound {
@@ -84,7 +79,6 @@ impl Sender {
             egress,
             queue_limit: QueueLimit::new(),
             paced_until: None,
-            lateness: Duration::ZERO,
         }
     }
 
@@ -190,15 +184,11 @@ impl Sender {
         if self.queue_limit.is_reached() {
             return None;
         }
-        let link_at = self.egress.idle_at() - self.lead();
+        let link_at = self.egress.next_burst_at();
         match self.ready.is_empty() && self.half_answered.is_none() {
             true => (!self.starved.is_empty()).then(|| link_at.max(self.egress.fairness_at())),
             false => Some(link_at),
         }
-    }
-
-    fn lead(&self) -> Duration {
-        MAX_LEAD.min(LEAD + 2 * self.lateness)
     }
 
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
@@ -208,7 +198,7 @@ impl Sender {
             return None;
         }
         if let Some(asked) = self.paced_until.take() {
-            self.lateness = (self.lateness * 7 + MAX_LEAD.min(now - asked)) / 8;
+            self.egress.on_waking(now - asked);
         }
         let transmit = self
             .finish_answer(buffer)
@@ -236,10 +226,8 @@ impl Sender {
     }
 
     fn serve_best(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
-        let (tag, limit_bytes) = (
-            self.ready.first()?.tag,
-            self.egress.burst_bytes(now, self.lead()).min(self.queue_limit.burst_bytes()),
-        );
+        let (tag, limit_bytes) =
+            (self.ready.first()?.tag, self.egress.burst_bytes(now).min(self.queue_limit.burst_bytes()));
         let message = self.messages.get_mut(&tag)?;
         let mut held = message.scheduled.pop_front()?;
         let transmit = if held.grant.is_probe() {
