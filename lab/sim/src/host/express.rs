@@ -23,6 +23,8 @@ use super::thread::{Role, Thread, send_ns};
 use crate::network::{Batch, address_of};
 
 const LOOK_NS: u64 = LOOK_EVERY.as_nanos() as u64;
+/// When a partition is due that has mail or shared sends: at once.
+const WANTED: u64 = 0;
 
 /// What a thread does once it has sent all that it has.
 #[derive(Clone, Copy)]
@@ -135,7 +137,7 @@ impl ExpressThread {
         let owns = self.owns(index, lane);
         if owns && !partition.mail.is_empty() || (owns || index < lane.each()) && !partition.shared.is_empty()
         {
-            return Some(0);
+            return Some(WANTED);
         }
         let (patience_ns, every_ns) = if is_plain { (LOOK_NS, LOOK_NS) } else { (0, 1) };
         let due_ns = arrived_ns.map(|at_ns| at_ns + patience_ns).into_iter().chain(partition.due_ns).min();
@@ -158,7 +160,7 @@ impl ExpressThread {
         {
             return Some(self.start(task, due_ns, lane, context));
         }
-        let Some((index, _)) = due else {
+        let Some((index, due_ns)) = due else {
             let poll_ns = if std::mem::take(&mut self.awaits) { POLL_FOR.as_nanos() as u64 } else { 0 };
             self.thread.rest(poll_ns, context);
             return None;
@@ -171,7 +173,8 @@ impl ExpressThread {
             return Some(0);
         }
         (self.partition, self.attends) = (index, self.is_worker());
-        self.next = if self.attends || self.owns(index, lane) { Next::Read } else { Next::RunTasks };
+        let only_helps = !self.attends && due_ns == WANTED && (context.is_plain() || !self.owns(index, lane));
+        self.next = if only_helps { Next::Turn(Read::Skipped) } else { Next::Read };
         lane.partitions[index].is_attended |= self.attends;
         self.helps = lane.partitions[index].shared.len();
         Some(0)

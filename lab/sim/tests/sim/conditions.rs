@@ -40,18 +40,18 @@ fn percentile_us(workload: &Workload, hosts: Hosts, percent: usize) -> u64 {
 }
 
 #[test]
-fn a_lone_call_between_plain_hosts_waits_for_several_wakings() {
+fn a_lone_call_between_plain_hosts_waits_for_two_or_three_wakings() {
     let [plain, tuned] =
         [Hosts::Plain, Hosts::Tuned].map(|hosts| percentile_us(&short_calls(200, 5 * MS), hosts, 50));
-    assert!((150..600).contains(&plain) && tuned < 15, "{plain} and {tuned} us");
+    assert!((114..300).contains(&plain) && tuned < 15, "{plain} and {tuned} us");
 }
 
 #[test]
 fn busy_cores_put_ticks_into_the_tail_of_either_kind_of_host() {
     let calm = short_calls(2_000, 500 * US);
     let busy = with_fault(&calm, Action::Busy, 100.0, SECOND);
-    assert!(percentile_us(&calm, Hosts::Plain, 97) < 1_000);
-    assert!([Hosts::Plain, Hosts::Tuned].into_iter().all(|hosts| percentile_us(&busy, hosts, 97) > 1_500));
+    assert!(percentile_us(&calm, Hosts::Plain, 99) < 1_000);
+    assert!([Hosts::Plain, Hosts::Tuned].into_iter().all(|hosts| percentile_us(&busy, hosts, 99) > 1_500));
 }
 
 #[test]
@@ -61,10 +61,9 @@ fn a_host_works_no_faster_than_its_cores() {
         workload.topology = Topology { host_cores, link_gbps: 100.0, ..workload.topology };
         percentile_us(&workload, Hosts::Plain, 100)
     };
-    // Each call is two tasks of 2 us, whatever its packets cost.
+    // Every call is a task and a packet each way.
     assert!(finish_us(1, 0) > 8_000);
-    // The tasks have one thread, so further cores help only where calls come in packets of their own.
-    assert!(finish_us(1, 8 * US) > finish_us(4, 8 * US));
+    assert!(finish_us(1, 2 * US) > 2 * finish_us(4, 2 * US));
 }
 
 #[test]

@@ -139,7 +139,8 @@ fn step_times_us<const N: usize>(steps: [(u64, u32, Range<u32>); N]) -> [u64; N]
 #[test]
 fn a_narrow_step_passes_a_wide_one_but_equal_steps_keep_their_order() {
     let [wide, narrow] = step_times_us([(0, 0, 100..400), (50, 0, 1..9)]);
-    assert!(narrow < 100 && wide < 650, "{narrow} and {wide} us");
+    // Its replies share a socket with those that the wide step has had so far.
+    assert!(narrow < 250 && wide < 650, "{narrow} and {wide} us");
     let [first, _] = step_times_us([(0, 0, 100..200), (50, 0, 200..300)]);
     assert!(first < 230, "{first} us");
 }
@@ -147,7 +148,8 @@ fn a_narrow_step_passes_a_wide_one_but_equal_steps_keep_their_order() {
 #[test]
 fn a_host_in_demand_answers_between_its_own_calls() {
     let [alone, _, beside] = step_times_us([(0, 1, 0..1), (100, 0, 100..400), (200, 2, 0..1)]);
-    assert!(beside <= alone + 6, "{beside} us against {alone}");
+    // It waits for one turn's sends and one read at most, which are 32 batches each.
+    assert!(beside <= alone + 64, "{beside} us against {alone}");
 }
 
 #[test]
