@@ -54,7 +54,10 @@ impl Scheduler {
             let gap =
                 fairness_gap(self.known_rate.or(self.pacer.estimate()), message.chunk_bytes(), messages);
             self.fairness.charge(now, gap, FAIRNESS_BURST);
-            self.pacer.on_grant(now, message.chunk_bytes());
+            // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again.
+            if self.credit_bytes > 0 {
+                self.pacer.on_grant(now, message.chunk_bytes());
+            }
             self.counters.fairness_grants_sent += 1;
             message.unanswered_turns += 1;
             let number = message.board.take_number();
