@@ -1,8 +1,8 @@
 //! The express lane: sessions, calls and short messages.
 //!
-//! It is a [`Caller`] and a [`Server`] behind one socket, which know nothing of each other. Nothing here
-//! copies, allocates or frees more than a short message's worth, and the work for one packet or timer does
-//! not grow with the number of peers.
+//! It is a [`Caller`] and a [`Server`], which know nothing of each other. A driver gives each of its partitions the work
+//! of only one, so nothing arbitrates between them. Nothing here copies, allocates or frees more than a short message's
+//! worth, and the work for one packet or timer does not grow with the number of peers.
 
 mod batch;
 mod caller;
@@ -36,9 +36,6 @@ pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
 pub use self::route::{Destination, Route};
 pub use self::turn::{Read, Sends, Sink};
 
-/// A lane that has had a packet from a caller within this time expects more. See [`Express::should_read`].
-const IN_DEMAND_FOR: Duration = Duration::from_millis(1);
-
 /// The express lane of one endpoint.
 pub struct Express<T> {
     caller: Caller<T>,
@@ -46,7 +43,6 @@ pub struct Express<T> {
     shared: Shared<T>,
     /// Where a packet's body is decrypted.
     scratch: Box<[u8]>,
-    in_demand_until: Time,
 }
 
 impl<T> Express<T> {
@@ -57,7 +53,6 @@ impl<T> Express<T> {
             caller: Caller::new(crypto::expand(&seed, &[b"caller"]), &config),
             server: Server::new(crypto::expand(&seed, &[b"server"])),
             scratch: vec![0; config.mtu.min(MAX_MTU)].into(),
-            in_demand_until: Time(0),
             shared: Shared::new(config, keys),
         }
     }
@@ -138,7 +133,6 @@ impl<T> Express<T> {
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {
-                self.in_demand_until = now + IN_DEMAND_FOR;
                 self.server.handle_frames(now, (from, to, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::FROM_SERVER) => {
@@ -206,14 +200,6 @@ impl<T> Express<T> {
         };
         self.shared.counters.packets_sent += transmit.packets() as u64;
         Some(transmit)
-    }
-
-    /// Whether the driver, having just sent, should read its socket before it sends again.
-    ///
-    /// A lane that others are calling reads between its own calls. Otherwise their requests would wait behind
-    /// its whole step, and then behind all the responses to that step.
-    pub fn should_read(&self, now: Time) -> bool {
-        now < self.in_demand_until && self.shared.outbox.is_between_calls()
     }
 
     /// The peers that have left our tries unanswered for two seconds, in no order.

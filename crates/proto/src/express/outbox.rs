@@ -1,10 +1,9 @@
 //! The frames and handshake packets that wait to be sent, and the order in which they leave (rule W6).
 //!
 //! 1. Higher priorities leave first, which makes a sender serve its shorter messages first.
-//! 2. Within a priority the server's frames go before the caller's, so that a busy host delays its own steps
-//!    and not those of everyone who calls it.
-//! 3. The caller's requests leave in the order in which they are [`due`]. That lets a narrow step pass a wide
+//! 2. A caller's requests leave in the order in which they are [`due`]. That lets a narrow step pass a wide
 //!    one, but only for a time that the wide one can afford.
+//! 3. Handshake packets leave when no frame is waiting.
 //!
 //! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame
 //! is ever held back in the hope that more will come.
@@ -29,8 +28,6 @@ use crate::wire::{self, Dropped, Transmit};
 const LOOKAHEAD: usize = 64;
 /// A send takes no further frame once it is this long, so that it does not hold up the next send for long.
 const BATCH_BYTES: usize = 16_000;
-/// After this many sends in a row by the server, the caller gets one, so that it never starves.
-const ANSWERS_PER_CALL: usize = 15;
 /// A request may be passed by later ones for this long, times the number of calls in its step. That is about
 /// as long as the step would take with the host to itself.
 const SLACK_PER_CALL: Duration = Duration::from_micros(3);
@@ -103,13 +100,10 @@ pub(super) fn due(now: Time, step_calls: usize) -> Time {
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    /// Indexed by priority, then by side.
-    frames: [[Queue; 2]; Priority::COUNT],
+    /// Indexed by priority.
+    frames: [Queue; Priority::COUNT],
     backlog: Backlog,
-    /// How many of the latest sends were the server's.
-    answers_in_a_row: usize,
-    /// Indexed by side. A side sends one when it has no frame at the highest priority that is waiting.
-    handshakes: [VecDeque<(Transmit, SmallVec<[u8; 96]>)>; 2],
+    handshakes: VecDeque<(Transmit, SmallVec<[u8; 96]>)>,
 }
 
 impl Outbox {
@@ -134,7 +128,7 @@ impl Outbox {
         if channel.side == Side::Server && !self.backlog.admit(&waiting, priority, channel) {
             return;
         }
-        let (queue, waiting) = (&mut self.frames[priority.level()][channel.side as usize], Some(waiting));
+        let (queue, waiting) = (&mut self.frames[priority.level()], Some(waiting));
         let last = queue.back().map_or(Time(0), |&(due, _)| due);
         match due.unwrap_or(last) {
             due if due < last => queue.insert(queue.partition_point(|other| other.0 <= due), (due, waiting)),
@@ -150,40 +144,30 @@ impl Outbox {
         parts: &[&[u8]],
     ) -> Result<(), Dropped> {
         let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
-        let side = if packet.first() == Some(&wire::kind::HELLO) { Side::Caller } else { Side::Server };
-        let queue = &mut self.handshakes[side as usize];
-        if queue.len() >= MAX_HANDSHAKES {
+        if self.handshakes.len() >= MAX_HANDSHAKES {
             return Err(Dropped::NoRoom);
         }
-        queue.push_back((Transmit::control(from, to, packet.len()), packet));
+        self.handshakes.push_back((Transmit::control(from, to, packet.len()), packet));
         Ok(())
     }
 
     /// Writes the next handshake packet. It is for when [`Self::next_session`] finds no frame to send.
     pub fn write_handshake(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let side =
-            self.sides_in_turn().into_iter().find(|&side| !self.handshakes[side as usize].is_empty())?;
-        let (transmit, packet) = self.handshakes[side as usize].pop_front()?;
-        self.count_send(side);
+        let (transmit, packet) = self.handshakes.pop_front()?;
         wire::put(buffer, &packet[..]);
         Some(transmit)
     }
 
-    /// The session of the next frame. `None` if there is no frame, or if a handshake packet goes first.
+    /// The session of the next frame.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
-        let (priority, side) = self.next_queue()?;
-        Some(self.frames[priority.level()][side as usize].front()?.1.as_ref()?.owner)
-    }
-
-    /// Whether the last send was the caller's, and the next would be too.
-    pub fn is_between_calls(&self) -> bool {
-        self.answers_in_a_row == 0 && self.next_queue().is_some_and(|(_, side)| side == Side::Caller)
+        let priority = self.next_priority()?;
+        Some(self.frames[priority.level()].front()?.1.as_ref()?.owner)
     }
 
     /// Drops the next frame, whose session is gone.
     pub fn skip_frame(&mut self) {
-        if let Some((priority, side)) = self.next_queue() {
-            let queue = &mut self.frames[priority.level()][side as usize];
+        if let Some(priority) = self.next_priority() {
+            let queue = &mut self.frames[priority.level()];
             queue[0].1.take().map(|waiting| self.backlog.remove(&waiting, priority));
             trim(queue);
         }
@@ -191,9 +175,8 @@ impl Outbox {
 
     /// Writes the next frame, which is `channel`'s, and those of `channel` that can go with it.
     pub fn write_frames(&mut self, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
-        let (priority, side) = self.next_queue().expect("`next_session` found a frame");
-        self.count_send(side);
-        let queue = &mut self.frames[priority.level()][side as usize];
+        let priority = self.next_priority().expect("`next_session` found a frame");
+        let queue = &mut self.frames[priority.level()];
         let owner = (channel.side, channel.id);
         let mut batch = Batch::new(channel, buffer);
         let (mut others, mut freed, mut has_answer) = (0, 0, false);
@@ -218,27 +201,12 @@ impl Outbox {
         transmit
     }
 
-    /// The queue of the next frame. `None` if there is none, or if a handshake packet goes first.
-    fn next_queue(&self) -> Option<(Priority, Side)> {
-        let level = self.frames.iter().rposition(|sides| sides.iter().any(|queue| !queue.is_empty()))?;
-        let has_frames = |side: Side| !self.frames[level][side as usize].is_empty();
-        let side = self
-            .sides_in_turn()
-            .into_iter()
-            .find(|&side| has_frames(side) || !self.handshakes[side as usize].is_empty())?;
-        has_frames(side).then(|| (Priority::from_low_bits(level as u8), side))
-    }
-
-    /// Both sides, beginning with the one whose turn it is.
-    fn sides_in_turn(&self) -> [Side; 2] {
-        match self.answers_in_a_row < ANSWERS_PER_CALL {
-            true => [Side::Server, Side::Caller],
-            false => [Side::Caller, Side::Server],
-        }
-    }
-
-    fn count_send(&mut self, side: Side) {
-        self.answers_in_a_row = if side == Side::Server { self.answers_in_a_row + 1 } else { 0 };
+    /// The highest at which a frame is waiting.
+    fn next_priority(&self) -> Option<Priority> {
+        self.frames
+            .iter()
+            .rposition(|queue| !queue.is_empty())
+            .map(|level| Priority::from_low_bits(level as u8))
     }
 }
 
