@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
-use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Stall, Tuning, partitions_for};
+use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Tuning, partitions_for};
 
 use crate::diagnosis::Watch;
 use crate::serve::Routes;
@@ -64,8 +64,6 @@ pub(crate) struct Settings {
     pub offloads: bool,
     pub handler_queue: usize,
     pub on_thread_start: Hook<Role>,
-    pub on_stall: Hook<Stall>,
-    pub on_poll: Option<Hook<()>>,
     pub watch: Arc<Watch>,
 }
 
@@ -93,8 +91,6 @@ impl Builder {
             offloads: true,
             handler_queue: 65_536,
             on_thread_start: Arc::new(|_| ()),
-            on_stall: Arc::new(|_| ()),
-            on_poll: None,
             watch: Arc::default(),
         };
         Self { settings, keys: None, mtu: None, link_gbps: None, routes: Routes::default() }
@@ -200,6 +196,7 @@ impl Builder {
     }
 
     /// Changes the protocol's policies, for experiments.
+    #[doc(hidden)]
     pub fn tuning(mut self, tuning: Tuning) -> Self {
         self.settings.config.tuning = tuning;
         self
@@ -208,23 +205,6 @@ impl Builder {
     /// Runs `hook` first on each of the endpoint's threads, for instance to pin it to a core.
     pub fn on_thread_start(mut self, hook: impl Fn(Role) + Send + Sync + 'static) -> Self {
         self.settings.on_thread_start = Arc::new(hook);
-        self
-    }
-
-    /// Tells `hook` of each arriving message that went a millisecond or more without a new byte.
-    /// It runs in a lane, so it must be quick.
-    pub fn on_stall(mut self, hook: impl Fn(Stall) + Send + Sync + 'static) -> Self {
-        self.settings.on_stall = Arc::new(hook);
-        self
-    }
-
-    /// Runs `hook` on each express thread whenever it looks for work. It must be quick.
-    ///
-    /// [Deferred](Handler::deferred) handlers can be finished from here, say by polling a device's completion
-    /// queue, with no thread of their own. That needs a lane that never sleeps: see
-    /// [`polling`](Self::polling).
-    pub fn on_poll(mut self, hook: impl Fn() + Send + Sync + 'static) -> Self {
-        self.settings.on_poll = Some(Arc::new(move |()| hook()));
         self
     }
 

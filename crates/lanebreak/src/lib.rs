@@ -51,9 +51,11 @@ mod workers;
 struct Guides;
 
 pub use bytes::Bytes;
+#[doc(hidden)]
+pub use lanebreak_proto::Tuning;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
-    ParseKeyError, Refusal, Stall, Tuning,
+    ParseKeyError, Refusal,
 };
 
 pub use self::arrivals::Arrivals;

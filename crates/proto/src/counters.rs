@@ -4,6 +4,7 @@ macro_rules! counters {
     ($(#[doc = $help:literal] $name:ident,)*) => {
         /// Totals since a lane started.
         #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        #[non_exhaustive]
         pub struct Counters {
             $(#[doc = $help] pub $name: u64,)*
         }

@@ -187,9 +187,8 @@ impl Thread {
         while let Some(handoff) = self.partition.poll_handoff() {
             (self.report)(handoff);
         }
-        while let Some(stall) = self.partition.poll_stall() {
-            (self.shared.settings.on_stall)(stall);
-        }
+        // Only the simulator has a use for these.
+        while self.partition.poll_stall().is_some() {}
     }
 
     /// Spins, yields or sleeps, as the endpoint is set to.

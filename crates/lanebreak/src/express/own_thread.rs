@@ -130,7 +130,6 @@ impl OwnThread {
         let lanes = self.lanes.clone();
         let threads = lanes.express.threads.running();
         while !lanes.is_closed() {
-            lanes.settings.on_poll.iter().for_each(|hook| hook(()));
             let batches: usize =
                 own(&mut self.posts, self.number, threads).map(|post| post.partition.read().0).sum();
             let callers = &self.posts[..lanes.express.callers_in_use.load(Relaxed)];

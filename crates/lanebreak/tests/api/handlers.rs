@@ -144,22 +144,3 @@ fn a_request_whose_time_ran_out_in_the_socket_is_not_started() {
     client.call(server.address(), "echo", "").wait().unwrap();
     assert!(has_run.try_recv().is_err());
 }
-
-#[test]
-fn a_polling_lane_can_finish_deferred_handlers_itself() {
-    let (defer, deferred) = std::sync::mpsc::channel();
-    let deferred = std::sync::Mutex::new(deferred);
-    let server = builder()
-        .polling(lanebreak::Lane::Express, lanebreak::Polling::Yielding)
-        .handle(
-            "later",
-            Handler::deferred(move |request, responder| defer.send((request, responder)).unwrap()),
-        )
-        .on_poll(move || {
-            for (request, responder) in deferred.lock().unwrap().try_iter() {
-                responder.respond(Ok(request.into_body()));
-            }
-        });
-    let (server, client) = (bind(server), bind(builder()));
-    assert_eq!(client.call(server.address(), "later", payload(100)).wait(), Ok(payload(100)));
-}
