@@ -1,5 +1,7 @@
 # Late hosts in the simulator
 
+The hosts' threads have [changed since](the-simulators-threads.md). The costs have not.
+
 ## The problem
 
 Simulated hosts polled, knew their link's rate, and paid 1 us a batch. The protocol was fitted to them, and on real hosts with the defaults it

@@ -79,7 +79,6 @@ impl BulkThread {
         match self.next {
             Next::Read => Some(self.read(context)),
             Next::HandIn => {
-                lane.pool.set_time(context.now_ns);
                 self.hand_in(context);
                 self.schedule(lane, context);
                 self.report(lane, context);

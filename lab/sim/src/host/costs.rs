@@ -35,10 +35,9 @@ pub(super) const TASK_NS: u64 = 2 * US;
 /// How long a call holds its partition's lock, on either kind of host. It decides only how many partitions make calls.
 pub(super) const LOCKED_CALL_NS: u64 = 2 * US;
 
-/// A page's size, and what its first touch costs. Measured. A huge page is no cheaper for each byte, because the
-/// hypervisor backs it with small ones.
-pub(super) const PAGE: (usize, u64) = (4 << 10, 2_100);
-pub(super) const HUGE_PAGE: (usize, u64) = (2 << 20, 4_300 * US);
+/// A page's size, and what its first touch costs. Measured.
+pub(super) const PAGE_BYTES: usize = 4 << 10;
+pub(super) const PAGE_FAULT_NS: u64 = 2_100;
 
 /// What Linux charges a socket for a batch beyond its bytes: an `sk_buff` and its shared info.
 pub(super) const BATCH_OVERHEAD_BYTES: usize = 768;

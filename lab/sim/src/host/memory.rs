@@ -1,44 +1,35 @@
 //! The memory that a bulk lane receives into, and the page faults that a plain host takes on it.
 //!
-//! As in the library, a buffer goes back to a shelf for its size and is warm from then on, and a worker faults in one
-//! spare whenever a shelf of large buffers is empty. Any other buffer is cold, and the lane pays for each page.
+//! As in the library, a buffer goes back to a shelf for its size and is warm from then on. Any other buffer is
+//! cold, and the lane pays for each page.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use lanebreak_proto::{Buffer, Heap, MAX_MESSAGE_BYTES, Memory};
 
-use super::costs::{HUGE_PAGE, PAGE};
+use super::costs::{PAGE_BYTES, PAGE_FAULT_NS};
 use crate::script::STAND_IN_BYTES;
-
-/// From this size on the library asks for huge pages, and keeps a spare.
-const LARGE_BYTES: usize = 1 << 20;
 
 /// The lane and the protocol each hold a handle on the same pool.
 #[derive(Clone)]
 pub(super) struct Pool {
     stand_ins: bool,
-    /// `None` on a tuned host, which has reserved its memory.
+    /// `None` on a tuned host, whose memory is taken to be warm.
     pages: Option<Arc<Mutex<Pages>>>,
 }
 
 #[derive(Default)]
 struct Pages {
-    now_ns: u64,
-    /// For each power of two: from when each buffer is ready, soonest first.
-    shelves: [VecDeque<u64>; 32],
+    /// For each power of two, how many warm buffers there are.
+    shelves: [usize; 32],
     unpaid_ns: u64,
 }
 
 impl Pool {
     pub fn new(stand_ins: bool, is_cold: bool) -> Self {
         Self { stand_ins, pages: is_cold.then(Arc::default) }
-    }
-
-    pub fn set_time(&self, now_ns: u64) {
-        self.pages.iter().for_each(|pages| lock(pages).now_ns = now_ns);
     }
 
     /// The cost of the faults that have been taken since the last call.
@@ -57,29 +48,18 @@ impl Memory for Pool {
         let room = if is_stand_in { Box::new(Sink::default()) } else { Heap.allocate(bytes) };
         let Some(home) = self.pages.clone() else { return room };
         let shelf = bytes.next_power_of_two().ilog2() as usize;
-        let is_warm = lock(&home).take(shelf, bytes);
+        let is_warm = lock(&home).take(shelf);
         Box::new(Paged { room, warm_bytes: if is_warm { usize::MAX } else { 0 }, loan: Loan { home, shelf } })
     }
 }
 
 impl Pages {
     /// Takes a warm buffer if there is one.
-    fn take(&mut self, shelf: usize, bytes: usize) -> bool {
-        let (now_ns, buffers) = (self.now_ns, &mut self.shelves[shelf]);
-        let is_warm = buffers.front().is_some_and(|&ready_ns| ready_ns <= now_ns);
-        if is_warm {
-            buffers.pop_front();
-        }
-        if buffers.is_empty() && 1 << shelf >= LARGE_BYTES {
-            let (page_bytes, fault_ns) = page_of(shelf);
-            buffers.push_back(now_ns + bytes.div_ceil(page_bytes) as u64 * fault_ns);
-        }
+    fn take(&mut self, shelf: usize) -> bool {
+        let is_warm = self.shelves[shelf] > 0;
+        self.shelves[shelf] -= usize::from(is_warm);
         is_warm
     }
-}
-
-fn page_of(shelf: usize) -> (usize, u64) {
-    if 1 << shelf >= HUGE_PAGE.0 { HUGE_PAGE } else { PAGE }
 }
 
 struct Paged {
@@ -97,7 +77,7 @@ struct Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        lock(&self.home).shelves[self.shelf].push_front(0);
+        lock(&self.home).shelves[self.shelf] += 1;
     }
 }
 
@@ -108,10 +88,9 @@ impl Buffer for Paged {
 
     fn window(&mut self, range: Range<usize>) -> &mut [u8] {
         if range.end > self.warm_bytes {
-            let (page_bytes, fault_ns) = page_of(self.loan.shelf);
-            let pages = (range.end - self.warm_bytes).div_ceil(page_bytes);
-            self.warm_bytes += pages * page_bytes;
-            lock(&self.loan.home).unpaid_ns += pages as u64 * fault_ns;
+            let pages = (range.end - self.warm_bytes).div_ceil(PAGE_BYTES);
+            self.warm_bytes += pages * PAGE_BYTES;
+            lock(&self.loan.home).unpaid_ns += pages as u64 * PAGE_FAULT_NS;
         }
         self.room.window(range)
     }

@@ -70,7 +70,8 @@ fn a_host_works_no_faster_than_its_cores() {
 fn the_first_shard_of_a_plain_host_pays_for_cold_pages() {
     let workload = rack([0, 200 * MS].map(|start_ns| shard(start_ns, 16_000_000)));
     let [first, second] = latencies_us(&workload, Hosts::Plain)[..] else { unreachable!() };
-    assert!(first > 8 * 4_300 && second < 25_000, "{first} and {second} us");
+    // Its one bulk thread needs 6.4 ms for the bytes, and 8.2 ms for the faults.
+    assert!(first > second + 1_000 && first > 14_600 && second < 25_000, "{first} and {second} us");
 }
 
 #[test]
