@@ -48,6 +48,7 @@ mod workers;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/deploying.md")]
+#[doc = include_str!("../../../docs/failover.md")]
 struct Guides;
 
 pub use bytes::Bytes;

@@ -8,11 +8,11 @@ from . import _exit, errors  # noqa: F401
 from ._asyncio import AsyncEndpoint, AsyncHandler
 from ._blocking import Endpoint, Handler
 from ._buffers import Buffer
-from ._common import Method
+from ._common import Method, Target
 from ._native import Request, Shelf, generate_key
 from ._settings import Settings
 from ._transfer import Progress, TransferOptions
-from .errors import CallError, Error, Executed, NotExecuted, OutcomeUnknown, TransferError
+from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, TransferError
 
 __all__ = [
     "AsyncEndpoint",
@@ -24,12 +24,14 @@ __all__ = [
     "Executed",
     "Handler",
     "Method",
+    "NoQuorum",
     "NotExecuted",
     "OutcomeUnknown",
     "Progress",
     "Request",
     "Settings",
     "Shelf",
+    "Target",
     "TransferError",
     "TransferOptions",
     "errors",

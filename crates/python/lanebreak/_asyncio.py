@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import inspect
 import weakref
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from typing import Self, TypeAlias, TypeVar, Unpack
 
 from . import _native
 from ._buffers import Buffer
-from ._common import BaseEndpoint, Method, report
+from ._common import BaseEndpoint, Method, Target, report
 from ._native import Request
 from ._reactor import Reactor, finish
 from ._settings import Settings
@@ -35,34 +35,84 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self,
         address: str = "0.0.0.0:0",
         handlers: Mapping[Method, AsyncHandler] | None = None,
+        *,
+        fail_fast: bool = False,
         **settings: Unpack[Settings],
     ) -> None:
         self._server: _Server | None = None
         self._reply_readers: weakref.WeakSet[Reactor] = weakref.WeakSet()
-        super().__init__(address, handlers or {}, settings)
+        super().__init__(address, handlers or {}, settings, fail_fast)
 
     async def call(
-        self, peer: str, method: Method, request: Buffer = b"", *, timeout: float | None = None
+        self,
+        peer: Target,
+        method: Method,
+        request: Buffer = b"",
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> memoryview:
-        return await self._finish(self._native.call(peer, method, request, timeout))
+        return await self._finish(self._native.call(peer, method, request, (timeout, fail_fast)))
 
     async def call_into(
-        self, peer: str, method: Method, request: Buffer, into: Buffer, *, timeout: float | None = None
+        self,
+        peer: str,
+        method: Method,
+        request: Buffer,
+        into: Buffer,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> int:
-        return await self._finish(self._native.call_into(peer, method, request, into, timeout))
+        return await self._finish(self._native.call_into(peer, method, request, into, (timeout, fail_fast)))
 
     async def step(
-        self, calls: Iterable[tuple[str, Method, Buffer]], *, timeout: float | None = None
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> list[memoryview | CallError]:
-        return await self._finish(self._native.step(list(calls), timeout))
+        return await self._finish(self._native.step(list(calls), (timeout, fail_fast)))
+
+    def arrivals(
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> AsyncGenerator[tuple[int, memoryview | CallError], None]:
+        return self._each(self._native.arrivals(list(calls), (timeout, fail_fast)))
+
+    async def quorum(
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        needed: int,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> dict[int, memoryview]:
+        return await self._finish(self._native.quorum(list(calls), needed, (timeout, fail_fast)))
 
     async def step_into(
-        self, calls: Iterable[tuple[str, Method, Buffer, Buffer]], *, timeout: float | None = None
+        self,
+        calls: Iterable[tuple[str, Method, Buffer, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> list[int | CallError]:
-        return await self._finish(self._native.step_into(list(calls), timeout))
+        return await self._finish(self._native.step_into(list(calls), (timeout, fail_fast)))
 
-    async def send(self, peer: str, method: Method, message: Buffer, *, timeout: float | None = None) -> None:
-        await self._finish(self._native.send(peer, method, message, timeout))
+    async def send(
+        self,
+        peer: str,
+        method: Method,
+        message: Buffer,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> None:
+        await self._finish(self._native.send(peer, method, message, (timeout, fail_fast)))
 
     async def connect(self, peer: str, *, timeout: float | None = None) -> None:
         await self._finish(self._native.connect(peer, timeout))
@@ -95,6 +145,15 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+
+    async def _each(
+        self, arrivals: _native.Arrivals
+    ) -> AsyncGenerator[tuple[int, memoryview | CallError], None]:
+        try:
+            while arrival := await self._finish(arrivals.next()):
+                yield arrival
+        finally:
+            arrivals.close()
 
     def _finish(self, operation: "_native.Operation[T]") -> Awaitable[T]:
         if (reactor := Reactor.running()) not in self._reply_readers:

@@ -2,13 +2,13 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Generator, Iterable, Mapping
 from functools import partial
 from typing import Self, TypeAlias, Unpack
 
 from . import _native
 from ._buffers import Buffer
-from ._common import BaseEndpoint, Method, report
+from ._common import BaseEndpoint, Method, Target, report
 from ._native import Request
 from ._settings import Settings
 from ._transfer import Follower, Path, TransferOptions
@@ -22,6 +22,8 @@ class Endpoint(BaseEndpoint[Handler]):
 
     Handlers run on `handler_threads` threads of their own. A method that waits lets other threads run, and Ctrl-C
     cancels it. However it ends, the buffers that it was given are the caller's again.
+
+    With `fail_fast`, given here or to one call, a call to a suspect peer raises `NotExecuted` at once.
     """
 
     def __init__(
@@ -30,40 +32,91 @@ class Endpoint(BaseEndpoint[Handler]):
         handlers: Mapping[Method, Handler] | None = None,
         *,
         handler_threads: int = 16,
+        fail_fast: bool = False,
         **settings: Unpack[Settings],
     ) -> None:
         if handler_threads < 1:
             raise SetupError("handler_threads must be at least 1")
         self._handler_threads = handler_threads
-        super().__init__(address, handlers or {}, settings)
+        super().__init__(address, handlers or {}, settings, fail_fast)
 
     def call(
-        self, peer: str, method: Method, request: Buffer = b"", *, timeout: float | None = None
+        self,
+        peer: Target,
+        method: Method,
+        request: Buffer = b"",
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> memoryview:
         """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most."""
-        return self._native.call(peer, method, request, timeout).result()
+        return self._native.call(peer, method, request, (timeout, fail_fast)).result()
 
     def call_into(
-        self, peer: str, method: Method, request: Buffer, into: Buffer, *, timeout: float | None = None
+        self,
+        peer: str,
+        method: Method,
+        request: Buffer,
+        into: Buffer,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> int:
         """Like `call`, but the response is written straight to the start of `into`. Returns its length."""
-        return self._native.call_into(peer, method, request, into, timeout).result()
+        return self._native.call_into(peer, method, request, into, (timeout, fail_fast)).result()
 
     def step(
-        self, calls: Iterable[tuple[str, Method, Buffer]], *, timeout: float | None = None
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> list[memoryview | CallError]:
         """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
-        return self._native.step(list(calls), timeout).result()
+        return self._native.step(list(calls), (timeout, fail_fast)).result()
+
+    def arrivals(
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> Generator[tuple[int, memoryview | CallError], None, None]:
+        """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
+        return _each(self._native.arrivals(list(calls), (timeout, fail_fast)))
+
+    def quorum(
+        self,
+        calls: Iterable[tuple[Target, Method, Buffer]],
+        needed: int,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> dict[int, memoryview]:
+        """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
+        return self._native.quorum(list(calls), needed, (timeout, fail_fast)).result()
 
     def step_into(
-        self, calls: Iterable[tuple[str, Method, Buffer, Buffer]], *, timeout: float | None = None
+        self,
+        calls: Iterable[tuple[str, Method, Buffer, Buffer]],
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
     ) -> list[int | CallError]:
         """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
-        return self._native.step_into(list(calls), timeout).result()
+        return self._native.step_into(list(calls), (timeout, fail_fast)).result()
 
-    def send(self, peer: str, method: Method, message: Buffer, *, timeout: float | None = None) -> None:
+    def send(
+        self,
+        peer: str,
+        method: Method,
+        message: Buffer,
+        *,
+        timeout: float | None = None,
+        fail_fast: bool | None = None,
+    ) -> None:
         """Delivers a one-way message. Returns when its handler has started."""
-        self._native.send(peer, method, message, timeout).result()
+        self._native.send(peer, method, message, (timeout, fail_fast)).result()
 
     def connect(self, peer: str, *, timeout: float | None = None) -> None:
         """Opens the session with `peer` now, so that the first call does not pay a round trip for it."""
@@ -110,6 +163,14 @@ class Endpoint(BaseEndpoint[Handler]):
         work = (self._native.inbox(), self._handlers)
         for _ in range(self._handler_threads):
             threading.Thread(target=_serve_all, args=work, name="lanebreak-handler", daemon=True).start()
+
+
+def _each(arrivals: _native.Arrivals) -> Generator[tuple[int, memoryview | CallError], None, None]:
+    try:
+        while arrival := arrivals.next().result():
+            yield arrival
+    finally:
+        arrivals.close()
 
 
 def _serve_all(inbox: _native.Inbox, handlers: dict[int, Handler]) -> None:

@@ -10,19 +10,23 @@ from ._settings import Settings
 from ._transfer import Path
 
 Method: TypeAlias = str | int
+Target: TypeAlias = str | tuple[str, str]
+"""A peer, or a peer and its backup. A call with a backup is hedged, and may run on both."""
 H = TypeVar("H")
 
 log = logging.getLogger("lanebreak")
 
 
 class BaseEndpoint(Generic[H]):
-    def __init__(self, address: str, handlers: Mapping[Method, H], settings: Settings) -> None:
+    def __init__(
+        self, address: str, handlers: Mapping[Method, H], settings: Settings, fail_fast: bool
+    ) -> None:
         if not isinstance(address, str):
             raise TypeError(f"an address is a str, 'HOST:PORT', not {address!r}")
         for handler in handlers.values():
             self._check(handler)
         _janitor.ensure_running()
-        self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings))
+        self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings), fail_fast)
         self._transfers = self._native.transfers()
         self._handlers = dict(enumerate(handlers.values()))
         self._numbers = itertools.count(len(handlers))
@@ -54,6 +58,10 @@ class BaseEndpoint(Generic[H]):
     def set_keys(self, keys: str) -> None:
         """Replaces the keys, given one on each line. Calls use the first; callers may use any."""
         self._native.set_keys(keys)
+
+    def suspects(self) -> list[str]:
+        """The peers that have answered nothing for two seconds of trying. One answer clears a peer."""
+        return self._native.suspects()
 
     def metrics(self) -> str:
         """A page for Prometheus. Calls are timed from when this is first asked for."""

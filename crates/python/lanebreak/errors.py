@@ -110,6 +110,13 @@ class ClosedInFlight(OutcomeUnknown):
     """This endpoint was closed after the call had left."""
 
 
+class NoQuorum(Error):
+    """So many calls of a step failed that its quorum could not be reached. Any of the others may have run."""
+
+    errors: dict[int, CallError]
+    """Those that failed, by their place in the step."""
+
+
 class TransferError(Error):
     """A transfer that did not finish. A file or a shelf holds what it held before, and never a part.
 

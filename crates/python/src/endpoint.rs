@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak::{Call, CallError, MAX_TIMEOUT, Step};
+use lanebreak::{Call, CallError, Hedged, MAX_TIMEOUT, Step};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use pyo3::types::PyString;
+use pyo3::types::{PyDict, PyString, PyTuple};
 
+use crate::arrivals::Arrivals;
 use crate::bell::Reader;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
@@ -21,6 +22,9 @@ use crate::transfer::Transfers;
 use crate::{error, message};
 
 type Object<'py> = Bound<'py, PyAny>;
+type Calls<'py> = Vec<(Target, Method, Object<'py>)>;
+/// A call's timeout and whether it fails fast, where it says so.
+type Terms = (Option<f64>, Option<bool>);
 pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
 
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -29,6 +33,8 @@ pub struct Endpoint(ThisProcess<Running>);
 struct Running {
     endpoint: lanebreak::Endpoint,
     queue: Arc<Queue>,
+    /// For the calls that do not say.
+    fails_fast: bool,
 }
 
 impl Drop for Running {
@@ -41,13 +47,19 @@ impl Drop for Running {
 impl Endpoint {
     /// Each of `methods` is served by the handler whose number is its position.
     #[new]
-    fn new(py: Python<'_>, address: &str, methods: Vec<Method>, settings: &Settings) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        address: &str,
+        methods: Vec<Method>,
+        settings: &Settings,
+        fails_fast: bool,
+    ) -> PyResult<Self> {
         let (queue, mut builder) = (Arc::<Queue>::default(), settings.builder());
         for (number, method) in methods.into_iter().enumerate() {
             builder = builder.handle(method.0, queue.handler(number));
         }
         let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
-        Ok(Self(ThisProcess::new(Running { endpoint, queue })))
+        Ok(Self(ThisProcess::new(Running { endpoint, queue, fails_fast })))
     }
 
     fn address(&self) -> PyResult<String> {
@@ -68,7 +80,7 @@ impl Endpoint {
 
     /// Must come before the first [`Inbox::take`].
     fn serve_on_threads(&self) -> PyResult<()> {
-        let Running { endpoint, queue } = self.0.get()?;
+        let Running { endpoint, queue, .. } = self.0.get()?;
         queue.serve_on_threads(endpoint.request_reader()?);
         Ok(())
     }
@@ -78,14 +90,14 @@ impl Endpoint {
     }
 
     fn handle(&self, method: Method, number: usize) -> PyResult<()> {
-        let Running { endpoint, queue } = self.0.get()?;
+        let Running { endpoint, queue, .. } = self.0.get()?;
         endpoint.handle(method.0, queue.handler(number));
         Ok(())
     }
 
-    fn call(&self, peer: Peer, method: Method, request: Object, timeout: Option<f64>) -> PyResult<Operation> {
+    fn call(&self, peer: Target, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
-        let call = self.within(timeout)?.call(&*peer.0, method.0, loans.message(&request)?);
+        let call = self.on(terms)?.call(peer.hedged(), method.0, loans.message(&request)?);
         Ok(one(loans, call, message::view))
     }
 
@@ -95,29 +107,37 @@ impl Endpoint {
         method: Method,
         request: Object,
         into: Object,
-        timeout: Option<f64>,
+        terms: Terms,
     ) -> PyResult<Operation> {
         let mut loans = Loans::default();
         let (request, room) = (loans.message(&request)?, loans.room(&into)?);
-        let call = self.within(timeout)?.call_into(&*peer.0, method.0, request, room);
+        let call = self.on(terms)?.call_into(&*peer.0, method.0, request, room);
         Ok(one(loans, async { call.await.map(filled_bytes) }, |py, bytes| bytes.into_py_any(py)))
     }
 
-    fn step(&self, calls: Vec<(Peer, Method, Object)>, timeout: Option<f64>) -> PyResult<Operation> {
-        let (endpoint, mut loans) = (self.within(timeout)?, Loans::default());
-        // A mistake in any call must stop the step before the first has left.
-        let checked =
-            calls.iter().map(|(peer, method, request)| Ok((&*peer.0, method.0, loans.message(request)?)));
-        let step = endpoint.step(checked.collect::<PyResult<Vec<_>>>()?);
+    fn step(&self, calls: Calls, terms: Terms) -> PyResult<Operation> {
+        let (step, loans) = self.start_step(&calls, terms)?;
         Ok(many(loans, step, message::view))
     }
 
-    fn step_into(
-        &self,
-        calls: Vec<(Peer, Method, Object, Object)>,
-        timeout: Option<f64>,
-    ) -> PyResult<Operation> {
-        let (endpoint, mut loans) = (self.within(timeout)?, Loans::default());
+    fn arrivals(&self, calls: Calls, terms: Terms) -> PyResult<Arrivals> {
+        let (step, loans) = self.start_step(&calls, terms)?;
+        Ok(Arrivals::new(step.arrivals(), loans))
+    }
+
+    fn quorum(&self, calls: Calls, needed: usize, terms: Terms) -> PyResult<Operation> {
+        let (step, loans) = self.start_step(&calls, terms)?;
+        Ok(Operation::new(loans, step.quorum(needed), |py, responses| {
+            let by_index = PyDict::new(py);
+            for (index, response) in responses.map_err(|error| error::no_quorum(py, &error))? {
+                by_index.set_item(index, message::view(py, response)?)?;
+            }
+            by_index.into_py_any(py)
+        }))
+    }
+
+    fn step_into(&self, calls: Vec<(Peer, Method, Object, Object)>, terms: Terms) -> PyResult<Operation> {
+        let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
         let buffers =
             calls.iter().map(|(.., request, into)| Ok((loans.message(request)?, loans.room(into)?)));
         let buffers = buffers.collect::<PyResult<Vec<_>>>()?;
@@ -131,15 +151,15 @@ impl Endpoint {
         Ok(many(loans, lengths, |py, bytes| bytes.into_py_any(py)))
     }
 
-    fn send(&self, peer: Peer, method: Method, message: Object, timeout: Option<f64>) -> PyResult<Operation> {
+    fn send(&self, peer: Peer, method: Method, message: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
-        let call = self.within(timeout)?.send(&*peer.0, method.0, loans.message(&message)?);
+        let call = self.on(terms)?.send(&*peer.0, method.0, loans.message(&message)?);
         let call = CancelOnDrop(call);
         Ok(one(loans, async { (&mut { call }.0).await }, nothing))
     }
 
     fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
-        Ok(one(Loans::default(), self.within(timeout)?.connect(&*peer.0), nothing))
+        Ok(one(Loans::default(), self.on((timeout, None))?.connect(&*peer.0), nothing))
     }
 
     fn drain(&self) -> PyResult<Operation> {
@@ -151,13 +171,18 @@ impl Endpoint {
         Ok(())
     }
 
+    fn suspects(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        let endpoint = self.get()?;
+        Ok(py.detach(|| endpoint.suspects()).iter().map(ToString::to_string).collect())
+    }
+
     fn metrics(&self) -> PyResult<String> {
         Ok(self.get()?.metrics().to_string())
     }
 
     /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
     fn close(&self, py: Python<'_>) {
-        if let Ok(Running { endpoint, queue }) = self.0.get() {
+        if let Ok(Running { endpoint, queue, .. }) = self.0.get() {
             py.detach(|| endpoint.close());
             queue.close();
         }
@@ -169,8 +194,19 @@ impl Endpoint {
         Ok(&self.0.get()?.endpoint)
     }
 
-    fn within(&self, timeout: Option<f64>) -> PyResult<lanebreak::Endpoint> {
-        Ok(self.get()?.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?))
+    fn on(&self, (timeout, fail_fast): Terms) -> PyResult<lanebreak::Endpoint> {
+        let Running { endpoint, fails_fast, .. } = self.0.get()?;
+        let endpoint = endpoint.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?);
+        Ok(if fail_fast.unwrap_or(*fails_fast) { endpoint.fail_fast() } else { endpoint })
+    }
+
+    fn start_step(&self, calls: &Calls, terms: Terms) -> PyResult<(Step, Loans)> {
+        let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
+        // A mistake in any call must stop the step before the first has left.
+        let checked = calls
+            .iter()
+            .map(|(peer, method, request)| Ok((peer.hedged(), method.0, loans.message(request)?)));
+        Ok((endpoint.step(checked.collect::<PyResult<Vec<_>>>()?), loans))
     }
 }
 
@@ -200,12 +236,20 @@ fn many<T: Send + 'static>(
     convert: Convert<T>,
 ) -> Operation {
     Operation::new(loans, step, move |py, results| {
-        let convert = |result| match result {
-            Ok(response) => convert(py, response),
-            Err(error) => error::call(py, &error).into_py_any(py),
-        };
+        let convert = |result| response_or_error(py, result, convert);
         results.into_iter().map(convert).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
     })
+}
+
+pub fn response_or_error<T>(
+    py: Python<'_>,
+    result: Result<T, CallError>,
+    convert: Convert<T>,
+) -> PyResult<Py<PyAny>> {
+    match result {
+        Ok(response) => convert(py, response),
+        Err(error) => error::call(py, &error).into_py_any(py),
+    }
 }
 
 pub fn nothing<T>(py: Python<'_>, _: T) -> PyResult<Py<PyAny>> {
@@ -234,6 +278,26 @@ impl FromPyObject<'_, '_> for Peer {
     fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
         let mistake = |_| wrong_type("a peer is a str, 'HOST:PORT'", &object);
         object.extract().map(Self).map_err(mistake)
+    }
+}
+
+/// A peer, or a tuple of a peer and its backup.
+struct Target(Peer, Option<Peer>);
+
+impl Target {
+    fn hedged(&self) -> Hedged<&str> {
+        Hedged { peer: &self.0.0, backup: self.1.as_ref().map(|backup| &*backup.0) }
+    }
+}
+
+impl FromPyObject<'_, '_> for Target {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        match object.cast::<PyTuple>() {
+            Ok(pair) if pair.len() == 2 => object.extract().map(|(peer, backup)| Self(peer, Some(backup))),
+            _ => Ok(Self(object.extract()?, None)),
+        }
     }
 }
 

@@ -4,9 +4,10 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
-use lanebreak::{CallError, Doubt, Failure, Fault, Refusal};
+use lanebreak::{CallError, Doubt, Failure, Fault, NoQuorum, Refusal};
 use lanebreak_transfer::TransferError;
 use pyo3::prelude::*;
+use pyo3::types::IntoPyDict;
 
 pyo3::import_exception!(lanebreak.errors, SetupError);
 
@@ -21,6 +22,16 @@ pub fn call(py: Python<'_>, error: &CallError) -> PyErr {
         if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
             exception.setattr("retry_after", retry_after.as_secs_f64())?;
         }
+        Ok(exception)
+    };
+    build().map_or_else(|error: PyErr| error, PyErr::from_value)
+}
+
+pub fn no_quorum(py: Python<'_>, error: &NoQuorum) -> PyErr {
+    let build = || {
+        let exception = exception(py, "NoQuorum", error)?;
+        let errors = error.errors.iter().map(|(index, error)| (index, call(py, error)));
+        exception.setattr("errors", errors.into_py_dict(py)?)?;
         Ok(exception)
     };
     build().map_or_else(|error: PyErr| error, PyErr::from_value)

@@ -5,6 +5,7 @@
 
 #![cfg(feature = "extension")]
 
+mod arrivals;
 mod bell;
 mod cache;
 mod endpoint;
@@ -25,6 +26,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 mod native {
     #[pymodule_export]
     use crate::{
+        arrivals::Arrivals,
         bell::{Bell, Reader},
         cache::CacheClient,
         endpoint::Endpoint,

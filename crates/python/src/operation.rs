@@ -98,7 +98,7 @@ impl Operation {
     }
 
     /// Cancels it, and waits for the lanes to let go of its buffers. That needs no word from the peer.
-    fn abandon(&self, py: Python<'_>) -> PyResult<()> {
+    pub fn abandon(&self, py: Python<'_>) -> PyResult<()> {
         let loans = std::mem::take(&mut *lock(self.0.get()?)).loans;
         let mut rest = State { loans, ..State::default() };
         if rest.poll(Waker::noop()).is_pending() {

@@ -11,7 +11,12 @@ from support import run_python
 ROOT = Path(__file__).parents[3]
 EXAMPLES = {
     f"{path.stem}_{number}": example
-    for path in [*ROOT.glob("README.md"), ROOT / "docs/python.md", ROOT / "docs/cache.md"]
+    for path in [
+        *ROOT.glob("README.md"),
+        ROOT / "docs/python.md",
+        ROOT / "docs/cache.md",
+        ROOT / "docs/failover.md",
+    ]
     for number, example in enumerate(re.findall(r"```python\n(.*?)```", path.read_text(), re.DOTALL))
 }
 
