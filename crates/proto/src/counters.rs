@@ -66,7 +66,7 @@ counters! {
     /// Steps that were shed whole, before any of their calls had left.
     steps_shed,
     /// Calls that ended at once because their peer was suspect.
-    calls_failed_fast,
+    fast_failures,
     /// Hellos sent to find out whether a suspect has returned.
     suspects_probed,
     /// Second calls, to the backups of hedged calls.

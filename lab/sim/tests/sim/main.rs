@@ -1,6 +1,7 @@
 //! The simulator through its public interface: that it models what it claims, and what the protocol does in it.
 
 mod conditions;
+mod failover;
 mod model;
 mod overload;
 mod paths;

@@ -9,7 +9,7 @@ const ONCE_FAILED: &str = include_str!("seeds_that_failed.txt");
 /// It takes a hostile peer to fill a table, and the protocol's own tests play one.
 const OUT_OF_REACH: [&str; 1] = ["dropped_for_room"];
 /// These need a backup or a call that fails fast, which only the seeds for failover draw.
-const ONLY_IN_FAILOVER: [&str; 2] = ["calls_failed_fast", "hedges_sent"];
+const ONLY_IN_FAILOVER: [&str; 2] = ["fast_failures", "hedges_sent"];
 
 #[test]
 fn three_thousand_seeds_break_no_promise_and_reach_every_counted_path() {

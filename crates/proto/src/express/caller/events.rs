@@ -138,6 +138,10 @@ impl<T> Caller<T> {
         let flight = match &mut call.stage {
             Stage::Sent(flight) if now < call.deadline => flight,
             Stage::Sent(_) => return self.end(handle, Err(Failure::Unknown(Doubt::TimedOut)), shared),
+            Stage::Unsent(unsent) if now < unsent.expires_at(call.deadline) => {
+                self.fail_fast(now, handle, shared);
+                return self.set_timer(handle);
+            }
             Stage::Unsent(unsent) => {
                 let greeting = self.peers[call.peer].greeting.as_ref();
                 let refusal = greeting.map_or(Refusal::Expired, |greeting| greeting.trouble.clone());

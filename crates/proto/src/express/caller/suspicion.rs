@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::peers::{Overdue, PeerKey};
-use super::{CallHandle, Caller, Stage, Timer};
+use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
 use crate::express::Shared;
 use crate::failure::{Failure, Refusal};
 use crate::units::Time;
@@ -24,6 +24,9 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
 /// As long as an unused session is kept.
 const LAPSE_AFTER: Duration = Duration::from_secs(30);
+/// A second's worth of calls may be waiting when their peer becomes suspect. They end this far apart, newest first, so
+/// that their waiters do not crowd out the calls to other peers.
+const ENDING_GAP: Duration = Duration::from_micros(50);
 /// Further peers are not watched, and calls to them wait as any call does.
 const MAX_WATCHED: usize = 65_536;
 
@@ -44,6 +47,12 @@ pub(super) struct Silence {
 impl Silence {
     fn is_suspect(&self) -> bool {
         self.length >= SUSPECT_AFTER
+    }
+}
+
+impl<T> Call<T> {
+    fn would_fail_fast(&self) -> bool {
+        matches!(&self.stage, Stage::Unsent(Unsent { request: Some(call), .. }) if call.fail_fast)
     }
 }
 
@@ -128,8 +137,10 @@ impl<T> Caller<T> {
             self.peers.push_overdue(key, Time(0), Overdue::Probe);
         }
         if silence.is_suspect() && !was_suspect {
-            for handle in Vec::from(self.peers[key].waiting.clone()) {
-                self.fail_fast(now, handle, shared);
+            for (nth, &handle) in (0..).zip(self.peers[key].waiting.iter().rev()) {
+                if let Some(call) = self.calls.get_mut(handle).filter(|call| call.would_fail_fast()) {
+                    self.timers.advance(Timer::Call(handle), &mut call.due, now + ENDING_GAP * nth);
+                }
             }
         }
     }
@@ -153,13 +164,11 @@ impl<T> Caller<T> {
         let peer = &self.peers[call.peer];
         let Some(silence) = self.silences.get_mut(&peer.address) else { return false };
         silence.called_at = now;
-        let asks =
-            matches!(&call.stage, Stage::Unsent(it) if it.request.as_ref().is_some_and(|it| it.fail_fast));
-        if !asks || !silence.is_suspect() {
+        if !call.would_fail_fast() || !silence.is_suspect() {
             return false;
         }
         let why = peer.greeting.as_ref().map_or(Refusal::Unreachable, |greeting| greeting.trouble.clone());
-        shared.counters.calls_failed_fast += 1;
+        shared.counters.fast_failures += 1;
         self.end(handle, Err(Failure::NotExecuted(why)), shared);
         true
     }
