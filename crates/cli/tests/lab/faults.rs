@@ -1,7 +1,7 @@
 //! Each fault action really happens, and is written down as it did.
 
 use lanebreak_workload::Outcome::{CallerDown, NotExecuted, Ok, Unknown};
-use lanebreak_workload::{Action, Fault, History, MS, Row, SECOND, Target, Workload};
+use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Target, Workload};
 
 use crate::support::*;
 
@@ -121,4 +121,14 @@ fn a_long_call_crosses_a_switch_no_faster_than_its_limit_on_packets() {
     assert_all_ok(&history);
     assert!(history.calls[0].ended_ns.unwrap() > 130 * MS, "68 packets crossed too soon");
     assert_eq!(history.counters.details["packets_over_switch_limit"], history.counters.switch_drops);
+}
+
+#[test]
+fn a_backup_answers_for_a_killed_server_and_calls_without_one_fail_fast() {
+    let hedged = |start_ms| Row { backup: Some(Host(3)), ..call(start_ms, 2, 0) };
+    let rows = (0..25).flat_map(|nth| [hedged(1000 + 150 * nth), call(1000 + 150 * nth, 2, 0)]);
+    let workload = Workload { faults: vec![outage(0, Action::Kill, 0, 6000)], ..workload(rows) };
+    let history = run(&workload, &["--fail-fast"]);
+    assert_eq!(outcomes(&history), [Ok, NotExecuted].repeat(25));
+    assert!(history.counters.details["fast_failures"] > 0);
 }

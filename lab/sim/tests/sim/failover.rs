@@ -20,7 +20,7 @@ fn with_backups_no_step_fails_or_slows_much_and_few_calls_run_twice_before() {
     );
     let steps = report.figures.steps.unwrap();
     let [before, during] = [steps.before_outages, steps.during_outages].map(|steps| steps.unwrap().p99_us);
-    assert!(during.ns() <= 3 * before.ns(), "{during} against {before}");
+    assert!(during.0 <= 3.0 * before.0, "{during} against {before}");
 
     let early_rows = workload.trace.partition_point(|row| row.start_ns < workload.faults[0].at_ns);
     let runs = history.executions.iter().filter(|execution| execution.row < early_rows).count();
