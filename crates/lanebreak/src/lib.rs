@@ -48,8 +48,11 @@ mod workers;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/deploying.md")]
-#[doc = include_str!("../../../docs/failover.md")]
 struct Guides;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/failover.md")]
+struct FailoverGuide;
 
 pub use bytes::Bytes;
 #[doc(hidden)]

@@ -114,7 +114,7 @@ impl<T> Caller<T> {
     }
 
     /// Does one tick.
-    pub(super) fn review_silence(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) {
+    pub(super) fn review_silence(&mut self, now: Time, key: PeerKey) {
         let (address, has_calls) = (self.peers[key].address, self.peers[key].calls > 0);
         let Some(silence) = self.silences.get_mut(&address) else { return };
         let (was_suspect, has_tried) =
