@@ -214,7 +214,10 @@ async def compare_small(subjects, key, seconds, gap_seconds):
             await row.run(seconds / ROUNDS, gap_seconds)
     for row in rows:
         columns = zip(["P50", "P99", "CPU"], row.figures_us(), rows[0].figures_us(), strict=True)
-        print(f"100 B  {row.name:<18}", *(f"{name} {us:6.1f} us {us / base:5.2f}x " for name, us, base in columns))
+        print(
+            f"100 B  {row.name:<18}",
+            *(f"{name} {us:6.1f} us {us / base:5.2f}x " for name, us, base in columns),
+        )
 
 
 def gbps(call, seconds):
@@ -250,7 +253,10 @@ if __name__ == "__main__":
     parser.add_argument("--binary", default="target/release/lanebreak")
     arguments, key = parser.parse_args(), lanebreak.generate_key()
     if arguments.only != "large":
-        for group in [(Pyzmq, Lanebreak, Grpcio, PyzmqPolling), (PyzmqAsyncio, LanebreakAsyncio, GrpcioAsyncio)]:
+        for group in [
+            (Pyzmq, Lanebreak, Grpcio, PyzmqPolling),
+            (PyzmqAsyncio, LanebreakAsyncio, GrpcioAsyncio),
+        ]:
             subjects = group[:2] if arguments.only == "pyzmq" else group
             asyncio.run(compare_small(subjects, key, arguments.seconds, arguments.gap_ms / 1e3))
     if arguments.only in (None, "large"):
