@@ -64,7 +64,7 @@ fn a_handler_that_never_answers_is_cancelled_and_its_call_ends_unknown() {
     network.assert_nothing_is_left();
 }
 
-/// Rule R4.
+/// Rule D3.
 #[test]
 fn a_handler_is_cancelled_at_its_deadline_even_if_its_caller_has_died() {
     for timeout in [70 * MS, 1_100 * MS] {
@@ -177,7 +177,7 @@ fn an_oversized_request_is_refused_before_it_leaves() {
     assert!(network.sent.is_empty());
 }
 
-/// Rules R5 and G7.
+/// Rules R4 and G7.
 #[test]
 fn a_cut_shorter_than_the_deadline_is_ridden_out() {
     let mut network = warm(2);

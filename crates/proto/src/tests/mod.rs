@@ -13,5 +13,6 @@ mod one_packet;
 mod overload;
 mod recovery;
 mod sessions;
+mod steps;
 #[cfg(test)]
 mod wire;

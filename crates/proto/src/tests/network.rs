@@ -137,6 +137,13 @@ impl Network {
         (token, self.hosts[from].express.call(self.now, call, token))
     }
 
+    pub fn start_step(&mut self, from: usize, calls: Vec<NewCall>) -> Vec<usize> {
+        let tokens = self.results.len()..self.results.len() + calls.len();
+        self.results.resize(tokens.end, None);
+        self.hosts[from].express.step(self.now, calls.into_iter().zip(tokens.clone()), |_, _| ());
+        tokens.collect()
+    }
+
     pub fn call(&mut self, from: usize, to: usize, method: Method, body: Bytes) -> usize {
         self.start(from, self.new_call(to, method, body)).0
     }

@@ -50,7 +50,7 @@ fn a_large_response_that_is_only_queued_is_not_copied() {
     network.assert_nothing_is_left();
 }
 
-/// Rule R5.
+/// Rule R4.
 #[test]
 fn a_round_trip_that_was_measured_across_a_pause_does_not_slow_probes_for_good() {
     let mut network = Network::new(2);
@@ -63,7 +63,7 @@ fn a_round_trip_that_was_measured_across_a_pause_does_not_slow_probes_for_good()
     network.assert_nothing_is_left();
 }
 
-/// Rule R6.
+/// Rule R5.
 #[test]
 fn slow_handlers_do_not_hold_up_the_calls_that_were_lost_with_theirs() {
     for lost_for in (100..200).step_by(10) {

@@ -23,7 +23,7 @@ fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> Histo
     history
 }
 
-/// Rules R8 and G5.
+/// Rules R6 and G5.
 #[test]
 fn callers_that_fill_a_link_with_short_calls_share_the_wait() {
     let scenario = scenarios::find("saturate").unwrap();
@@ -49,7 +49,7 @@ fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
     });
 }
 
-/// Rules G5 and R6.
+/// Rules G5 and R5.
 #[test]
 fn ten_thousand_messages_that_come_together_all_keep_moving() {
     let mut workload = Workload::new(Topology::new(2, 40, 10.0, 100.0));

@@ -1,0 +1,124 @@
+//! What the timeout, the retry budget and the window do for whole steps.
+
+use std::time::Duration;
+
+use super::network::*;
+use crate::*;
+
+const NOBODY: usize = 100;
+
+/// Host 0 has called each of the others often enough to know its network.
+fn warm(hosts: usize) -> Network {
+    let mut network = Network::new(hosts);
+    (0..40).for_each(|_| (1..hosts).for_each(|server| network.echo(0, server, 10)));
+    network.executed.clear();
+    network.sent.clear();
+    network
+}
+
+fn step(network: &mut Network, servers: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    let calls = servers.into_iter().map(|server| network.new_call(server, ECHO, payload(10)));
+    network.start_step(0, calls.collect())
+}
+
+/// Rule R7.
+#[test]
+fn a_peer_that_never_greets_back_holds_up_neither_its_step_nor_later_ones() {
+    let mut network = warm(3);
+    let steps = Vec::from_iter((0..2_000).map(|_| step(&mut network, [NOBODY, 1, 2])));
+    network.run(5 * MS);
+    assert!(steps.iter().all(|calls| calls[1..].iter().all(|&call| network.has_ended(call))));
+    assert_eq!(network.finish(steps[0][0]), Err(Failure::NotExecuted(Refusal::Unreachable)));
+    network.assert_nothing_is_left();
+}
+
+/// Rule R5.
+#[test]
+fn a_thousand_calls_to_a_silent_peer_cost_a_hundred_retries_a_second() {
+    let mut network = warm(2);
+    network.hosts[1].frozen = true;
+    step(&mut network, [1; 1_000]);
+    network.run(1_000 * MS);
+    let retries = network.hosts[0].express.counters().retries_sent;
+    assert!((100..150).contains(&retries), "{retries}");
+    network.assert_nothing_is_left();
+}
+
+/// Rule R5.
+#[test]
+fn calls_that_were_lost_together_are_repaired_as_fast_as_the_repairs_are_answered() {
+    let mut network = warm(2);
+    network.hosts[1].frozen = true;
+    let calls = step(&mut network, [1; 1_000]);
+    network.run(200 * MS);
+    network.hosts[1].frozen = false;
+    network.run(50 * MS);
+    assert!(calls.iter().all(|&call| network.has_ended(call)));
+}
+
+/// Rule R5.
+#[test]
+fn a_loss_is_repaired_at_once_however_many_calls_wait_for_silent_peers() {
+    let mut network = warm(2);
+    step(&mut network, NOBODY..NOBODY + 20);
+    network.run(505 * MS);
+    let mut first = true;
+    network.script =
+        Box::new(
+            move |packet| {
+                if packet.to == address(1) && std::mem::take(&mut first) { Vec::new() } else { on_time() }
+            },
+        );
+    let began = network.now;
+    network.echo(0, 1, 10);
+    assert!(network.now - began < 2_100 * US, "{:?}", network.now - began);
+}
+
+/// Rules R4 and R6.
+#[test]
+fn a_handler_that_is_always_slow_costs_two_packets_a_call() {
+    let mut network = warm(2);
+    for _ in 0..3 {
+        network.sent.clear();
+        let call = network.call(0, 1, HOLD, payload(10));
+        network.run(10 * MS);
+        let id = network.executed.last().unwrap().1.id;
+        network.hosts[1].express.answer(network.now, id, Answer::Response(payload(3)));
+        assert!(network.finish(call).is_ok());
+    }
+    assert_eq!(network.sent.len(), 2);
+}
+
+/// Rule R7. The port carries about 1,600 of these calls a second, and three times that is offered.
+#[test]
+fn an_overload_sheds_whole_steps_and_only_after_one_has_expired() {
+    let mut network = warm(2);
+    network.port_rate = Rate::from_gbps(0.001);
+    let (began, mut steps) = (network.now, Vec::new());
+    while network.now - began < Duration::from_secs(4) {
+        steps.push((network.now, step(&mut network, [1; 10])));
+        network.run(2 * MS);
+        network.executed.clear();
+    }
+    network.run(400 * MS);
+    let mut shed = Vec::new();
+    for (issued, calls) in steps {
+        assert!(network.has_ended(calls[9]), "the backlog outlasted the overload");
+        let results =
+            Vec::from_iter(calls.iter().map(|&call| network.finish(call).map_err(|it| it.outcome())));
+        assert!(results.iter().all(|result| *result == results[0]) && results[0] != Err(Outcome::Unknown));
+        shed.extend(results[0].is_err().then(|| network.ended_at(calls[0]) - issued));
+    }
+    assert!(shed[0] > 1_500 * MS && *shed.last().unwrap() < 200 * MS);
+    network.assert_nothing_is_left();
+}
+
+/// Rule M3.
+#[test]
+fn a_large_head_gets_through_when_only_the_top_priority_does() {
+    let mut network = warm(2);
+    network.script = Box::new(|packet| if packet.priority.level() < 7 { Vec::new() } else { on_time() });
+    let began = network.now;
+    network.echo(0, 1, 8_000);
+    assert!(network.now - began < 200 * MS);
+}
