@@ -110,6 +110,9 @@ impl Rate {
 pub struct Method(pub u64);
 
 impl Method {
+    /// Asks only whether the peer is there. Such a call never waits behind others at its caller (rule R7).
+    pub const PING: Self = Self::named("lanebreak.ping");
+
     /// The method with this name: its 64-bit FNV-1a hash.
     pub const fn named(name: &str) -> Self {
         let (name, mut hash, mut i) = (name.as_bytes(), 0xcbf2_9ce4_8422_2325_u64, 0);

@@ -13,7 +13,7 @@ use crate::serve::Routes;
 use crate::{Call, CallError, Endpoint, Failure, Fault, Handler, Method, ToPeer};
 
 /// Its response is its request.
-pub const PING: Method = Method::named("lanebreak.ping");
+pub const PING: Method = Method::PING;
 const WATCH: Method = Method::named("lanebreak.watch");
 const REPORT: Method = Method::named("lanebreak.report");
 

@@ -122,3 +122,37 @@ fn a_large_head_gets_through_when_only_the_top_priority_does() {
     network.echo(0, 1, 8_000);
     assert!(network.now - began < 200 * MS);
 }
+
+/// Rules R4 and R6. A queue keeps order, so this is no queue, and a smaller window would not cure it.
+#[test]
+fn a_path_that_holds_half_of_its_packets_for_seconds_is_not_taken_for_an_overload() {
+    for seed in 0..8 {
+        let mut network = warm(5);
+        let mut chance = fastrand::Rng::with_seed(seed);
+        network.script =
+            Box::new(move |_| vec![if chance.bool() { chance.u32(..3_000) * MS } else { Duration::ZERO }]);
+        let (healed_at, mut calls) = (network.now + 2_600 * MS, Vec::new());
+        while network.now < healed_at {
+            let call = network.call(0, 1 + calls.len() % 4, ECHO, payload(10));
+            calls.push((network.now, call));
+            network.run(1_400 * US);
+        }
+        network.script = Box::new(|_| on_time());
+        for (issued, call) in calls {
+            let result = network.finish(call);
+            assert!(result.is_ok() || issued + 1_500 * MS < healed_at, "seed {seed}: {result:?}");
+        }
+        assert_eq!(network.hosts[0].express.counters().steps_shed, 0, "seed {seed}");
+    }
+}
+
+/// Rule R7.
+#[test]
+fn a_ping_passes_the_backlog() {
+    let mut network = warm(3);
+    network.hosts[1].frozen = true;
+    step(&mut network, [1; 3_000]);
+    let [call, ping] = [ECHO, Method::PING].map(|method| network.call(0, 2, method, payload(0)));
+    network.run(MS);
+    assert!(network.has_ended(ping) && !network.has_ended(call));
+}

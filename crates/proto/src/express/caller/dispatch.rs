@@ -8,10 +8,10 @@ use std::time::Duration;
 use super::backlog::StepId;
 use super::flight::Flight;
 use super::peers::{Overdue, PeerKey};
-use super::{Call, CallHandle, Caller, Stage, Timer};
-use crate::express::Shared;
+use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
+use crate::express::{NewCall, Shared};
 use crate::failure::{Failure, Refusal};
-use crate::units::{Seq, Time};
+use crate::units::{Method, Seq, Time};
 use crate::wire::frame::Says;
 
 /// What a step that is shed is told about when to try again.
@@ -45,9 +45,15 @@ impl<T> Caller<T> {
     }
 
     /// Whether a call's peer is clear of the bottleneck that the window is for. One that was clear before the
-    /// congestion began is tried with one call at a time.
+    /// congestion began is tried with one call at a time. A ping always passes, or a dead peer would hide behind
+    /// the backlog.
     fn may_bypass(&self, call: CallHandle) -> bool {
-        let peer = &self.peers[self.calls[call].peer];
+        let Call { peer, ref stage, .. } = self.calls[call];
+        if matches!(stage, Stage::Unsent(Unsent { request: Some(NewCall { method: Method::PING, .. }), .. }))
+        {
+            return true;
+        }
+        let peer = &self.peers[peer];
         let session = peer.session.and_then(|id| self.sessions.get(&id)).filter(|_| !peer.is_silent());
         session.is_some_and(|session| {
             let is_current = session.proven_at.is_some_and(|at| self.window.is_current(at));

@@ -29,6 +29,8 @@ pub(super) struct Session {
     pub channel: Channel,
     /// The latest round trip, without the time spent in either host.
     pub rtt: Duration,
+    /// When the frame left that it was timed by.
+    timed_at: Time,
     /// How long the latest call that lost nothing took, with its handler.
     pub response_time: Duration,
     pub due: Time,
@@ -50,6 +52,7 @@ impl Session {
         Self {
             channel,
             rtt: round_trip,
+            timed_at: hello_sent_at,
             response_time: Duration::ZERO,
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
@@ -74,6 +77,9 @@ impl Session {
     ///
     /// That includes the wait in the server's socket, but not the wait in ours, which is read before any timer
     /// fires. Neither wait is congestion if a thread that lacked a core can explain it.
+    ///
+    /// A queue keeps order. So a frame that a later one has overtaken was not held by a queue, and the later one's
+    /// round trip stands.
     pub fn time_round_trip(
         &mut self,
         (now, waited): (Time, Duration),
@@ -81,6 +87,10 @@ impl Session {
         echo: Echo,
     ) -> Duration {
         let whole = (now - sent_at).saturating_sub(echo.held);
+        if sent_at < self.timed_at && whole > self.rtt {
+            return self.rtt;
+        }
+        self.timed_at = sent_at;
         self.prove(sent_at);
         self.channel.on_round_trip(whole + drift_over(echo.held));
         self.rtt = whole.saturating_sub(echo.waited + waited.min(Echo::MAX_WAITED));
