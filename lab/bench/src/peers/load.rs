@@ -37,8 +37,11 @@ pub fn run(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow
     measure(keys, PEERS, MEAN_RATE, span).map(print)
 }
 
+/// Lesser loads come first, to show how far a machine gets that cannot carry the whole.
 pub fn run_hot(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
-    measure(keys, PEERS, HOT_RATE, span).map(print)
+    (1..=3).try_for_each(|thirds| {
+        measure(keys, PEERS, HOT_RATE * f64::from(thirds) / 3.0, span).map(&mut *print)
+    })
 }
 
 fn measure(keys: &Keys, peers: usize, rate: f64, span: Duration) -> anyhow::Result<String> {
