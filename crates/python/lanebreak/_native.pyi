@@ -119,7 +119,6 @@ class Settings:
         mtu: int | None = None,
         link_gbps: float | None = None,
         dscp: Sequence[int] | None = None,
-        lane_threads: int | None = None,
         memory_bytes: int | None = None,
         handler_queue: int | None = None,
         aliases: Sequence[str] = ...,

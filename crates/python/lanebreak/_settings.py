@@ -22,8 +22,6 @@ class Settings(TypedDict, total=False):
     """The link's rate. By default what the interface reports."""
     dscp: Sequence[int]
     """The DSCP for each priority, from 0 up to 7, which goes first."""
-    lane_threads: int
-    """How many threads each lane has. One peer uses one."""
     memory_bytes: int
     """The memory for long messages that are arriving: 2 GiB by default. Calls being served may hold as much again."""
     handler_queue: int

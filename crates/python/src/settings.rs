@@ -16,7 +16,6 @@ pub struct Settings {
     mtu: Option<usize>,
     link_gbps: Option<f64>,
     dscp: Option<[u8; 8]>,
-    lane_threads: Option<usize>,
     memory_bytes: Option<usize>,
     handler_queue: Option<usize>,
     aliases: Vec<SocketAddr>,
@@ -27,7 +26,7 @@ impl Settings {
     #[new]
     #[pyo3(signature = (
         *, key=None, key_file=None, without_keys=false, polling="briefly", mtu=None, link_gbps=None, dscp=None,
-        lane_threads=None, memory_bytes=None, handler_queue=None, aliases=Vec::new(),
+        memory_bytes=None, handler_queue=None, aliases=Vec::new(),
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
@@ -38,7 +37,6 @@ impl Settings {
         mtu: Option<usize>,
         link_gbps: Option<f64>,
         dscp: Option<[u8; 8]>,
-        lane_threads: Option<usize>,
         memory_bytes: Option<usize>,
         handler_queue: Option<usize>,
         aliases: Vec<String>,
@@ -60,7 +58,7 @@ impl Settings {
             alias.parse().map_err(|_| error::setup(format!("the alias {alias:?} is no IP:PORT")))
         };
         let aliases = aliases.iter().map(parse).collect::<PyResult<_>>()?;
-        Ok(Self { keys, polling, mtu, link_gbps, dscp, lane_threads, memory_bytes, handler_queue, aliases })
+        Ok(Self { keys, polling, mtu, link_gbps, dscp, memory_bytes, handler_queue, aliases })
     }
 }
 
@@ -74,7 +72,6 @@ impl Settings {
         builder = given(builder, self.mtu, Builder::mtu);
         builder = given(builder, self.link_gbps, Builder::link_gbps);
         builder = given(builder, self.dscp, Builder::dscp);
-        builder = given(builder, self.lane_threads, Builder::lane_threads);
         builder = given(builder, self.memory_bytes, Builder::memory_bytes);
         builder = self.aliases.iter().copied().fold(builder, Builder::alias);
         given(builder, self.handler_queue, Builder::handler_queue)

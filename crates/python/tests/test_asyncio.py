@@ -129,3 +129,24 @@ def test_loops_and_endpoints_leave_no_file_open(peer):
 
     first = open_files()
     assert [open_files() for _ in range(10)][-1] <= first
+
+
+def test_a_loop_lets_go_of_the_endpoints_that_it_has_read_for():
+    def descriptors():
+        gc.collect()
+        return len(os.listdir("/proc/self/fd"))
+
+    async def work(client):
+        await client.connect(client.address)
+        before = descriptors()
+        for ends_by_closing in (True, False):
+            server = lanebreak.AsyncEndpoint("127.0.0.1:0", {"echo": lambda request: request.body})
+            assert await server.call(server.address, "echo", b"hi") == b"hi"
+            if ends_by_closing:
+                server.close()
+            del server
+        async with asyncio.timeout(10):
+            while descriptors() > before:
+                await asyncio.sleep(0.01)
+
+    run(work)
