@@ -25,7 +25,7 @@ const WARM_UP_CALLS: usize = 8;
 #[derive(Clone, Copy)]
 enum Caller {
     BarePolling,
-    BareSleeping,
+    BareSleeping { apart: bool },
     Endpoint(Style),
 }
 
@@ -46,7 +46,8 @@ pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> an
         ("Tokio, back to back", tokio),
     ];
     let sparse = [
-        ("bare echo, 1,000 a second", Caller::BareSleeping),
+        ("bare echo, 1,000 a second", Caller::BareSleeping { apart: false }),
+        ("the same, on separate cores", Caller::BareSleeping { apart: true }),
         ("blocking, 1,000 a second", blocking),
         ("Tokio, 1,000 a second", tokio),
     ];
@@ -92,21 +93,26 @@ impl Slice<'_> {
     fn run(self, caller: Caller) -> anyhow::Result<()> {
         let show = |subject| self.remote.show(subject);
         match caller {
-            Caller::BarePolling => show(Subject::BareEcho).and_then(|server| self.bare(server, true)),
-            Caller::BareSleeping => show(Subject::SleepingEcho).and_then(|server| self.bare(server, false)),
+            Caller::BarePolling => {
+                show(Subject::BareEcho).and_then(|server| self.bare(server, true, Seat::Near(0)))
+            }
+            Caller::BareSleeping { apart } => {
+                let seat = if apart { Seat::NearHalf } else { Seat::Anywhere };
+                show(Subject::SleepingEcho { apart }).and_then(|server| self.bare(server, false, seat))
+            }
             Caller::Endpoint(style) => {
                 show(Subject::Endpoint { style, threads: 1 }).and_then(|server| self.endpoint(server, style))
             }
         }
     }
 
-    fn bare(self, server: SocketAddr, polls: bool) -> anyhow::Result<()> {
+    fn bare(self, server: SocketAddr, polls: bool, seat: Seat) -> anyhow::Result<()> {
         let socket = UdpSocket::bind(self.remote.local())?;
         socket.connect(server)?;
         socket.set_nonblocking(polls)?;
         socket.set_read_timeout(Some(MAX_TIMEOUT))?;
         let (request, mut response) = (pattern(CALL_BYTES), [0; CALL_BYTES]);
-        self.time(if polls { Seat::Near(0) } else { Seat::Anywhere }, || {
+        self.time(seat, || {
             let sent = Instant::now();
             socket.send(&request)?;
             while socket.recv(&mut response).is_err() {

@@ -52,14 +52,16 @@ impl Style {
 pub enum Subject {
     /// Echoes one packet at a time: the fastest round trip.
     BareEcho,
-    /// The same, but it sleeps in the kernel until the packet comes.
-    SleepingEcho,
+    /// The same, but it sleeps in the kernel until the packet comes. On one machine the kernel may wake it on its
+    /// caller's core, which is far quicker than any two hosts can be, unless it is kept `apart`.
+    SleepingEcho { apart: bool },
     /// Echoes what one `recvmmsg` brings: the highest rate.
     BareBatchEcho,
     /// Counts what arrives, with GRO.
     BareSink,
     Endpoint {
         style: Style,
+        /// Of the lane that polls, if one does.
         threads: usize,
     },
 }
@@ -83,12 +85,12 @@ impl Subject {
     pub fn start(self, ip: IpAddr, keys: Keys) -> anyhow::Result<Running> {
         let (address, counts) = (SocketAddr::new(ip, 0), Arc::<Counts>::default());
         if let Self::Endpoint { style, threads } = self {
-            let (endpoint, runtime) = start_endpoint(
-                style.builder(keys, Seat::Far).lane_threads(threads),
-                style,
-                address,
-                &counts,
-            )?;
+            let builder = match (style, style.builder(keys, Seat::Far)) {
+                (Style::PollingExpress, builder) => builder.threads(Lane::Express, threads),
+                (Style::PollingBulk, builder) => builder.threads(Lane::Bulk, threads),
+                (Style::Sleeping | Style::Tokio, defaults) => defaults,
+            };
+            let (endpoint, runtime) = start_endpoint(builder, style, address, &counts)?;
             return Ok(Running {
                 port: endpoint.address().port(),
                 counts,
@@ -100,7 +102,10 @@ impl Subject {
         let (port, counted) = (socket.local_addr().port(), counts.clone());
         let plain = UdpSocket::from(socket.as_fd().try_clone_to_owned()?);
         let bare = thread::spawn(move || match self {
-            Self::SleepingEcho => _ = echo_sleeping(&plain, &counted),
+            Self::SleepingEcho { apart } => {
+                if apart { Seat::Far(0) } else { Seat::Anywhere }.take();
+                let _ = echo_sleeping(&plain, &counted);
+            }
             _ => self.serve_bare(&socket, &plain, &counted),
         });
         Ok(Running { port, counts, bare: Some(bare), _endpoint: None })
@@ -132,7 +137,6 @@ impl Subject {
 }
 
 fn echo_sleeping(socket: &UdpSocket, counts: &Counts) -> std::io::Result<()> {
-    Seat::Anywhere.take();
     socket.set_nonblocking(false)?;
     // Only so that it can be stopped.
     socket.set_read_timeout(Some(Duration::from_millis(50)))?;
