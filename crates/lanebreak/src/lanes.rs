@@ -12,6 +12,7 @@ use crate::express::{ExpressLane, Port};
 use crate::names::unresolved;
 use crate::serve::{Ledger, Queue, Routes};
 use crate::slot::Ending;
+use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Handler, Stats};
 
@@ -26,6 +27,7 @@ pub(crate) struct Lanes {
     pub clock: Clock,
     pub express: ExpressLane,
     pub bulk: BulkLane,
+    pub source_ports: Arc<SourcePorts>,
     pub workers: Workers,
     pub queue: Arc<Queue>,
     pub ledger: Arc<Ledger>,
@@ -48,15 +50,22 @@ impl Lanes {
         let express = ExpressLane::new(ports, &settings, keys, (routes, &ledger), clock);
         let way_back = Arc::new(OnceLock::new());
         let reports = Reports(way_back.clone());
-        let bulk = BulkLane::start(bulk_port, &settings, clock, workers.clone(), move |report| {
-            reports.pass_on(report)
-        })?;
+        let source_ports = Arc::new(SourcePorts::new(address, settings.offloads));
+        let bulk = BulkLane::start(
+            bulk_port,
+            source_ports.clone(),
+            &settings,
+            clock,
+            workers.clone(),
+            move |report| reports.pass_on(report),
+        )?;
         let lanes = Arc::new(Self {
             address,
             settings,
             clock,
             express,
             bulk,
+            source_ports,
             workers,
             queue: Arc::default(),
             ledger,
@@ -105,6 +114,7 @@ impl Lanes {
     pub fn close(&self) {
         self.express.threads.stop();
         self.bulk.close();
+        self.source_ports.close();
     }
 }
 

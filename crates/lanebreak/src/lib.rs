@@ -40,6 +40,7 @@ mod peer;
 mod quorum;
 mod serve;
 mod slot;
+mod source_ports;
 mod spans;
 mod stats;
 mod step;
@@ -59,7 +60,7 @@ pub use bytes::Bytes;
 pub use lanebreak_proto::Tuning;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
-    ParseKeyError, Refusal,
+    ParseKeyError, Path, Refusal,
 };
 
 pub use self::arrivals::Arrivals;

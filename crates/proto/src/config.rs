@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::path::Path;
 use crate::units::Rate;
 use crate::wire;
 
@@ -65,6 +66,8 @@ pub struct Tuning {
     pub fixed_budget_bytes: Option<usize>,
     /// Wait this long before asking again instead of a few round trips.
     pub fixed_resend: Option<Duration>,
+    /// Keep to this path, whatever happens to it.
+    pub fixed_path: Option<Path>,
 }
 
 impl Default for Tuning {
@@ -75,6 +78,7 @@ impl Default for Tuning {
             cutoffs: [2_048, 8_192, u16::MAX],
             fixed_budget_bytes: None,
             fixed_resend: None,
+            fixed_path: None,
         }
     }
 }
@@ -88,6 +92,7 @@ impl Tuning {
             cutoffs: [200, 2_800, 15_000],
             fixed_budget_bytes: Some(400_000),
             fixed_resend: Some(Duration::from_millis(5)),
+            fixed_path: None,
         }
     }
 }

@@ -75,6 +75,8 @@ counters! {
     probes_sent,
     /// Probes and hellos that were sent because a try had timed out.
     retries_sent,
+    /// Times that a session or a flow moved to another path.
+    paths_changed,
     /// Unscheduled parts of requests and responses sent again.
     heads_resent,
     /// Scheduled grants sent.

@@ -26,6 +26,7 @@ mod express;
 mod failure;
 mod handoff;
 mod parts;
+mod path;
 mod ranges;
 mod rtt;
 mod timers;
@@ -48,6 +49,7 @@ pub use express::{
 };
 pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
 pub use handoff::{ToBulk, ToExpress};
+pub use path::Path;
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};

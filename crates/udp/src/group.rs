@@ -95,12 +95,12 @@ impl Socket {
         mut program: Vec<sock_filter>,
     ) -> io::Result<Vec<Self>> {
         // The first binds without sharing, or it would silently join another process's group.
-        let mut group = vec![Self::bind(address, &Options { share_port: false, ..options.clone() })?];
+        let mut group = vec![Self::claim_port(address, &Options { share_port: false, ..options.clone() })?];
         if n > 1 {
             group[0].inner.set_reuse_port(true)?;
             let (address, shared) = (group[0].local_addr(), Options { share_port: true, ..options.clone() });
             for _ in 1..n {
-                group.push(Self::bind(address, &shared)?);
+                group.push(Self::claim_port(address, &shared)?);
             }
             program.push(op(BPF_RET | libc::BPF_A, 0));
             group[0].steer(&mut program)?;

@@ -1,7 +1,7 @@
 //! Opening a socket, and what can be asked of it afterwards.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,6 +12,8 @@ use crate::sys::{check, set_option};
 
 /// The most packets in one batch that every kernel with GSO accepts.
 const MAX_GSO_SEGMENTS: usize = 64;
+/// The discard service, which never sends.
+const SILENT_PORT: u16 = 9;
 
 /// How to open a [`Socket`].
 #[derive(Clone, Debug)]
@@ -49,15 +51,57 @@ pub struct Socket {
     /// Cleared for good once the path turns out not to take batches.
     pub(crate) gso: AtomicBool,
     local: SocketAddr,
+    /// The address to send from where an envelope names none.
+    pub(crate) default_source: Option<IpAddr>,
 }
 
 impl Socket {
     /// Opens a socket on `address`. Port 0 picks a free one.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        Self::open(address, options, false)
+    }
+
+    /// Opens a socket that only sends, on a port that nobody holds but other borrowers.
+    ///
+    /// It keeps the port neither from [`Self::bind_sorted`] nor from any program that sets `SO_REUSEADDR`, and takes
+    /// none of their datagrams. It goes on sending from the port after they have bound it.
+    pub fn borrow_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        let mut socket = Self::open(address, &Options { receive_buffer_bytes: 0, ..options.clone() }, true)?;
+        // Connected to a port from which nothing is sent, it matches no datagram. That also ties it to one source
+        // address, which only IPv4 lets a send undo. On `[::]` there is no need: any socket bound later is preferred.
+        let ip = match address.ip() {
+            IpAddr::V6(ip) if ip.is_unspecified() => return Ok(socket),
+            ip if ip.is_unspecified() => {
+                socket.default_source = Some(ip);
+                Ipv4Addr::LOCALHOST.into()
+            }
+            ip => ip,
+        };
+        let mut silent = address;
+        silent.set_ip(ip);
+        silent.set_port(SILENT_PORT);
+        // It fails if loopback is down, and then there is still that preference.
+        let _ = socket.inner.connect(&silent.into());
+        Ok(socket)
+    }
+
+    /// Binds a port that others have at most borrowed, and lets nobody borrow it from then on.
+    pub(crate) fn claim_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        match Self::bind(address, options) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && address.port() != 0 => {
+                let socket = Self::open(address, options, true)?;
+                socket.inner.set_reuse_address(false).map(|()| socket)
+            }
+            bound => bound,
+        }
+    }
+
+    fn open(address: SocketAddr, options: &Options, reuse_address: bool) -> io::Result<Self> {
         let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
         inner.set_recv_buffer_size(options.receive_buffer_bytes)?;
         inner.set_send_buffer_size(options.send_buffer_bytes)?;
         inner.set_reuse_port(options.share_port)?;
+        inner.set_reuse_address(reuse_address)?;
         configure_ip(&inner, address, options)?;
         let gso = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
         if options.offloads {
@@ -66,7 +110,7 @@ impl Socket {
         }
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        Ok(Self { inner, gso: gso.into(), local })
+        Ok(Self { inner, gso: gso.into(), local, default_source: None })
     }
 
     /// Has the kernel note when each batch arrives, for [`Batch::arrived`](crate::Batch::arrived).

@@ -32,8 +32,8 @@ impl Doorbell {
     }
 }
 
-/// Sleeps until `socket` or `second` has something to read, `doorbell` rings, or `timeout` passes. If `writable`, room
-/// to send on `socket` ends the sleep too. Clears the doorbell. May return early, as on a signal.
+/// Sleeps until `socket` or `second` has something to read, `doorbell` rings, or `timeout` passes. If `writable`, it
+/// waits for room to send on `second`, and not for something to read there. Clears the doorbell. May return early, as on a signal.
 pub fn wait(
     socket: &impl AsFd,
     second: Option<&Socket>,
@@ -41,14 +41,13 @@ pub fn wait(
     writable: bool,
     timeout: Option<Duration>,
 ) {
-    let events = if writable { libc::POLLIN | libc::POLLOUT } else { libc::POLLIN };
     let mut watched = [
-        libc::pollfd { fd: socket.as_fd().as_raw_fd(), events, revents: 0 },
+        libc::pollfd { fd: socket.as_fd().as_raw_fd(), events: libc::POLLIN, revents: 0 },
         libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 },
         // A negative descriptor is ignored.
         libc::pollfd {
             fd: second.map_or(-1, |second| second.as_fd().as_raw_fd()),
-            events: libc::POLLIN,
+            events: if writable { libc::POLLOUT } else { libc::POLLIN },
             revents: 0,
         },
     ];

@@ -228,3 +228,54 @@ fn loopback_has_an_mtu_and_no_speed() {
     let link = link_toward([127, 1, 2, 3].into()).unwrap();
     assert!(link.mtu >= 1500 && link.bits_per_second.is_none());
 }
+
+#[test]
+fn a_borrowed_port_goes_to_whoever_binds_it_with_all_that_arrives_and_can_still_be_sent_from() {
+    let options = Options::default();
+    let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
+    let mut cases = vec![("127.0.0.1", ["127.0.0.1", "0.0.0.0"]), ("0.0.0.0", ["127.0.0.1", "0.0.0.0"])];
+    if has_ipv6() {
+        cases.extend([
+            ("[::]", ["127.0.0.1", "0.0.0.0"]),
+            ("[::]", ["[::]", "[::1]"]),
+            ("[::1]", ["[::]", "[::1]"]),
+        ]);
+        cases.push(("0.0.0.0", ["[::]"; 2]));
+    }
+    for (borrower_ip, owner_ip) in
+        cases.into_iter().flat_map(|(one, owners)| owners.map(|owner| (one, owner)))
+    {
+        let borrower = Socket::borrow_port(format!("{borrower_ip}:0").parse().unwrap(), &options).unwrap();
+        let port = borrower.local_addr().port();
+        eprintln!("{owner_ip} after {borrower_ip}");
+        let address = format!("{owner_ip}:{port}").parse().unwrap();
+        let owner = Socket::bind_sorted(address, &options, &rules).unwrap();
+        assert!(
+            Socket::bind_sorted(address, &options, &rules).is_err()
+                && Socket::borrow_port(address, &options).is_err()
+        );
+
+        let loopback = if [borrower_ip, owner_ip].contains(&"[::1]") { "[::1]" } else { "127.0.0.1" };
+        let peer = bind(&format!("{loopback}:0"), &options);
+        for (byte, socket) in (0..).zip(&owner) {
+            peer.send(&envelope(format!("{loopback}:{port}").parse().unwrap()), &[byte]).unwrap();
+            assert_eq!(receive(socket, 1)[0].bytes, [byte]);
+        }
+        borrower.send(&envelope(peer.local_addr()), &[0]).unwrap();
+        assert_eq!(receive(&peer, 1)[0].from.port(), port);
+    }
+}
+
+#[test]
+fn a_port_borrowed_on_a_wildcard_sends_from_the_address_that_any_other_socket_would() {
+    // Connecting sends nothing. Without a route, the host has only its loopback address to tell by.
+    let probe = UdpSocket::bind("0.0.0.0:0").unwrap();
+    let ip = probe
+        .connect("192.0.2.1:9")
+        .and_then(|()| probe.local_addr())
+        .map_or([127, 0, 0, 1].into(), |local| local.ip());
+    let peer = Socket::bind((ip, 0).into(), &Options::default()).unwrap();
+    let borrower = Socket::borrow_port("0.0.0.0:0".parse().unwrap(), &Options::default()).unwrap();
+    borrower.send(&envelope(peer.local_addr()), &[0]).unwrap();
+    assert_eq!(receive(&peer, 1)[0].from.ip(), ip);
+}

@@ -16,6 +16,9 @@ use crate::record::{note, now};
 use crate::tuned::is_tuned;
 use crate::{gauge, real_address, relayed_address, setting, stranger};
 
+const HELLO: u8 = 0x01;
+/// The top three bits of this byte of a hello are its path.
+const HELLO_PATH_AT: usize = 22;
 pub const DATA: u8 = 0x12;
 pub const BUFFER_BYTES: usize = 4 << 20;
 
@@ -103,13 +106,29 @@ fn alias(real: SocketAddr) -> &'static Alias {
     alias
 }
 
+/// The endpoint that sent `packet` from its own port, or from that of another path. An alias has no such ports. Only
+/// a hello needs them, since it is answered by its source port, and so a hello by another path is dropped.
+fn sender(source: SocketAddr, packet: &[u8]) -> Option<&'static Alias> {
+    if packet.first() == Some(&HELLO) {
+        return (packet.get(HELLO_PATH_AT)? >> 5 == 0).then(|| alias(source));
+    }
+    let listens_at = |port| {
+        let real = SocketAddr::new(source.ip(), port);
+        ALIASES.lock().unwrap().iter().copied().find(|alias| alias.real == real)
+    };
+    let known = (0..8).find_map(|path| listens_at(source.port().checked_sub(2 * path)?));
+    Some(known.unwrap_or_else(|| alias(source)))
+}
+
 fn carry(to: &'static Alias, lane: u16) {
     let mut rng = Rng::with_seed(setting::<u64>("SEED") << 16 | u64::from(to.host) << 1 | u64::from(lane));
     let mut buffer = [0; 65_536];
     let is_overheard = is_tuned();
     loop {
         let (length, source) = to.lanes[usize::from(lane)].recv_from(&mut buffer).unwrap();
-        let from = alias((source.ip(), source.port() - lane).into());
+        let Some(from) = sender((source.ip(), source.port() - lane).into(), &buffer[..length]) else {
+            continue;
+        };
         if lane == 1 && buffer[0] == DATA {
             to.watch(from.host, &buffer[..length]);
         }

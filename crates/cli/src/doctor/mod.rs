@@ -60,6 +60,7 @@ impl Patient<'_> {
         let (finding, mtu) = path::mtu(self, &settings)?;
         self.say("MTU", finding);
         self.mtu = Some(mtu);
+        self.say("paths", path::source_ports(self)?);
 
         let seen = self.inspect(|builder| builder, 500_000)??;
         self.say("DSCP out", priorities::marks_out(self, settings.ours.dscp)?);

@@ -1,7 +1,9 @@
-//! Whether calls get through at all: the key, both ports, and full packets.
+//! Whether calls get through at all: the key, both ports, full packets, and the other source ports.
+
+use std::time::Duration;
 
 use lanebreak::diagnosis::Inspection;
-use lanebreak::{CallError, Failure, Refusal};
+use lanebreak::{CallError, Failure, Path, Refusal, Tuning};
 
 use super::Finding::{self, Broken, Good, Poor, Unclear};
 use super::{PATIENCE, Patient};
@@ -10,6 +12,8 @@ use super::{PATIENCE, Patient};
 const MIN_MTU: usize = 576;
 /// Enough to need the bulk port, and to fill packets of any size.
 pub const LONG_BYTES: usize = 50_000;
+/// The patience for one of several paths.
+const PATH_PATIENCE: Duration = Duration::from_millis(400);
 
 pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Finding {
     match first_contact {
@@ -61,6 +65,40 @@ pub fn mtu(patient: &Patient<'_>, settings: &Inspection) -> anyhow::Result<(Find
          MTU of the hop between."
     );
     Ok((Broken(text), passes))
+}
+
+/// Keeps to each path in turn, and sees whether both lanes answer from its ports.
+pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
+    let (peer, mut lost, mut taken) = (patient.peer, Vec::new(), Vec::new());
+    for path in Path::all().skip(1) {
+        let tuning = Tuning { fixed_path: Some(path), ..Tuning::default() };
+        let endpoint = patient.endpoint(|builder| builder.tuning(tuning))?.with_timeout(PATH_PATIENCE);
+        let port = usize::from(peer.port()) + 2 * path.index();
+        match endpoint.inspect(peer, || endpoint.ping(peer, vec![0; LONG_BYTES]).wait().map(drop)) {
+            Ok(Inspection { ours, .. }) if ours.express.paths & ours.bulk.paths & 1 << path.index() != 0 => {}
+            Ok(_) => taken.push(format!("{port}-{}", port + 1)),
+            Err(_) => lost.push(format!("{port}-{}", port + 1)),
+        }
+    }
+    let (count, working) = (Path::COUNT, Path::COUNT - lost.len() - taken.len());
+    let range = format!("{} to {}", peer.port(), usize::from(peer.port()) + 2 * count - 1);
+    if working == count {
+        return Ok(Good(format!(
+            "All {count} work: the peer's packets arrive from ports {range}, and ours reach it."
+        )));
+    }
+    let mut text = format!("Only {working} of {count} work, which leaves fewer ways round a dead path.");
+    if !lost.is_empty() {
+        text += &format!(
+            " Nothing returns by {}: admit the source ports {range}, and here the 16 from our own, which must be \
+             free. Otherwise a path of the network is dead now.",
+            lost.join(", ")
+        );
+    }
+    if !taken.is_empty() {
+        text += &format!(" On the peer, something else holds {}: keep {range} free.", taken.join(", "));
+    }
+    Ok(Poor(text))
 }
 
 fn carries(patient: &Patient<'_>, mtu: usize) -> anyhow::Result<bool> {

@@ -1,6 +1,7 @@
 use lanebreak::{Builder, Endpoint, Key};
 use lanebreak_switch::model::Fabric;
 
+use crate::address::own_address;
 use crate::rack::Racks;
 use crate::relay::Relay;
 use crate::support::*;
@@ -34,9 +35,15 @@ fn a_sound_path_gets_a_clean_bill() {
     let site = Site::new();
     let server = bind(site.builder().link_gbps(25.0));
     let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
-    for line in
-        ["key       ok", "ports     ok", "MTU       ok", "DSCP out  ok", "DSCP back ok", "paced to 25 Gbit/s"]
-    {
+    for line in [
+        "key       ok",
+        "ports     ok",
+        "MTU       ok",
+        "paths     ok",
+        "DSCP out  ok",
+        "DSCP back ok",
+        "paced to 25 Gbit/s",
+    ] {
         assert_says(&said, line);
     }
     assert_says(&said, "offloads  ok       On the peer");
@@ -56,6 +63,7 @@ fn a_hop_that_clears_dscp_is_found_in_both_directions() {
     let said = through_relay([1_500, 1_500], 0);
     assert_says(&said, "56 arrives as 0");
     assert_says(&said, "DSCP back poor");
+    assert_says(&said, "paths     poor     Only 1 of 8 work");
 }
 
 #[test]
@@ -66,6 +74,16 @@ fn a_hop_with_a_small_mtu_is_measured() {
 #[test]
 fn a_firewall_on_the_bulk_port_is_named() {
     assert_says(&through_relay([1_500, 0], 1), "Short calls work and long ones do not");
+}
+
+#[test]
+fn a_source_port_that_a_neighbour_holds_is_named() {
+    let site = Site::new();
+    let address = own_address();
+    let _neighbour = site.builder().bind((address.ip(), 17_404)).unwrap();
+    let server = site.builder().bind(address).unwrap();
+    let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
+    assert_says(&said, "something else holds 17404-17405:");
 }
 
 #[test]

@@ -60,12 +60,12 @@ impl Mailbox {
         (0..self.queue.len()).map_while(|_| self.queue.pop())
     }
 
-    /// Sleeps until there is mail, the mailbox closes, the socket is ready or `timeout` passes.
-    pub fn sleep(&self, socket: &Socket, until_writable: bool, timeout: Option<Duration>) {
+    /// Sleeps until there is mail, the mailbox closes, `socket` has packets, the `full` one has room or `timeout` passes.
+    pub fn sleep(&self, socket: &Socket, full: Option<&Socket>, timeout: Option<Duration>) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
         if self.queue.is_empty() && !self.is_closed() {
-            lanebreak_udp::wait(socket, None, &self.doorbell, until_writable, timeout);
+            lanebreak_udp::wait(socket, full, &self.doorbell, full.is_some(), timeout);
         }
         self.asleep.store(false, Relaxed);
     }

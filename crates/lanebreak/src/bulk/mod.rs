@@ -20,6 +20,7 @@ use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::memory::Shelves;
+use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
@@ -45,6 +46,7 @@ struct Shared {
     workers: Workers,
     shelves: Arc<Shelves>,
     shards: Vec<Shard>,
+    source_ports: Arc<SourcePorts>,
     scheduler: Mutex<Scheduler>,
     timer: CachePadded<Timer>,
     egress: Arc<Egress>,
@@ -92,6 +94,7 @@ impl BulkLane {
     /// Starts the threads. They call `report` with all that is for the express lane, and drop it when they have ended.
     pub fn start(
         BulkPort { sockets, control }: BulkPort,
+        source_ports: Arc<SourcePorts>,
         settings: &Settings,
         clock: Clock,
         workers: Workers,
@@ -115,6 +118,7 @@ impl BulkLane {
             workers,
             shelves: Arc::new(Shelves::new(config.memory_bytes / 2)),
             shards: sockets.iter().map(shard).collect::<Result<_, _>>().map_err(BindError::Threads)?,
+            source_ports,
             scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),
             timer: Timer { due: u64::MAX.into(), keeper: 0.into() }.into(),
             egress: Arc::new(Egress::new(&config)),

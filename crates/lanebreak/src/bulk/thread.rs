@@ -8,12 +8,13 @@ use std::sync::{Arc, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
-use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Time, Transmit, partition_of};
+use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Path, Time, Transmit, partition_of};
 use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
 use super::mailbox::Mail;
 use super::{Report, Shared};
 use crate::memory::Pool;
+use crate::source_ports::Traffic;
 use crate::{Lane, Polling};
 
 /// How often the first thread has unused buffers freed.
@@ -31,8 +32,8 @@ pub(super) struct Thread {
     buffer: Box<[u8; MAX_BATCH_BYTES]>,
     /// In the buffer, waiting for room in the socket.
     blocked: Option<Transmit>,
-    /// The limit that the socket has been given.
-    queue_limit_bytes: usize,
+    /// The limit that was last given to a socket, and that socket's path.
+    queue_limit: (usize, Path),
     /// When the socket was last known to hold nothing.
     emptied_at: Time,
     trim_at: Option<Time>,
@@ -59,7 +60,7 @@ impl Thread {
             grants: Vec::new(),
             buffer: Box::new([0; MAX_BATCH_BYTES]),
             blocked: None,
-            queue_limit_bytes: 0,
+            queue_limit: (0, Path::FIRST),
         }
     }
 
@@ -141,7 +142,7 @@ impl Thread {
 
         refusals.into_iter().for_each(|refusal| shared.post(refusal));
         for (grant, packet) in self.grants.drain(..) {
-            send(shared, &self.control, &grant, &packet);
+            send(shared, shared.socket_for(Traffic::Grants, &grant, &self.control), &grant, &packet);
             shared.egress.handle_control_traffic(now, grant.wire_bytes());
         }
     }
@@ -150,21 +151,16 @@ impl Thread {
     fn send(&mut self) -> bool {
         let (shared, mut packet) = (&*self.shared, [0; GRANT_BYTES]);
         while let Some(done) = self.partition.poll_done(&mut packet) {
-            send(shared, &self.control, &done, &packet);
+            send(shared, shared.socket_for(Traffic::Grants, &done, &self.control), &done, &packet);
         }
         if let Some(transmit) = self.blocked {
-            let queued_bytes = self.socket.queued_bytes();
-            if queued_bytes > self.queue_limit_bytes / 2
-                || !send(shared, &self.socket, &transmit, &*self.buffer)
-            {
+            let socket = shared.socket_for(Traffic::Data, &transmit, &self.socket);
+            let queued_bytes = socket.queued_bytes();
+            if queued_bytes > self.queue_limit.0 / 2 || !send(shared, socket, &transmit, &*self.buffer) {
                 return false;
             }
             self.partition.handle_room(shared.clock.now(), queued_bytes == 0);
             self.blocked = None;
-        }
-        if self.queue_limit_bytes != self.partition.queue_limit_bytes() {
-            self.queue_limit_bytes = self.partition.queue_limit_bytes();
-            self.socket.limit_queue(self.queue_limit_bytes);
         }
         if shared.express_wire_bytes.load(Relaxed) > 0 {
             let wire_bytes = shared.express_wire_bytes.swap(0, Relaxed);
@@ -174,7 +170,12 @@ impl Thread {
             let Some(transmit) = self.partition.poll_transmit(shared.clock.now(), &mut self.buffer) else {
                 return false;
             };
-            if !send(shared, &self.socket, &transmit, &*self.buffer) {
+            let socket = shared.socket_for(Traffic::Data, &transmit, &self.socket);
+            let queue_limit = (self.partition.queue_limit_bytes(), transmit.path);
+            if std::mem::replace(&mut self.queue_limit, queue_limit) != queue_limit {
+                socket.limit_queue(queue_limit.0);
+            }
+            if !send(shared, socket, &transmit, &*self.buffer) {
                 self.partition.handle_full();
                 self.blocked = Some(transmit);
                 return false;
@@ -209,10 +210,19 @@ impl Thread {
                     [self.partition.poll_timeout(), of_scheduler, self.trim_at].into_iter().flatten().min();
                 if due.is_none_or(|due| due > now) && !self.partition.has_news() {
                     let mailbox = &shared.shards[self.index].mailbox;
-                    mailbox.sleep(&self.socket, self.blocked.is_some(), due.map(|due| due - now));
+                    let full =
+                        self.blocked.map(|blocked| shared.socket_for(Traffic::Data, &blocked, &self.socket));
+                    mailbox.sleep(&self.socket, full, due.map(|due| due - now));
                 }
             }
         }
+    }
+}
+
+impl Shared {
+    /// The bulk lane never looks where a packet came from, so the `first` path's socket can stand in for any other.
+    fn socket_for<'a>(&'a self, traffic: Traffic, transmit: &Transmit, first: &'a Socket) -> &'a Socket {
+        self.source_ports.get(traffic, transmit.path).unwrap_or(first)
     }
 }
 

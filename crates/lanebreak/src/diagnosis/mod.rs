@@ -39,6 +39,8 @@ pub struct View {
 pub struct Sighting {
     /// One bit for each DSCP that they had.
     pub dscps: u64,
+    /// One bit for each [`Path`](crate::Path) whose port they came from.
+    pub paths: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
     pub largest_batch: u64,
     /// Whether the socket's own segmentation offload works.
@@ -117,6 +119,7 @@ impl View {
         let words = |seen: Sighting| {
             [
                 seen.dscps,
+                seen.paths,
                 seen.largest_batch,
                 seen.sends_batches.into(),
                 seen.receive_buffer_bytes,
@@ -138,6 +141,7 @@ impl View {
         let mut sighting = || {
             Some(Sighting {
                 dscps: word()?,
+                paths: word()?,
                 largest_batch: word()?,
                 sends_batches: word()? != 0,
                 receive_buffer_bytes: word()?,

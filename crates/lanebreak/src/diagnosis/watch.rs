@@ -10,13 +10,13 @@ use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
 
 use super::Sighting;
-use crate::Lane;
+use crate::{Lane, Path};
 
 const NOBODY: u64 = 0;
 
 #[derive(Default)]
 pub(crate) struct Watch {
-    /// A hash of the watched peer's address.
+    /// The watched peer's [`fingerprint`].
     peer: AtomicU64,
     /// For each lane. A lane only ever tries these locks.
     sightings: [Mutex<Sighting>; 2],
@@ -39,10 +39,15 @@ impl Watch {
     pub fn see(&self, lane: Lane, socket: &Socket, batch: &Batch<'_>) {
         let watched = self.peer.load(Relaxed);
         if watched != NOBODY
-            && watched == fingerprint(batch.from, lane)
+            && let port_offset = fingerprint(batch.from, lane).wrapping_sub(watched)
+            && let Some(path) = Path::all().find(|path| 2 * path.index() as u64 == port_offset)
             && let Ok(mut sighting) = self.sightings[lane as usize].try_lock()
         {
-            sighting.add(socket, batch);
+            sighting.paths |= 1 << path.index();
+            // Another path's port may be a neighbour's as well.
+            if path == Path::FIRST {
+                sighting.add(socket, batch);
+            }
         }
     }
 
@@ -54,9 +59,10 @@ impl Watch {
     }
 }
 
-/// The same for both of an endpoint's ports.
+/// A hash of the IP address, and then the port. It is the same for both of an endpoint's lanes.
 fn fingerprint(from: SocketAddr, lane: Lane) -> u64 {
-    FxBuildHasher.hash_one((from.ip().to_canonical(), from.port().wrapping_sub(lane as u16))).max(1)
+    (FxBuildHasher.hash_one(from.ip().to_canonical()) | 1) << u16::BITS
+        | u64::from(from.port().wrapping_sub(lane as u16))
 }
 
 impl Sighting {

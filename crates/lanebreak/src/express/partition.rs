@@ -328,6 +328,9 @@ impl Partition {
         output.ended.drain(..).for_each(|(ending, result)| ending.end(result));
         output.cancelled.drain(..).for_each(|cancellation| cancellation.set());
         self.send_all(&mut output.sends);
+        if std::mem::take(&mut output.other_paths_seem_closed) {
+            self.lanes.source_ports.warn_of_closed_paths();
+        }
     }
 
     /// Waits for the lock, which nothing on the way of a call ever does.

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::driver::{SHARE_ABOVE, shares_sends};
-use lanebreak_proto::{Sends, Transmit};
+use lanebreak_proto::{Path, Sends, Transmit};
 use lanebreak_udp::{Ecn, Envelope};
 
 use super::Partition;
 use super::presence::WANTED;
+use crate::source_ports::Traffic;
 
 #[derive(Default)]
 pub(super) struct Sender {
@@ -53,6 +54,12 @@ impl Partition {
     /// them too.
     fn send(&self, transmit: &Transmit, bytes: &[u8]) {
         let (lanes, shared) = (self.lanes(), self.shared());
+        let socket = match lanes.source_ports.get(Traffic::Express, transmit.path) {
+            Some(socket) => socket,
+            // A server works out where its caller listens from the path, so a caller's packet can take no other.
+            None if transmit.path != Path::FIRST && transmit.from.is_none() => return,
+            None => &shared.port.socket,
+        };
         let envelope = Envelope {
             to: transmit.to,
             from: transmit.from.filter(|_| lanes.address.ip().is_unspecified()),
@@ -61,7 +68,7 @@ impl Partition {
             ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
         };
         let began = lanes.clock.now();
-        if shared.port.socket.send(&envelope, bytes).is_err() {
+        if socket.send(&envelope, bytes).is_err() {
             shared.sender.failed_sends.fetch_add(1, Relaxed);
         }
         // A longer send lost its core.

@@ -51,6 +51,7 @@ pub(super) struct Output {
     pub sends: Sends,
     /// Whether any request has been put among the partition's jobs.
     pub has_accepted: bool,
+    pub other_paths_seem_closed: bool,
 }
 
 pub(super) struct State {
@@ -125,7 +126,8 @@ impl State {
     /// Ends a turn. Returns whether there is more to send.
     pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
         let Self { express, dispatcher, meter, drain, .. } = self;
-        let Output { ended, cancelled, sends, has_accepted } = output;
+        let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;
+        *other_paths_seem_closed = partition.lanes().source_ports.confer(express);
         let more = express.finish_turn(
             now,
             read,

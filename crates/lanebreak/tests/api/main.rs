@@ -10,6 +10,7 @@ mod lifecycle;
 mod memory;
 mod observing;
 mod operating;
+mod paths;
 mod readers;
 mod steps;
 mod taking_over;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::bulk_address;
 use crate::crypto::{Cipher, Purpose};
 use crate::handoff::{LongMessage, MessageId};
+use crate::path::Path;
 use crate::units::{Tag, Time};
 use crate::wire::Transmit;
 use crate::wire::bulk::Layout;
@@ -48,7 +49,7 @@ impl Identity {
     }
 
     /// A send to the other end of one packet without data.
-    pub fn control(&self, bytes: usize) -> Transmit {
-        Transmit::control(self.local, bulk_address(self.peer), bytes)
+    pub fn control(&self, path: Path, bytes: usize) -> Transmit {
+        Transmit::control(self.local, bulk_address(self.peer), path, bytes)
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use super::identity::Identity;
+use crate::path::Path;
 use crate::units::{Chunks, GrantNumber, Priority, Tag, Time};
 
 /// From a partition to the scheduler. Opaque to whoever carries it.
@@ -17,8 +18,8 @@ pub(super) enum Event {
     /// A message has been announced. It has no allowance if it goes into its caller's own buffer.
     Began(Box<Identity>, Option<Allowance>),
     Arrived(Arrival),
-    /// The answer to the probe with this number has come, at this priority.
-    Marker(GrantNumber, Priority),
+    /// The answer to the probe with this number has come, at this priority and by this path.
+    Marker(GrantNumber, Priority, Path),
     /// The message is whole, or is no longer wanted.
     Ended,
 }
@@ -29,6 +30,7 @@ pub(super) struct Arrival {
     pub grant: GrantNumber,
     pub chunks: Chunks,
     pub priority: Priority,
+    pub path: Path,
     /// How many of them a switch had marked.
     pub marked: usize,
     /// When the first reached this host.

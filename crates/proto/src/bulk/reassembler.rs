@@ -17,6 +17,7 @@ use super::{Buffer, Memory};
 use crate::Stall;
 use crate::config::Config;
 use crate::handoff::{PeersMessage, Report};
+use crate::path::Path;
 use crate::units::{Chunk, Chunks, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
 use crate::wire::{Dropped, Transmit};
@@ -25,8 +26,8 @@ pub(super) struct Reassembler {
     memory_bytes: usize,
     messages: FxHashMap<Tag, Message>,
     tags: FxHashMap<PeersMessage, Tag>,
-    /// Whole messages whose senders have not been told.
-    done: VecDeque<Identity>,
+    /// Whole messages whose senders have not been told, each with the path of its last chunk.
+    done: VecDeque<(Identity, Path)>,
     pub news: Vec<News>,
 }
 
@@ -120,7 +121,7 @@ impl Reassembler {
         self.tell_of_chunk(now - waited, packet.header, marked);
         if is_whole && let Some(Message { identity, storage, .. }) = self.remove(tag) {
             context.report(&identity, Report::Received(storage.finish(identity.layout.length)));
-            self.done.push_back(identity);
+            self.done.push_back((identity, packet.header.path()));
         }
         Ok(())
     }
@@ -137,7 +138,7 @@ impl Reassembler {
             let (chunks, priority, held) = (Chunks::run(header.chunk(), 1), header.priority(), header.held());
             self.news.push(News(
                 header.tag(),
-                Event::Arrived(Arrival { grant, chunks, priority, marked, at, held }),
+                Event::Arrived(Arrival { grant, chunks, priority, path: header.path(), marked, at, held }),
             ));
         }
     }
@@ -145,13 +146,13 @@ impl Reassembler {
     pub fn handle_marker(&mut self, packet: &Packet<'_>) -> Result<(), Dropped> {
         let header = packet.header;
         packet.open(&self.messages.get(&header.tag()).ok_or(Dropped::Stray)?.identity.data, &mut [])?;
-        self.news.push(News(header.tag(), Event::Marker(header.grant(), header.priority())));
+        self.news.push(News(header.tag(), Event::Marker(header.grant(), header.priority(), header.path())));
         Ok(())
     }
 
     pub fn write_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let message = self.done.pop_front()?;
-        Some(message.control(Header::done(message.tag).seal(&message.grants, &[], buffer)))
+        let (message, path) = self.done.pop_front()?;
+        Some(message.control(path, Header::done(message.tag).seal(&message.grants, &[], buffer)))
     }
 
     pub fn is_empty(&self) -> bool {

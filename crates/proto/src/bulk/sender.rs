@@ -20,7 +20,7 @@ use crate::config::Config;
 use crate::crypto::ReplayWindow;
 use crate::handoff::{PeersMessage, Report};
 use crate::parts::Parts;
-use crate::units::{Chunk, GrantNumber, Priority, Tag, Time};
+use crate::units::{Chunk, Priority, Tag, Time};
 use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
 use crate::wire::{Dropped, Transmit};
 
@@ -37,7 +37,7 @@ pub(super) struct Sender {
     /// The messages that hold a fairness grant, in order of arrival.
     starved: VecDeque<Tag>,
     /// A probe whose marker has left at the scheduled priority, and has yet to at the top one.
-    half_answered: Option<(Tag, GrantNumber)>,
+    half_answered: Option<(Tag, Grant)>,
     planner: Planner,
     egress: Arc<Egress>,
     pub queue_limit: QueueLimit,
@@ -211,7 +211,7 @@ impl Sender {
 
     fn finish_answer(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
         let (tag, probe) = self.half_answered.take()?;
-        Some(self.messages.get(&tag)?.write_marker(probe, Priority::TOP, buffer))
+        Some(self.messages.get(&tag)?.write_marker(&probe, Priority::TOP, buffer))
     }
 
     fn serve_starved(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
@@ -231,8 +231,8 @@ impl Sender {
         let message = self.messages.get_mut(&tag)?;
         let mut held = message.scheduled.pop_front()?;
         let transmit = if held.grant.is_probe() {
-            self.half_answered = Some((tag, held.grant.number));
-            message.write_marker(held.grant.number, held.grant.priority, buffer)
+            self.half_answered = Some((tag, held.grant));
+            message.write_marker(&held.grant, held.grant.priority, buffer)
         } else {
             message.write_data(now, &mut held, limit_bytes, buffer)
         };
@@ -265,9 +265,9 @@ impl Outbound {
         relist(ready, &mut self.listed, rank);
     }
 
-    fn write_marker(&self, probe: GrantNumber, priority: Priority, buffer: &mut [u8]) -> Transmit {
+    fn write_marker(&self, probe: &Grant, priority: Priority, buffer: &mut [u8]) -> Transmit {
         let bytes = Header::marker(self.identity.tag, probe, priority).seal(&self.identity.data, &[], buffer);
-        Transmit { priority, ..self.identity.control(bytes) }
+        Transmit { priority, ..self.identity.control(probe.path, bytes) }
     }
 
     /// Writes the next chunks of a grant, at least one and about `limit_bytes` at most, and takes them out of it.
@@ -290,6 +290,11 @@ impl Outbound {
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
         }
         let (priority, segment_bytes) = (held.grant.priority, segment_bytes.min(bytes));
-        Transmit { priority, segment_bytes, ecn_capable: true, ..self.identity.control(bytes) }
+        Transmit {
+            priority,
+            segment_bytes,
+            ecn_capable: true,
+            ..self.identity.control(held.grant.path, bytes)
+        }
     }
 }

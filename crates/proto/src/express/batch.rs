@@ -69,7 +69,7 @@ impl<'a> Batch<'a> {
         self.buffer[self.end..bytes - TRAILER_BYTES].fill(0);
         self.channel.seal(&mut self.buffer[self.start..bytes]);
         let segment_bytes = bytes.min(self.channel.packet_bytes());
-        let (to, from) = (self.channel.peer, self.channel.local);
-        Transmit { to, from, priority, bytes, segment_bytes, ecn_capable: false }
+        let Channel { peer: to, local: from, path, .. } = *self.channel;
+        Transmit { to, path, from, priority, bytes, segment_bytes, ecn_capable: false }
     }
 }

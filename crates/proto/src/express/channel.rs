@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::crypto::{Cipher, KeyId, Purpose, ReplayWindow, Secret};
 use crate::handoff::{Leg, LongMessage, MessageId, PeersMessage};
+use crate::path::Path;
 use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
 use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
@@ -28,6 +29,8 @@ pub(super) struct Channel {
     pub peer: SocketAddr,
     /// At a server, the address that the hello came to.
     pub local: Option<IpAddr>,
+    /// What the next packet takes. A server mirrors the path of the newest packet that it has had (rule P1).
+    pub path: Path,
     pub key: KeyId,
     /// What we allow the peer to send.
     pub ours: Terms,
@@ -59,6 +62,7 @@ impl Channel {
             id,
             peer,
             local,
+            path: Path::FIRST,
             key,
             ours,
             theirs,
@@ -94,7 +98,7 @@ impl Channel {
         if epoch != self.sealer.0 {
             self.sealer = (epoch, self.secret.cipher(self.side.sends(epoch)));
         }
-        let header = SessionHeader { kind, session: self.id.0.into(), number: number.into() };
+        let header = SessionHeader { kind, session: self.id.0.into(), number: self.path.pack(number).into() };
         let header_bytes = wire::put(packet, &header);
         self.sealer.1.seal(number, packet, header_bytes);
     }
@@ -105,7 +109,7 @@ impl Channel {
         packet: &Sealed<'_, SessionHeader>,
         scratch: &'a mut [u8],
     ) -> Result<&'a [u8], Dropped> {
-        let number = packet.header.number.get();
+        let (path, number) = Path::unpack(packet.header.number.get());
         let epoch = number >> EPOCH_BITS;
         let body = scratch.get_mut(..packet.body.len()).ok_or(Dropped::Malformed)?;
         if epoch > (self.seen.end() >> EPOCH_BITS) + 1 {
@@ -121,6 +125,9 @@ impl Channel {
         }
         if let Some(next) = other.filter(|_| epoch > self.opener.0) {
             self.opener = (epoch, next);
+        }
+        if self.side == Side::Server && number >= self.seen.end() {
+            self.path = path;
         }
         self.seen.record(number);
         Ok(body)

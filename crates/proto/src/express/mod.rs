@@ -28,6 +28,7 @@ use crate::config::{Config, MAX_MTU};
 use crate::counters::Counters;
 use crate::crypto::{self, Keys};
 use crate::handoff::{ToBulk, ToExpress};
+use crate::path::Path;
 use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
 
@@ -100,6 +101,16 @@ impl<T> Express<T> {
     /// key.
     pub fn set_keys(&mut self, keys: Keys) {
         self.shared.keys = keys;
+    }
+
+    /// Learns that the driver cannot send on `path`, so that it is drawn no more.
+    pub fn exclude_path(&mut self, path: Path) {
+        self.caller.paths.exclude(path);
+    }
+
+    /// Whether live peers seem not to get what is sent on any path but the first, as behind a firewall (rule P3).
+    pub fn other_paths_seem_closed(&self) -> bool {
+        self.caller.paths.seem_closed()
     }
 
     /// From now on, new requests are refused. Those that have begun go on.

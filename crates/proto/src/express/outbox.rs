@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 use super::batch::Batch;
 use super::channel::{Channel, Side};
+use crate::path::Path;
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::{self, Dropped, Transmit};
@@ -140,14 +141,14 @@ impl Outbox {
     pub fn push_handshake(
         &mut self,
         from: Option<IpAddr>,
-        to: SocketAddr,
+        (to, path): (SocketAddr, Path),
         parts: &[&[u8]],
     ) -> Result<(), Dropped> {
         let packet: SmallVec<_> = parts.iter().copied().flatten().copied().collect();
         if self.handshakes.len() >= MAX_HANDSHAKES {
             return Err(Dropped::NoRoom);
         }
-        self.handshakes.push_back((Transmit::control(from, to, packet.len()), packet));
+        self.handshakes.push_back((Transmit::control(from, to, path, packet.len()), packet));
         Ok(())
     }
 

@@ -11,6 +11,8 @@ mod members;
 mod network;
 mod one_packet;
 mod overload;
+#[cfg(test)]
+mod paths;
 mod recovery;
 mod sessions;
 mod steps;

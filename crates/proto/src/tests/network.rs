@@ -17,7 +17,9 @@ const ONE_WAY_DELAY: Duration = Duration::from_micros(10);
 
 #[derive(Clone, Debug)]
 pub struct Packet {
+    /// Where its sender listens. Its source port also depends on its path.
     pub from: SocketAddr,
+    pub path: Path,
     pub to: SocketAddr,
     pub priority: Priority,
     pub bytes: Vec<u8>,
@@ -201,7 +203,8 @@ impl Network {
             let next = timers.chain(self.in_flight.keys().next().map(|&(at, _)| at)).min();
             self.now = next.unwrap_or(end).clamp(self.now, end);
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
-                let Packet { from, to, bytes, .. } = entry.remove();
+                let Packet { from, path, to, bytes, .. } = entry.remove();
+                let from = path.source(from).unwrap();
                 match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
                     Some(host) if to.port() == 7400 => host.express.handle_packet(self.now, from, to, &bytes),
                     Some(host) => host.bulk.handle_packet(self.now, &bytes, false),
@@ -256,8 +259,13 @@ impl Network {
     fn send(&mut self, from: SocketAddr, transmit: Transmit, buffer: &[u8]) {
         for bytes in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
             assert!(bytes.len() + 28 <= self.config.mtu);
-            let mut packet =
-                Packet { from, to: transmit.to, priority: transmit.priority, bytes: bytes.to_vec() };
+            let mut packet = Packet {
+                from,
+                path: transmit.path,
+                to: transmit.to,
+                priority: transmit.priority,
+                bytes: bytes.to_vec(),
+            };
             self.sent.push(packet.clone());
             let Some(host) = self.hosts.get_mut(host_at(packet.to)) else { continue };
             host.port_idle_at = host.port_idle_at.max(self.now) + self.port_rate.time_for(bytes.len() + 66);

@@ -142,13 +142,14 @@ fn bulk_packets_match_the_vectors() {
         let message = MessageId { session: SessionId(SESSION), seq: Seq(7), leg: Leg::Response };
         let (tag, number, mut out) = (secret.tag(message), GrantNumber(2), [0; 64]);
         let [data, grants] = [Purpose::Data, Purpose::Grants].map(|purpose| secret.cipher(purpose(message)));
-        let grant = Grant { number, chunks: Chunks::run(Chunk(40), 1), priority: Priority::TOP };
+        let grant =
+            Grant { number, chunks: Chunks::run(Chunk(40), 1), priority: Priority::TOP, path: Path::FIRST };
         let length = grant.seal(tag, &grants, &mut out);
         assert_vector(&format!("{mode}.grant"), &out[..length]);
         for (name, header, cipher, body) in [
             ("data", Header::data(tag, &grant, Chunk(40), 9 * US), &data, &b"tail"[..]),
             ("done", Header::done(tag), &grants, &[]),
-            ("marker", Header::marker(tag, number, Priority::TOP), &data, &[]),
+            ("marker", Header::marker(tag, &grant, Priority::TOP), &data, &[]),
         ] {
             let length = header.seal(cipher, body, &mut out);
             assert_vector(&format!("{mode}.{name}"), &out[..length]);

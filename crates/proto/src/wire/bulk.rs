@@ -9,12 +9,15 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 use super::{Dropped, Sealed, kind, put};
 use crate::crypto::{Cipher, TRAILER_BYTES};
 use crate::handoff::LongMessage;
+use crate::path::Path;
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Tag};
 
 /// The longest time that a packet can say its grant was held.
 pub(crate) const MAX_HELD: Duration = Duration::from_micros(u16::MAX as u64);
 /// The length of a grant.
 pub const GRANT_BYTES: usize = BARE_BYTES + size_of::<U64>();
+
+const PATH_SHIFT: u32 = 3;
 
 /// The length of a packet with no body.
 pub(crate) const BARE_BYTES: usize = size_of::<Header>() + TRAILER_BYTES;
@@ -56,8 +59,8 @@ impl Layout {
 #[repr(C)]
 pub(crate) struct Header {
     pub kind: u8,
-    /// In the low three bits.
-    priority: u8,
+    /// The priority is in the low three bits, and the path in the next three.
+    way: u8,
     tag: U64,
     grant: U32,
     chunk: U32,
@@ -65,25 +68,33 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn new(kind: u8, tag: Tag, grant: GrantNumber, chunk: Chunk, priority: Priority) -> Self {
+    pub fn new(kind: u8, tag: Tag, grant: GrantNumber, chunk: Chunk, priority: Priority, path: Path) -> Self {
         let (tag, grant, chunk) = (tag.0.into(), grant.0.into(), chunk.0.into());
-        Self { kind, priority: priority.level() as u8, tag, grant, chunk, held_us: 0.into() }
+        let way = (path.index() << PATH_SHIFT | priority.level()) as u8;
+        Self { kind, way, tag, grant, chunk, held_us: 0.into() }
     }
 
     /// No message has so many chunks, so the nonce is that of no grant.
     pub fn done(tag: Tag) -> Self {
-        Self::new(kind::DONE, tag, GrantNumber(0), Chunk(u32::MAX), Priority::TOP)
+        Self::new(kind::DONE, tag, GrantNumber(0), Chunk(u32::MAX), Priority::TOP, Path::FIRST)
     }
 
     /// A probe is answered at two priorities, so the nonce depends on that.
-    pub fn marker(tag: Tag, probe: GrantNumber, priority: Priority) -> Self {
-        Self::new(kind::MARKER, tag, probe, Chunk(u32::MAX - priority.level() as u32), priority)
+    pub fn marker(tag: Tag, probe: &Grant, priority: Priority) -> Self {
+        Self::new(
+            kind::MARKER,
+            tag,
+            probe.number,
+            Chunk(u32::MAX - priority.level() as u32),
+            priority,
+            probe.path,
+        )
     }
 
     /// For a chunk that answers `grant`, which the sender has had for `held`.
     pub fn data(tag: Tag, grant: &Grant, chunk: Chunk, held: Duration) -> Self {
         let held_us = (held.min(MAX_HELD).as_micros() as u16).into();
-        Self { held_us, ..Self::new(kind::DATA, tag, grant.number, chunk, grant.priority) }
+        Self { held_us, ..Self::new(kind::DATA, tag, grant.number, chunk, grant.priority, grant.path) }
     }
 
     pub fn tag(&self) -> Tag {
@@ -99,7 +110,11 @@ impl Header {
     }
 
     pub fn priority(&self) -> Priority {
-        Priority::from_low_bits(self.priority)
+        Priority::from_low_bits(self.way)
+    }
+
+    pub fn path(&self) -> Path {
+        Path::from_low_bits(self.way >> PATH_SHIFT)
     }
 
     pub fn held(&self) -> Duration {
@@ -142,6 +157,8 @@ pub(crate) struct Grant {
     pub chunks: Chunks,
     /// The level that the answer should ride.
     pub priority: Priority,
+    /// What it takes, and its answer too.
+    pub path: Path,
 }
 
 impl Grant {
@@ -156,7 +173,7 @@ impl Grant {
     }
 
     pub fn seal(&self, tag: Tag, cipher: &Cipher, out: &mut [u8]) -> usize {
-        let header = Header::new(kind::GRANT, tag, self.number, self.chunks.first, self.priority);
+        let header = Header::new(kind::GRANT, tag, self.number, self.chunks.first, self.priority, self.path);
         header.seal(cipher, U64::new(self.chunks.bits).as_bytes(), out)
     }
 
@@ -164,7 +181,7 @@ impl Grant {
         let (header, mut bits) = (packet.header, U64::new_zeroed());
         packet.open(cipher, bits.as_mut_bytes())?;
         let chunks = Chunks { first: header.chunk(), bits: bits.get() };
-        let grant = Self { number: header.grant(), chunks, priority: header.priority() };
+        let grant = Self { number: header.grant(), chunks, priority: header.priority(), path: header.path() };
         let is_valid = chunks.end() <= layout.end() && (chunks.len() == 1 || !grant.is_for_fairness());
         if is_valid { Ok(grant) } else { Err(Dropped::Malformed) }
     }

@@ -49,7 +49,7 @@ impl From<SocketAddr> for ServerAddress {
 pub(crate) struct Hello {
     pub preamble: Preamble,
     pub key: U32,
-    /// The caller's clock. It comes back unread.
+    /// The caller's clock, with the path in its top bits. It comes back unchanged.
     pub sent_at: U64,
     /// Zero for none.
     pub previous: U64,

@@ -15,6 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::config::{MAX_HEAD_BYTES, MIN_MTU};
 use crate::counters::Counters;
 use crate::crypto::Trailer;
+use crate::path::Path;
 use crate::units::Priority;
 
 /// The wire version. Both ends of a session have the same.
@@ -47,8 +48,10 @@ pub(crate) fn ip_and_udp_bytes(peer: SocketAddr) -> usize {
 /// One packet, or a batch of them for one send, at the start of the buffer given to `poll_transmit`.
 #[derive(Clone, Copy, Debug)]
 pub struct Transmit {
-    /// Where to send it, from the lane's own socket.
+    /// Where to send it.
     pub to: SocketAddr,
+    /// Which of the lane's ports to send it from.
+    pub path: Path,
     /// The local address that the peer dialled, which a socket on a wildcard must send it from. `None` where
     /// this end is the caller.
     pub from: Option<IpAddr>,
@@ -64,8 +67,8 @@ pub struct Transmit {
 
 impl Transmit {
     /// A single packet that carries no message.
-    pub(crate) fn control(from: Option<IpAddr>, to: SocketAddr, bytes: usize) -> Self {
-        Self { to, from, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
+    pub(crate) fn control(from: Option<IpAddr>, to: SocketAddr, path: Path, bytes: usize) -> Self {
+        Self { to, path, from, priority: Priority::TOP, bytes, segment_bytes: bytes, ecn_capable: false }
     }
 
     /// How many packets it holds.
@@ -122,6 +125,7 @@ impl<'a, H: FromBytes + KnownLayout + Immutable> Sealed<'a, H> {
 pub(crate) struct SessionHeader {
     pub kind: u8,
     pub session: U64,
+    /// With the path in its top bits.
     pub number: U64,
 }
 

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 
-use lanebreak_proto::{Transmit, bulk_address};
+use lanebreak_proto::{Path, Transmit, bulk_address};
 use lanebreak_switch::model::{self, BitFlip, Ecn, Flow, Priority};
 use lanebreak_workload::Host;
 
@@ -12,6 +12,8 @@ use super::StreamId;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const EXPRESS_PORT: u16 = 7400;
+/// The first bytes of a reject and of a reset, which answer packets that are not known to be authentic.
+const HINTS: [u8; 2] = [0x03, 0x04];
 
 /// The address of a host's endpoint.
 pub(crate) fn address_of(host: Host) -> SocketAddr {
@@ -47,6 +49,7 @@ pub(crate) struct Datagram {
     pub from: Host,
     pub to: Host,
     pub lane: LaneKind,
+    pub path: Path,
     /// A receiver pays for a batch once, with its first packet.
     pub opens_batch: bool,
     /// For a neighbour's segment, its stream and its number.
@@ -59,13 +62,21 @@ impl Datagram {
     /// A neighbour's segment, at DSCP 0 and without ECN, as Linux sends by default.
     pub fn segment(to: Host, segment: (StreamId, u64), ip_bytes: u32) -> Packet {
         let (lane, segment) = (LaneKind::Bulk, Some(segment));
-        let cargo =
-            Self { from: to, to, lane, opens_batch: false, segment, batch: Arc::default(), range: 0..0 };
+        let cargo = Self {
+            from: to,
+            to,
+            lane,
+            path: Path::FIRST,
+            opens_batch: false,
+            segment,
+            batch: Arc::default(),
+            range: 0..0,
+        };
         Packet { ip_bytes, priority: Priority::of_dscp(0), ecn: Ecn::NotEct, cargo }
     }
 
     pub fn source(&self) -> SocketAddr {
-        self.lane.address_at(self.from)
+        self.path.source(self.lane.address_at(self.from)).expect("the ports are far from the last")
     }
 
     /// What chooses this packet's path.
@@ -96,7 +107,12 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(from: Host, lane: LaneKind, transmit: Transmit, buffer: &[u8]) -> Self {
-        assert_eq!(transmit.to, lane.address_at(host_at(transmit.to)), "a lane talks only to its own kind");
+        // A hint that answers a packet with damaged path bits goes to a port where nobody listens.
+        let is_hint = lane == LaneKind::Express && HINTS.contains(&buffer[0]);
+        assert!(
+            is_hint || transmit.to == lane.address_at(host_at(transmit.to)),
+            "a lane talks only to its own kind"
+        );
         Self { from, lane, transmit, bytes: buffer[..transmit.bytes].into() }
     }
 
@@ -105,14 +121,16 @@ impl Batch {
     }
 
     pub fn packets(&self) -> impl Iterator<Item = Packet> {
-        let Transmit { to, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
+        let Transmit { to, path, priority, bytes, segment_bytes, ecn_capable, .. } = self.transmit;
         let (dscp, ecn) = ((priority.level() as u8) << 3, if ecn_capable { Ecn::Ect0 } else { Ecn::NotEct });
-        (0..bytes).step_by(segment_bytes).map(move |start| {
+        let is_heard = to == self.lane.address_at(host_at(to));
+        (0..if is_heard { bytes } else { 0 }).step_by(segment_bytes).map(move |start| {
             let end = bytes.min(start + segment_bytes);
             let datagram = Datagram {
                 from: self.from,
                 to: host_at(to),
                 lane: self.lane,
+                path,
                 opens_batch: start == 0,
                 segment: None,
                 batch: self.bytes.clone(),

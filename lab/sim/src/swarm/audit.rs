@@ -6,6 +6,7 @@
 use lanebreak_workload::promises::{self, Status};
 use lanebreak_workload::{Action, CallRecord, Fault, History, MS, Outcome, Row, SECOND, Target};
 
+use super::paths::ENOUGH_PATHS;
 use super::universe::Universe;
 use crate::script::Quirk;
 
@@ -108,6 +109,7 @@ fn is_easy(row: &Row, universe: &Universe) -> bool {
         match fault.action {
             Action::Kill => return false,
             Action::Pause | Action::Isolate | Action::KillSwitch => silent_ns += fault.duration_ns,
+            Action::PathLoss if topology.paths >= ENOUGH_PATHS => {}
             Action::Loss | Action::Corrupt | Action::PathLoss => harmed_percent += fault.value,
             // Its streams keep the port's buffer full, and the port then drops packets of any priority.
             Action::Neighbour => silent_ns += fault.duration_ns,

@@ -4,6 +4,7 @@
 mod audit;
 mod conditions;
 mod failover;
+mod paths;
 mod traffic;
 mod trouble;
 mod universe;
@@ -24,6 +25,9 @@ pub const LATE_SEEDS: RangeFrom<u64> = 10_000_000_000..;
 
 /// These also draw backups, failing fast, and a long outage.
 pub const FAILOVER_SEEDS: RangeFrom<u64> = 20_000_000_000..;
+
+/// These also draw an uplink of several paths, one of which fails.
+pub const PATH_SEEDS: RangeFrom<u64> = 30_000_000_000..;
 
 /// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
 const MAX_EVENTS: usize = 20_000_000;

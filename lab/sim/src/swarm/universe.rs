@@ -10,7 +10,7 @@ use lanebreak_proto::{Config, Keys, Rate, Tuning};
 use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
-use super::{FAILOVER_SEEDS, LATE_SEEDS, conditions, failover, traffic, trouble};
+use super::{FAILOVER_SEEDS, LATE_SEEDS, PATH_SEEDS, conditions, failover, paths, traffic, trouble};
 use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
 use crate::{Hosts, Options};
 
@@ -84,6 +84,9 @@ impl Universe {
         }
         if FAILOVER_SEEDS.contains(&seed) {
             failover::add(&mut universe, chance);
+        }
+        if PATH_SEEDS.contains(&seed) {
+            paths::add(&mut universe, chance);
         }
         traffic::add_fresh_calls(&mut universe, chance);
         universe

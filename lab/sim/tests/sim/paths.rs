@@ -1,8 +1,10 @@
 //! An uplink's paths divide its rate, and one of them can fail.
 
-use lanebreak_sim::{Options, simulate};
+use std::ops::Range;
+
+use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_switch::model::{FAULTY_PATH, Fabric, Flow};
-use lanebreak_workload::{Action, Fault, Host, MS, Outcome, Row, Topology, Workload};
+use lanebreak_workload::{Action, Fault, Host, MS, Outcome, Row, Topology, Workload, scenarios};
 
 /// When each row ended. All must succeed.
 fn ends_ns(workload: &Workload) -> Vec<u64> {
@@ -51,5 +53,53 @@ fn a_cut_path_delays_exactly_the_calls_that_use_it_to_leave_or_enter_its_rack() 
             .map(|(row, end_ns)| end_ns > row.start_ns + MS / 10);
         assert!(expected.contains(&true));
         assert_eq!(Vec::from_iter(delayed), expected, "{racks} racks");
+    }
+}
+
+/// Plays a scenario on plain hosts. Returns its calls, all of which must succeed, and when its fault begins.
+fn play(name: &str) -> (Vec<(Row, u64)>, u64) {
+    let workload = scenarios::find(name).unwrap().build(1, 1.0);
+    let options = Options { seed: 1, hosts: Hosts::Plain, stand_ins: true, ..Options::default() };
+    let calls = simulate(&workload, options, |_| ()).unwrap().calls;
+    assert!(calls.iter().all(|call| call.outcome == Outcome::Ok), "{name}");
+    let ends_ns = calls.iter().map(|call| call.ended_ns.unwrap());
+    (workload.trace.iter().cloned().zip(ends_ns).collect(), workload.faults[0].at_ns)
+}
+
+/// Of each wave that ends after `at_ns`.
+fn goodputs_gbps(calls: &[(Row, u64)], at_ns: u64) -> Vec<f64> {
+    let shards = Vec::from_iter(calls.iter().filter(|(row, _)| !row.is_short()));
+    let waves = shards.chunk_by(|a, b| a.0.start_ns == b.0.start_ns).filter_map(|wave| {
+        let end_ns = wave.iter().map(|(_, end_ns)| *end_ns).max().filter(|&end_ns| end_ns > at_ns)?;
+        let bits: f64 = wave.iter().map(|(row, _)| 8.0 * f64::from(row.response_bytes)).sum();
+        Some(bits / (end_ns - wave[0].0.start_ns) as f64)
+    });
+    waves.collect()
+}
+
+#[test]
+fn steps_and_shards_get_round_a_path_that_is_cut_or_loses_a_tenth() {
+    for (name, calls_a_pair) in [("steps-path-cut", 10), ("steps-path-loss", 50)] {
+        let (calls, at_ns) = play(name);
+        let short = Vec::from_iter(calls.iter().filter(|(row, _)| row.is_short()));
+        let learned_ns = |server| {
+            let mut later = short.iter().filter(|(row, _)| row.dst == Host(server) && row.start_ns >= at_ns);
+            later.nth(calls_a_pair - 1).unwrap().1
+        };
+        let p99_ns = |span: Range<u64>| {
+            let steps =
+                short.chunk_by(|a, b| a.0.step == b.0.step).filter(|step| span.contains(&step[0].0.start_ns));
+            let mut times = Vec::from_iter(
+                steps.flat_map(|step| step.iter().map(|(row, end_ns)| end_ns - row.start_ns).max()),
+            );
+            times.sort_unstable();
+            times[times.len() * 99 / 100]
+        };
+        let (before, after) =
+            (p99_ns(400 * MS..at_ns - 10 * MS), p99_ns((24..48).map(learned_ns).max().unwrap()..u64::MAX));
+        let goodputs = goodputs_gbps(&calls, at_ns);
+        eprintln!("{name}: step P99 of {before} ns before and {after} after; waves at {goodputs:.2?} Gbit/s");
+        assert!(after <= 2 * before, "{name}");
+        assert!(goodputs.len() == 3 && goodputs.iter().all(|&gbps| gbps >= 0.75 * 10.0), "{name}");
     }
 }

@@ -41,3 +41,9 @@ fn a_thousand_seeds_with_backups_and_suspects_break_no_promise() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     assert!(ONLY_IN_FAILOVER.iter().all(|&counter| tally.reached[counter] > 0), "{:#?}", tally.reached);
 }
+
+#[test]
+fn a_thousand_seeds_with_a_failing_path_break_no_promise() {
+    let tally = swarm::run(swarm::PATH_SEEDS.start..swarm::PATH_SEEDS.start + 1_000, || ());
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}

@@ -5,6 +5,7 @@ mod builder;
 mod failures;
 mod fleet;
 mod generated;
+mod paths;
 mod pressure;
 mod rounds;
 #[cfg(test)]
@@ -67,6 +68,10 @@ pub const ALL: &[Scenario] = &[
     scenario("steps-kill", ErrorsNearFaults, failures::steps_kill),
     scenario("steps-backups", NoErrors, failures::steps_backups),
     scenario("steps-no-backups", ErrorsNearFaults, failures::steps_no_backups),
+    scenario("steps-path-cut", NoErrors, |b| paths::steps(b, 100.0)),
+    scenario("steps-path-loss", NoErrors, |b| paths::steps(b, 10.0)),
+    scenario("uplink-path-cut", NoErrors, |b| paths::uplink(b, 100.0)),
+    scenario("uplink-path-loss", NoErrors, |b| paths::uplink(b, 10.0)),
     scenario("chaos", ErrorsNearFaults, failures::chaos),
     scenario("barrier", NoErrors, fleet::barrier),
     scenario("fleet-600", NoErrors, |b| fleet::fleet(b, 15, 100.0)),

@@ -8,6 +8,7 @@ use super::pacer::RoundTrip;
 use super::window::Window;
 use crate::bulk::news::Arrival;
 use crate::bulk::plan::Rank;
+use crate::path::{Congestion, Path, Steering};
 use crate::rtt::{Rtt, drift_over};
 use crate::units::{Rate, Time};
 use crate::wire::bulk::MAX_HELD;
@@ -34,11 +35,17 @@ pub(super) struct Flow {
     pub rtt: Rtt,
     /// The least time that such a round trip has spent in the network.
     pub base_rtt: Duration,
+    pub steering: Steering,
+    pub congestion: Congestion,
+    /// A path that lasting congestion has drawn. The next scheduled grant tries it.
+    pub trial: Option<Path>,
+    /// When chunks were last known to be on two paths at once.
+    pub split_at: Option<Time>,
 }
 
 impl Flow {
     /// `round_trip` is the least that the sender's session has seen, which no queue of this flow's is part of.
-    pub fn new(round_trip: Duration) -> Self {
+    pub fn new(round_trip: Duration, path: Path) -> Self {
         let (messages, queue, listed, credit_bytes, window) = Default::default();
         Self {
             messages,
@@ -48,6 +55,10 @@ impl Flow {
             window,
             rtt: Rtt::new(round_trip),
             base_rtt: round_trip,
+            steering: Steering::new(path),
+            congestion: Congestion::default(),
+            trial: None,
+            split_at: None,
         }
     }
 
@@ -63,6 +74,13 @@ impl Flow {
         self.base_rtt = self.base_rtt.min(in_network + doubt);
         let queued = in_network.saturating_sub(self.base_rtt);
         Some(RoundTrip { whole: queued.max(now - issued), base: self.base_rtt, queued })
+    }
+
+    /// How long chunks that were `overtaken_at` that time may still come, with this `allowance` (rule G4). Paths keep
+    /// no order among them, so around a change the old one has a whole round trip more to drain (rule P5).
+    pub fn reordering_window(&self, overtaken_at: Time, allowance: Duration) -> Duration {
+        let is_split = self.split_at.is_some_and(|at| overtaken_at <= at + self.rtt.upper());
+        self.base_rtt / 4 + allowance + if is_split { self.rtt.upper() } else { Duration::ZERO }
     }
 
     pub fn least_window_bytes(&self, chunk_bytes: usize) -> usize {

@@ -5,7 +5,7 @@ use super::{FlowKey, Scheduler};
 use crate::bulk::fairness::{FAIRNESS_AFTER, FAIRNESS_BURST, fairness_gap};
 use crate::units::{Chunk, Chunks, Priority, Tag, Time};
 use crate::wire::Transmit;
-use crate::wire::bulk::BARE_BYTES;
+use crate::wire::bulk::{BARE_BYTES, Grant};
 
 /// So many flows get credit at once. Beside TCP, an endpoint takes the share of that many connections.
 pub(in crate::bulk) const ACTIVE_FLOWS: usize = 8;
@@ -25,13 +25,11 @@ impl Scheduler {
         loop {
             let Some(message) = self.messages.get_mut(&self.probes.pop_front()?) else { continue };
             self.counters.bulk_probes_sent += 1;
-            let number = message.board.take_number();
-            return Some(message.write_grant(
-                number,
-                Chunks { first: Chunk(0), bits: 0 },
-                Priority::SCHEDULED,
-                buffer,
-            ));
+            let (number, chunks) = (message.board.take_number(), Chunks { first: Chunk(0), bits: 0 });
+            let path = self.flows[&message.flow].steering.current();
+            return Some(
+                message.write_grant(Grant { number, chunks, priority: Priority::SCHEDULED, path }, buffer),
+            );
         }
     }
 
@@ -59,9 +57,15 @@ impl Scheduler {
                 self.pacer.on_grant(now, message.chunk_bytes());
             }
             self.counters.fairness_grants_sent += 1;
+            let steering = &mut self.flows.get_mut(&message.flow)?.steering;
+            let path = match message.unanswered_turns {
+                0 => steering.settled(),
+                _ => steering.on_timeout(now, now - FAIRNESS_AFTER, &self.paths),
+            };
             message.unanswered_turns += 1;
-            let number = message.board.take_number();
-            let transmit = message.write_grant(number, Chunks::run(chunk, 1), Priority::TOP, buffer);
+            let (number, chunks) = (message.board.take_number(), Chunks::run(chunk, 1));
+            let transmit =
+                message.write_grant(Grant { number, chunks, priority: Priority::TOP, path }, buffer);
             self.rebook(tag);
             return Some(transmit);
         }
@@ -77,14 +81,18 @@ impl Scheduler {
         };
         let window = Window::new(self.window_bytes(self.messages[&tag].flow));
         let message = self.messages.get_mut(&tag)?;
-        self.flows.get_mut(&message.flow)?.window.get_or_insert(window);
+        let flow = self.flows.get_mut(&message.flow)?;
+        flow.window.get_or_insert(window);
+        let path =
+            flow.trial.take().inspect(|_| flow.split_at = Some(now)).unwrap_or(flow.steering.settled());
         if message.board.in_flight() == 0 {
             message.probing.since = now;
         }
         let (number, chunks) = message.board.grant(now, count)?;
         self.pacer.on_grant(now, chunks.len() * message.chunk_bytes());
         self.counters.grants_sent += 1;
-        let transmit = message.write_grant(number, chunks, Priority::SCHEDULED, buffer);
+        let transmit =
+            message.write_grant(Grant { number, chunks, priority: Priority::SCHEDULED, path }, buffer);
         self.rebook(tag);
         Some(transmit)
     }

@@ -7,7 +7,7 @@ use super::scoreboard::Scoreboard;
 use crate::bulk::identity::Identity;
 use crate::bulk::news::Allowance;
 use crate::bulk::plan::{Class, Rank};
-use crate::units::{Chunks, GrantNumber, Priority, Time};
+use crate::units::Time;
 use crate::wire::Transmit;
 use crate::wire::bulk::Grant;
 
@@ -104,14 +104,8 @@ impl Inbound {
         self.allowance.as_ref().filter(|allowance| allowance.bytes() < self.identity.layout.length)
     }
 
-    pub fn write_grant(
-        &self,
-        number: GrantNumber,
-        chunks: Chunks,
-        priority: Priority,
-        buffer: &mut [u8],
-    ) -> Transmit {
+    pub fn write_grant(&self, grant: Grant, buffer: &mut [u8]) -> Transmit {
         let Identity { tag, grants, .. } = &self.identity;
-        self.identity.control(Grant { number, chunks, priority }.seal(*tag, grants, buffer))
+        self.identity.control(grant.path, grant.seal(*tag, grants, buffer))
     }
 }

@@ -13,9 +13,11 @@ mod grants;
 mod inbound;
 mod pacer;
 mod scoreboard;
+mod steering;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -34,6 +36,7 @@ use super::shaper::Shaper;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::handoff::ToBulk;
+use crate::path::{Path, Paths};
 use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{GrantNumber, Priority, Rate, Tag, Time};
 
@@ -66,6 +69,9 @@ pub struct Scheduler {
     /// that fill the link, and credit for others would then stay in the port.
     may_be_shut_out: bool,
     pacer: Pacer,
+    paths: Paths,
+    /// The path that was last settled with each sender, unless that is the first. New flows begin on it.
+    kept_paths: FxHashMap<SocketAddr, Path>,
     reordering: Duration,
     recovery_timers: Timers<Tag>,
     probes: VecDeque<Tag>,
@@ -93,6 +99,8 @@ impl Scheduler {
             is_paced: false,
             may_be_shut_out: false,
             pacer: Pacer::new(config),
+            paths: Paths::new(config.tuning.fixed_path),
+            kept_paths: FxHashMap::default(),
             reordering: MIN_REORDERING,
             recovery_timers: Timers::default(),
             probes: VecDeque::new(),
@@ -110,7 +118,7 @@ impl Scheduler {
         match event {
             Event::Began(identity, allowance) => self.add(now, *identity, allowance),
             Event::Arrived(arrival) => self.on_arrival(now, tag, &arrival),
-            Event::Marker(number, priority) => self.on_marker(now, tag, number, priority),
+            Event::Marker(number, priority, path) => self.on_marker(now, tag, number, priority, path),
             Event::Ended => return self.remove(tag),
         }
         self.rebook(tag);
@@ -118,7 +126,8 @@ impl Scheduler {
 
     fn add(&mut self, now: Time, identity: Identity, allowance: Option<Allowance>) {
         let (tag, key) = (identity.tag, (identity.peer, identity.id.partition(self.partitions)));
-        self.flows.entry(key).or_insert_with(|| Flow::new(identity.round_trip)).messages += 1;
+        let path = self.first_path(identity.peer);
+        self.flows.entry(key).or_insert_with(|| Flow::new(identity.round_trip, path)).messages += 1;
         if let Some(allowance) = &allowance {
             self.buffers.set(&identity, allowance, identity.layout.head_bytes);
         }
@@ -148,6 +157,7 @@ impl Scheduler {
     }
 
     fn on_arrival(&mut self, now: Time, tag: Tag, arrival: &Arrival) {
+        self.steer_by_chunks(now, tag, arrival);
         let Some(message) = self.messages.get_mut(&tag) else { return };
         let (count, is_scheduled) = (arrival.chunks.len(), arrival.priority == Priority::SCHEDULED);
         let bytes = count * message.chunk_bytes();
@@ -191,6 +201,10 @@ impl Scheduler {
         if marked_bytes > 0 {
             self.pacer.on_congestion();
         }
+        let queued = (arrival.at - issued).saturating_sub(arrival.held + flow.base_rtt);
+        if flow.congestion.on_arrival(now, issued, (arrival.chunks.len(), arrival.marked), queued) {
+            flow.trial = flow.steering.on_congestion(&mut self.paths);
+        }
         let Some(window) = &mut flow.window else { return };
         window.on_arrival(now, issued, bytes, marked_bytes, chunk_bytes);
         // A window grows only while it is what keeps the link from being full (RFC 7661).
@@ -202,13 +216,14 @@ impl Scheduler {
 
     /// A marker at any priority shows that the sender has served all that was granted before its probe. At the
     /// scheduled one it has also followed those chunks through every queue.
-    fn on_marker(&mut self, now: Time, tag: Tag, number: GrantNumber, priority: Priority) {
+    fn on_marker(&mut self, now: Time, tag: Tag, number: GrantNumber, priority: Priority, path: Path) {
+        let has_followed = priority == Priority::SCHEDULED && self.steer_by_marker(now, tag, path);
         let Some(message) = self.messages.get_mut(&tag) else { return };
         if message.board.is_fresh_marker(number) {
             (message.probing.unanswered_since, message.probing.is_silent, message.unanswered_turns) =
                 (None, false, 0);
         }
-        if priority == Priority::SCHEDULED {
+        if has_followed {
             message.board.on_marker(now, number);
         }
     }
@@ -233,7 +248,7 @@ impl Scheduler {
         relist(&mut flow.queue, &mut message.booked.queued, queued);
         relist(&mut self.waiting_for_memory, &mut message.booked.waiting, waiting);
 
-        let loss_at = message.board.overtaken_at().map(|at| at + flow.base_rtt / 4 + self.reordering);
+        let loss_at = message.board.overtaken_at().map(|at| at + flow.reordering_window(at, self.reordering));
         let timeout = probe_timeout(flow, self.fixed_probe_timeout);
         let probe_at = (message.board.in_flight() > 0).then(|| message.probing.due(timeout));
         if let Some(at) = loss_at.into_iter().chain(probe_at).min() {
@@ -270,7 +285,9 @@ impl Scheduler {
         let Some(message) = self.messages.get_mut(&tag) else { return };
         let Some(flow) = self.flows.get_mut(&message.flow) else { return };
         message.recovery_due = Time::NEVER;
-        if let Some(loss) = message.board.detect_loss(now, flow.base_rtt / 4 + self.reordering) {
+        let window = flow.reordering_window(message.board.overtaken_at().unwrap_or(now), self.reordering);
+        if let Some(loss) = message.board.detect_loss(now, window) {
+            flow.congestion.on_loss();
             self.counters.chunks_lost += loss.chunks as u64;
             self.reordering = MIN_REORDERING.max(self.reordering * 15 / 16);
             self.pacer.on_congestion();
@@ -285,6 +302,9 @@ impl Scheduler {
             let slack =
                 self.pacer.estimate().map_or(MAX_REORDERING, |rate| rate.time_for(2 * message.chunk_bytes()));
             let probing = &mut message.probing;
+            if probing.unanswered_since.is_some() {
+                flow.steering.on_timeout(now, probing.since, &self.paths);
+            }
             let is_silent = now >= *probing.unanswered_since.get_or_insert(now) + timeout.max(slack);
             if is_silent && !probing.is_silent {
                 self.counters.silences += 1;

@@ -200,7 +200,10 @@ impl<T> Caller<T> {
             if let Some(Stage::Sent(flight)) = self.calls.get_mut(handle).map(|call| &mut call.stage)
                 && flight.is_overdue
             {
-                flight.probe(now, &self.sessions[&flight.session], shared);
+                let Some(session) = self.sessions.get_mut(&flight.session) else { continue };
+                session.channel.path =
+                    self.peers[peer].steering.on_timeout(now, flight.active_at, &self.paths);
+                flight.probe(now, session, shared);
                 // What is sent to a silent peer is most likely lost, and would hold its slot for a whole backoff.
                 if !self.peers[peer].is_silent() {
                     self.window.take(&mut flight.slot);

@@ -14,6 +14,7 @@ use super::{CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::handoff::{MessageId, Report};
+use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::frame::Frame;
 use crate::wire::{Dropped, Sealed, SessionHeader};
@@ -32,9 +33,11 @@ impl<T> Caller<T> {
         let channel = &mut self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel;
         let (peer, mut body) = (channel.peer, channel.open(&packet, scratch)?);
         self.stop_watching(now, peer);
+        let (path, _) = Path::unpack(packet.header.number.get());
+        self.paths.on_packet(path);
         let mut read_frames = || {
             while let Some((frame, data)) = Frame::read(&mut body)? {
-                self.handle_frame((now, waited), id, frame, data, shared)?;
+                self.handle_frame((now, waited), (id, path), frame, data, shared)?;
             }
             Ok(())
         };
@@ -46,7 +49,7 @@ impl<T> Caller<T> {
     fn handle_frame(
         &mut self,
         (now, waited): (Time, Duration),
-        id: SessionId,
+        (id, path): (SessionId, Path),
         Frame { seq, says }: Frame,
         data: &[u8],
         shared: &mut Shared<T>,
@@ -59,6 +62,9 @@ impl<T> Caller<T> {
         let is_starved = now < self.budget.ready_at(false) && self.peers.first_answering().is_some();
         self.peers.on_answer(call.peer);
         let Heard { rtt, earning } = flight.hear((now, waited), says, session);
+        let (steering, was_lost) = (&mut self.peers[call.peer].steering, earning == Some(Earning::Repair));
+        shared.counters.paths_changed += u64::from(steering.on_answer(path, was_lost, &mut self.paths));
+        session.channel.path = steering.current();
         if let Some(rtt) = rtt {
             self.rto.sample(rtt);
         }

@@ -19,6 +19,7 @@ use crate::crypto::KeyId;
 use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
 use crate::failure::{Doubt, Failure, Refusal};
+use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
@@ -70,7 +71,9 @@ impl<T> Caller<T> {
         let cluster_key = shared.keys.first().id;
         match &peer.greeting {
             Some(greeting) if greeting.key == cluster_key && !greeting.is_overdue => return,
-            Some(greeting) if greeting.key == cluster_key => {}
+            Some(greeting) if greeting.key == cluster_key => {
+                peer.steering.on_timeout(now, greeting.sent_at, &self.paths);
+            }
             _ => {
                 let session = peer.session.and_then(|id| self.sessions.get(&id));
                 let previous =
@@ -139,11 +142,11 @@ impl<T> Caller<T> {
     }
 
     fn send_hello(&mut self, now: Time, key: PeerKey, takes_slot: bool, shared: &mut Shared<T>) {
-        let Peer { address, greeting: Some(greeting), .. } = &mut self.peers[key] else { return };
+        let Peer { address, greeting: Some(greeting), steering, .. } = &mut self.peers[key] else { return };
         let hello = Hello {
             preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: greeting.nonce.0 },
             key: greeting.key.0.into(),
-            sent_at: now.0.into(),
+            sent_at: steering.current().pack(now.0).into(),
             previous: greeting.previous.map_or(0, |id| id.0).into(),
             terms: shared.config.terms_for(*address),
             waited_us: to_micros(now - greeting.began),
@@ -151,7 +154,8 @@ impl<T> Caller<T> {
         };
         let trailer = shared.keys.first().sign(hello.as_bytes());
         // A full queue loses the hello as the network might.
-        let _ = shared.outbox.push_handshake(None, *address, &[hello.as_bytes(), &trailer]);
+        let _ =
+            shared.outbox.push_handshake(None, (*address, steering.current()), &[hello.as_bytes(), &trailer]);
         shared.counters.hellos_sent += 1;
         (greeting.sent_at, greeting.hellos, greeting.is_overdue) = (now, greeting.hellos + 1, false);
         if takes_slot {
@@ -175,12 +179,17 @@ impl<T> Caller<T> {
         let Greeting { key, previous, began, vouch_by, .. } = *greeting;
         let credential = shared.keys.find(key).filter(|credential| credential.verify(packet));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
-        let (id, sent_at) =
-            (SessionId(welcome.session.get()), Time(welcome.sent_at.get()).clamp(began, now.max(began)));
+        let (path, sent_at) = Path::unpack(welcome.sent_at.get());
+        let (id, sent_at) = (SessionId(welcome.session.get()), Time(sent_at).clamp(began, now.max(began)));
         welcome.terms.validate()?;
         if previous != Some(id) && (id.0 == 0 || self.sessions.contains_key(&id)) {
             return Err(Dropped::Malformed);
         }
+        self.paths.on_packet(path);
+        let steering = &mut self.peers[peer].steering;
+        // A hello may have found nobody there yet, so its loss says nothing of a firewall.
+        shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
+        let path = steering.current();
         if previous.is_some_and(|previous| previous != id) && now < vouch_by {
             // The peer is there, so the hello that follows is no retry of a lost one.
             self.budget.earn(if sent_at > began { Earning::StillWorking } else { Earning::FirstTry });
@@ -203,7 +212,7 @@ impl<T> Caller<T> {
             // it. Any call that waits then starts another greeting, which asks for a new session.
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.prove(sent_at);
-                session.rtt = now - sent_at;
+                (session.rtt, session.channel.path) = (now - sent_at, path);
                 shared.counters.sessions_confirmed += 1;
             }
         } else {
@@ -212,6 +221,7 @@ impl<T> Caller<T> {
             let channel = Channel::new(Side::Caller, id, (None, address), keyed, ours, welcome.terms);
             let session = Box::new(Session::new(now, channel, sent_at));
             let session = self.sessions.entry(id).or_insert(session);
+            session.channel.path = path;
             session.touch(now, &mut self.timers);
             self.peers[peer].session = Some(id);
             shared.counters.sessions_opened += 1;

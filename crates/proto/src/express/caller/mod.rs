@@ -47,6 +47,7 @@ use super::channel::Channel;
 use super::{Event, NewCall, Route, Shared};
 use crate::config::Config;
 use crate::failure::{Doubt, Failure, Outcome, Refusal};
+use crate::path::Paths;
 use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{SessionId, Time};
 use crate::{MAX_MESSAGE_BYTES, MAX_TIMEOUT};
@@ -122,6 +123,7 @@ pub(super) struct Caller<T> {
     greetings: FxHashMap<Nonce, PeerKey>,
     last_nonce: Nonce,
     timers: Timers<Timer>,
+    pub paths: Paths,
     rto: Rto,
     budget: Budget,
     budget_due: Time,
@@ -144,6 +146,7 @@ impl<T> Caller<T> {
             greetings: FxHashMap::default(),
             last_nonce: Nonce(random),
             timers: Timers::default(),
+            paths: Paths::new(config.tuning.fixed_path),
             rto: Rto::new(config.tuning.fixed_resend, u128::from_be_bytes(random) as u64),
             budget: Budget::default(),
             budget_due: Time::NEVER,
@@ -209,7 +212,7 @@ impl<T> Caller<T> {
     }
 
     fn add(&mut self, peer: SocketAddr, deadline: Time, unsent: Unsent, owner: Owner<T>) -> CallHandle {
-        let peer = self.peers.find_or_add(peer);
+        let peer = self.peers.find_or_add(peer, self.paths.first());
         self.peers[peer].calls += 1;
         self.calls.insert(Call { owner, peer, deadline, due: Time::NEVER, stage: Stage::Unsent(unsent) })
     }

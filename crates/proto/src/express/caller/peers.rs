@@ -14,6 +14,7 @@ use slotmap::SlotMap;
 
 use super::CallHandle;
 use super::greeting::Greeting;
+use crate::path::{Path, Steering};
 use crate::units::{SessionId, Time};
 
 /// A peer is silent once this many retries in a row have had no answer.
@@ -45,6 +46,7 @@ pub(super) struct Peer {
     /// The session that new calls use.
     pub session: Option<SessionId>,
     pub greeting: Option<Box<Greeting>>,
+    pub steering: Steering,
     /// How many calls to it have not ended.
     pub calls: u32,
     /// Its silence is being counted, which outlasts its calls.
@@ -78,12 +80,13 @@ impl Peers {
         self.keys.get(&address).copied()
     }
 
-    pub fn find_or_add(&mut self, address: SocketAddr) -> PeerKey {
+    pub fn find_or_add(&mut self, address: SocketAddr, path: Path) -> PeerKey {
         *self.keys.entry(address).or_insert_with(|| {
             self.peers.insert(Peer {
                 address,
                 session: None,
                 greeting: None,
+                steering: Steering::new(path),
                 calls: 0,
                 is_watched: false,
                 waiting: VecDeque::new(),

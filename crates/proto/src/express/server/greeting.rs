@@ -12,6 +12,7 @@ use super::session::Session;
 use super::{REST_AFTER, Server};
 use crate::express::channel::{Channel, Side};
 use crate::express::{Route, Shared};
+use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
@@ -39,7 +40,8 @@ impl Server {
         packet: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        let hello = hello_for_us((from, to), packet, shared)?;
+        let (from, path) = origin(from, packet);
+        let hello = hello_for_us((from, to), path, packet, shared)?;
         let named = self.sessions.get(&SessionId(hello.previous.get()));
         if named.is_some_and(|session| session.channel.peer != from)
             && from_micros(hello.waited_us) < MOVED_AFTER
@@ -63,10 +65,16 @@ impl Server {
             Some(id) => id,
             None => self.open_session(now, (from, to), hello, shared)?,
         };
-        self.welcome(id, hello, shared)
+        self.welcome(id, hello, path, shared)
     }
 
-    fn welcome<T>(&self, id: SessionId, hello: &Hello, shared: &mut Shared<T>) -> Result<(), Dropped> {
+    fn welcome<T>(
+        &self,
+        id: SessionId,
+        hello: &Hello,
+        path: Path,
+        shared: &mut Shared<T>,
+    ) -> Result<(), Dropped> {
         let channel = &self.sessions[&id].channel;
         let welcome = Welcome {
             preamble: Preamble { kind: kind::WELCOME, ..hello.preamble },
@@ -76,7 +84,7 @@ impl Server {
             terms: channel.ours,
         };
         let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
-        shared.outbox.push_handshake(channel.local, channel.peer, &[welcome.as_bytes(), &trailer])
+        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[welcome.as_bytes(), &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).
@@ -112,17 +120,26 @@ impl Server {
     }
 }
 
+/// Where the sender of a hello listens, and the path that the hello took. A session is tied to that address, whichever
+/// port its packets come from (rule P1). Another version's hello is taken to have come by the first path.
+fn origin(source: SocketAddr, packet: &[u8]) -> (SocketAddr, Path) {
+    let hello = Hello::ref_from_prefix(packet).ok().filter(|(hello, _)| hello.preamble.version == VERSION);
+    let path = hello.map_or(Path::FIRST, |(hello, _)| Path::unpack(hello.sent_at.get()).0);
+    (path.listener(source), path)
+}
+
 /// Parses and checks a hello. One with another version, an unknown key or another server's address is answered
 /// by a hint that says so.
 fn hello_for_us<'a, T>(
     (from, to): (SocketAddr, SocketAddr),
+    path: Path,
     packet: &'a [u8],
     shared: &mut Shared<T>,
 ) -> Result<&'a Hello, Dropped> {
     let (preamble, _) = Preamble::ref_from_prefix(packet).map_err(|_| Dropped::Malformed)?;
     let mut reject = |kind, dropped| {
         let reject = Reject { kind, version: VERSION, nonce: preamble.nonce };
-        shared.outbox.push_handshake(Some(to.ip()), from, &[reject.as_bytes()]).and(Err(dropped))
+        shared.outbox.push_handshake(Some(to.ip()), (from, path), &[reject.as_bytes()]).and(Err(dropped))
     };
     if preamble.version != VERSION {
         return reject(kind::REJECT, Dropped::Unauthentic);

@@ -21,6 +21,7 @@ use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
 use crate::handoff::{MessageId, Report};
+use crate::path::Path;
 use crate::timers::{TIMERS_PER_TURN, Timers};
 use crate::units::{SessionId, Time};
 use crate::wire::frame::{Frame, Says};
@@ -91,7 +92,12 @@ impl Server {
         let Some(session) = session else {
             if may_reset {
                 let reset = Reset::new(packet.header.session);
-                shared.outbox.push_handshake(Some(to.ip()), from, &[reset.as_bytes()])?;
+                let (path, _) = Path::unpack(packet.header.number.get());
+                shared.outbox.push_handshake(
+                    Some(to.ip()),
+                    (path.listener(from), path),
+                    &[reset.as_bytes()],
+                )?;
             }
             return Err(Dropped::Stray);
         };
@@ -187,9 +193,9 @@ impl Server {
     pub fn close<T>(&self, now: Time, shared: &mut Shared<T>) {
         let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + REST_AFTER;
         for (id, session) in self.sessions.iter().filter(|(_, session)| is_in_use(session)) {
-            let Channel { local, peer, .. } = session.channel;
+            let Channel { local, peer, path, .. } = session.channel;
             // A full queue loses the hint as the network might.
-            let _ = shared.outbox.push_handshake(local, peer, &[Reset::new(id.0.into()).as_bytes()]);
+            let _ = shared.outbox.push_handshake(local, (peer, path), &[Reset::new(id.0.into()).as_bytes()]);
         }
     }
 

@@ -155,5 +155,8 @@ pub fn latest(network: &Network, kind: u8) -> impl Iterator<Item = &[u8]> {
 pub fn send(network: &mut Network, bytes: Vec<u8>) {
     assert!(bytes.len() <= MAX_BATCH_BYTES);
     let to = if bytes[0] < kind::GRANT { address(0) } else { bulk_address(address(0)) };
-    network.inject(Packet { from: address(MEMBER), to, priority: Priority::TOP, bytes }, network.now);
+    network.inject(
+        Packet { from: address(MEMBER), path: crate::Path::FIRST, to, priority: Priority::TOP, bytes },
+        network.now,
+    );
 }

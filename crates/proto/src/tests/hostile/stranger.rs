@@ -54,8 +54,13 @@ fn poses_as_a_router(packet: &Packet) -> bool {
 /// A packet that was seen, or none, changed in up to three ways.
 fn forge(network: &Network, input: &mut Input<'_>) -> Packet {
     let seen = network.sent.iter().rev().nth(input.number(10) as usize).cloned();
-    let blank =
-        Packet { from: address(STRANGER), to: address(0), priority: Priority::TOP, bytes: Vec::new() };
+    let blank = Packet {
+        from: address(STRANGER),
+        path: crate::Path::FIRST,
+        to: address(0),
+        priority: Priority::TOP,
+        bytes: Vec::new(),
+    };
     let mut packet = seen.unwrap_or(blank);
     for _ in 0..input.below(4) {
         let at = usize::from(input.byte()).min(packet.bytes.len());

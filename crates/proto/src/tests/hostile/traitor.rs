@@ -10,6 +10,7 @@ use super::input::Input;
 use super::member::{self, MEMBER, Member, usual_terms};
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::handoff::MessageId;
+use crate::path::Path;
 use crate::tests::network::{ECHO, HOLD, MS, Network};
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId, Time};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
@@ -187,6 +188,7 @@ impl Attack<'_> {
             number,
             Chunk(u32::MAX),
             Priority::from_low_bits(number.0 as u8),
+            Path::from_low_bits(number.0 as u8 >> 3),
         );
         let mut body = &[][..];
         if input.flag() {
@@ -236,6 +238,7 @@ fn grant(input: &mut Input<'_>) -> Grant {
     Grant {
         number,
         chunks,
+        path: Path::from_low_bits(level >> 3),
         priority: if input.flag() { Priority::from_low_bits(level) } else { Priority::SCHEDULED },
     }
 }

@@ -1,0 +1,95 @@
+//! The ports above an endpoint's two, from which it sends on paths other than the first.
+//!
+//! Each is opened when it is first needed, only sends, and is shared by all threads. It is only borrowed: an endpoint
+//! that binds it later gets it, and everything that arrives there. One that cannot be had costs a path, and no more.
+
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Once, OnceLock};
+
+use lanebreak_proto::{Express, Path, bulk_address};
+use lanebreak_udp::{Options, Socket};
+
+/// What a socket sends. Grants have their own on each port, so that they never wait for room behind data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Express,
+    Grants,
+    Data,
+}
+
+pub(crate) struct SourcePorts {
+    address: SocketAddr,
+    offloads: bool,
+    /// By traffic, then by path.
+    sockets: [[OnceLock<Option<Socket>>; Path::COUNT]; 3],
+    /// A bit for each path whose express port could not be had.
+    lacking: AtomicU8,
+    told_of_taken: Once,
+    told_of_closed: Once,
+}
+
+impl SourcePorts {
+    /// Those of the endpoint at `address`.
+    pub fn new(address: SocketAddr, offloads: bool) -> Self {
+        let (sockets, lacking) = Default::default();
+        Self { address, offloads, sockets, lacking, told_of_taken: Once::new(), told_of_closed: Once::new() }
+    }
+
+    /// The socket for `path`, unless that is the first path or its port cannot be had.
+    pub fn get(&self, traffic: Traffic, path: Path) -> Option<&Socket> {
+        if path == Path::FIRST {
+            return None;
+        }
+        self.sockets[traffic as usize][path.index()].get_or_init(|| self.open(traffic, path)).as_ref()
+    }
+
+    fn open(&self, traffic: Traffic, path: Path) -> Option<Socket> {
+        let lane = if traffic == Traffic::Express { self.address } else { bulk_address(self.address) };
+        let options = Options { offloads: self.offloads, ..Options::default() };
+        let source = path.source(lane).ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into());
+        let opened = source.and_then(|source| Socket::borrow_port(source, &options));
+        if let Err(reason) = &opened {
+            self.lacking.fetch_or(u8::from(traffic == Traffic::Express) << path.index(), Relaxed);
+            self.told_of_taken.call_once(|| {
+                tracing::warn!(
+                    endpoint = %self.address, path = path.index(), %reason,
+                    "a source port cannot be opened, which leaves fewer ways round a dead path: keep the 16 ports \
+                     from the endpoint's own free"
+                );
+            });
+        }
+        opened.ok()
+    }
+
+    /// Tells a partition which paths to draw no more, and returns whether the rest seem closed to it.
+    pub fn confer<T>(&self, express: &mut Express<T>) -> bool {
+        let lacking = self.lacking.load(Relaxed);
+        if lacking != 0 {
+            Path::all()
+                .filter(|path| lacking & 1 << path.index() != 0)
+                .for_each(|path| express.exclude_path(path));
+        }
+        express.other_paths_seem_closed()
+    }
+
+    pub fn warn_of_closed_paths(&self) {
+        self.told_of_closed.call_once(|| {
+            tracing::warn!(
+                endpoint = %self.address,
+                "peers seem to get nothing from any but the first two ports, which leaves no way round a dead path: \
+                 have firewalls admit 16 source ports, and check with `lanebreak doctor`"
+            );
+        });
+    }
+
+    /// Frees the ports, and opens no more.
+    pub fn close(&self) {
+        self.sockets
+            .iter()
+            .flatten()
+            .flat_map(|socket| socket.get_or_init(|| None))
+            .for_each(Socket::release);
+    }
+}

@@ -1,0 +1,52 @@
+//! What the answers of a flow's sender say about its path (rules P2 and P5).
+//!
+//! Probes and fairness grants try the paths that timeouts draw. Scheduled grants keep to the settled one.
+
+use std::net::SocketAddr;
+
+use super::{FlowKey, Scheduler};
+use crate::bulk::news::Arrival;
+use crate::path::Path;
+use crate::units::{Priority, Tag, Time};
+
+/// With so many senders off the first path, all are forgotten. Each then costs one timeout again.
+const MAX_KEPT_PATHS: usize = 16_384;
+
+impl Scheduler {
+    pub(super) fn first_path(&self, sender: SocketAddr) -> Path {
+        self.kept_paths.get(&sender).copied().unwrap_or(self.paths.first())
+    }
+
+    pub(super) fn steer_by_chunks(&mut self, now: Time, tag: Tag, arrival: &Arrival) {
+        let Some(key) = self.messages.get(&tag).map(|message| message.flow) else { return };
+        if let Some(flow) = self.flows.get_mut(&key).filter(|_| arrival.priority == Priority::SCHEDULED) {
+            // The sender was only slow.
+            flow.steering.call_off();
+        }
+        self.steer(now, key, arrival.path, false);
+    }
+
+    /// Takes a marker of the scheduled priority. Returns whether it came by the path that the flow now has.
+    pub(super) fn steer_by_marker(&mut self, now: Time, tag: Tag, path: Path) -> bool {
+        let Some(key) = self.messages.get(&tag).map(|message| message.flow) else { return false };
+        self.steer(now, key, path, true);
+        self.flows[&key].steering.settled() == path
+    }
+
+    fn steer(&mut self, now: Time, key: FlowKey, path: Path, was_lost: bool) {
+        self.paths.on_packet(path);
+        let Some(flow) = self.flows.get_mut(&key) else { return };
+        if !flow.steering.on_answer(path, was_lost, &mut self.paths) {
+            return;
+        }
+        flow.split_at = Some(now);
+        self.counters.paths_changed += 1;
+        if self.kept_paths.len() == MAX_KEPT_PATHS {
+            self.kept_paths.clear();
+        }
+        match path {
+            Path::FIRST => self.kept_paths.remove(&key.0),
+            _ => self.kept_paths.insert(key.0, path),
+        };
+    }
+}

@@ -1,0 +1,258 @@
+//! Which of the network's paths packets take, in both lanes (section P).
+//!
+//! Switches choose among equal paths by a hash of addresses and ports, so an endpoint changes its path by changing its
+//! source port. The end that drives recovery chooses: the caller for a session, the receiver for a flow. The other end
+//! mirrors that choice, so one draw changes both directions.
+//!
+//! A path is drawn after a timeout, as in PRR (Wetherall et al., 2023), or after lasting congestion, as in PLB (Qureshi
+//! et al., 2022). A drawn path is only on trial until an answer has come by it. Drawing sends no packet of its own.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// So many failed trials in a row make the other ports seem closed: before any has carried an answer, and after.
+const FIRST_CREDIT: u8 = 8;
+const FULL_CREDIT: u8 = 64;
+/// PLB leaves a path after this many rounds in which most chunks were congested, beyond those in which they were not.
+const CONGESTED_ROUNDS: u32 = 12;
+/// So many rounds with a loss are enough, however long the wait has grown. They soon leave too small a window to see more.
+const LOSSY_ROUNDS: u32 = 3;
+/// Each draw doubles the wait for the next, so many times, since congestion at the last hop is on every path.
+const MAX_DOUBLINGS: u32 = 2;
+/// A chunk is congested if it is marked, or has queued for this long. Windows that heed marks leave too few of them to
+/// go by alone. Both constants were chosen in `uplink-path-cut`.
+const CONGESTED_DELAY: Duration = Duration::from_micros(600);
+
+/// One of an endpoint's pairs of source ports. Path `k` of the endpoint at port P is P + 2k and P + 2k + 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Path(u8);
+
+impl Path {
+    /// The ports on which the endpoint listens. Nothing else is used while nothing goes wrong.
+    pub const FIRST: Self = Self(0);
+    /// How many paths there are.
+    pub const COUNT: usize = 1 << Self::BITS;
+    const BITS: u32 = 3;
+    const SHIFT: u32 = u64::BITS - Self::BITS;
+
+    /// Every path, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// Its number.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// Where the lane that listens at `address` sends from on this path, unless there is no such port.
+    pub fn source(self, address: SocketAddr) -> Option<SocketAddr> {
+        Some(with_port(address, address.port().checked_add(self.port_offset())?))
+    }
+
+    /// Where the lane listens that sent from `source` on this path.
+    pub(crate) fn listener(self, source: SocketAddr) -> SocketAddr {
+        with_port(source, source.port().wrapping_sub(self.port_offset()))
+    }
+
+    fn port_offset(self) -> u16 {
+        2 * u16::from(self.0)
+    }
+
+    pub(crate) fn from_low_bits(bits: u8) -> Self {
+        Self(bits % Self::COUNT as u8)
+    }
+
+    /// Puts the path in the top bits of a packet's number or a hello's time.
+    pub(crate) fn pack(self, value: u64) -> u64 {
+        u64::from(self.0) << Self::SHIFT | Self::unpack(value).1
+    }
+
+    pub(crate) fn unpack(word: u64) -> (Self, u64) {
+        (Self((word >> Self::SHIFT) as u8), word & u64::MAX >> Self::BITS)
+    }
+}
+
+fn with_port(mut address: SocketAddr, port: u16) -> SocketAddr {
+    address.set_port(port);
+    address
+}
+
+/// What one lane knows of its paths, over all its peers.
+#[derive(Debug)]
+pub(crate) struct Paths {
+    /// Where every peer begins.
+    first: Path,
+    /// A bit for each path that may be drawn.
+    drawable: u8,
+    /// How many more trials may fail before the other ports seem closed, as by a firewall.
+    credit: u8,
+}
+
+impl Paths {
+    pub fn new(fixed: Option<Path>) -> Self {
+        let drawable = if fixed.is_some() { 0 } else { u8::MAX };
+        Self { first: fixed.unwrap_or_default(), drawable, credit: FIRST_CREDIT }
+    }
+
+    pub fn first(&self) -> Path {
+        self.first
+    }
+
+    /// This end cannot send on `path`.
+    pub fn exclude(&mut self, path: Path) {
+        self.drawable &= !(1 << path.0);
+    }
+
+    pub fn seem_closed(&self) -> bool {
+        self.credit == 0
+    }
+
+    /// Takes any authentic answer, even one that is no longer needed.
+    pub fn on_packet(&mut self, path: Path) {
+        if path != Path::FIRST {
+            self.credit = FULL_CREDIT;
+        }
+    }
+
+    /// The switches' hash is as good as random, so drawing in turn loses nothing, and repeats no path too soon.
+    fn draw(&self, after: Path, settled: Path) -> Option<Path> {
+        let in_turn = (1..=Path::COUNT as u8).map(|step| Path::from_low_bits(after.0 + step));
+        in_turn.into_iter().find(|&path| path != settled && self.drawable & 1 << path.0 != 0)
+    }
+}
+
+/// Why a path is on trial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cause {
+    Timeout,
+    Congestion,
+}
+
+/// The choice of a path to one peer (rules P2 to P4).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Steering {
+    /// The path that is kept, since it has worked.
+    settled: Path,
+    /// The latest draw. An answer by it settles it, while it is on `trial`.
+    drawn: Path,
+    trial: Option<Cause>,
+    /// What the next try takes: one of those two.
+    current: Path,
+    /// Since the last answer.
+    timeouts: u32,
+    /// When the latest timeout was counted.
+    timed_out_at: Time,
+}
+
+impl Steering {
+    pub fn new(settled: Path) -> Self {
+        Self { settled, drawn: settled, trial: None, current: settled, timeouts: 0, timed_out_at: Time(0) }
+    }
+
+    pub fn settled(&self) -> Path {
+        self.settled
+    }
+
+    pub fn current(&self) -> Path {
+        self.current
+    }
+
+    /// Takes the timeout of a try that left at `sent_at`, and returns the path for the next. Tries that were out
+    /// together count once, or a step would go through all the paths without waiting for any.
+    pub fn on_timeout(&mut self, now: Time, sent_at: Time, paths: &Paths) -> Path {
+        if sent_at >= self.timed_out_at {
+            (self.timed_out_at, self.timeouts) = (now, self.timeouts.saturating_add(1));
+            let draws = match self.timeouts {
+                nth if paths.seem_closed() => nth % 4 == 0,
+                // One sweep of the seven others. It goes back twice, in case it is they that are closed.
+                nth @ ..=9 => nth % 4 != 2,
+                // More likely the host is away, and will return on the path that it had.
+                nth => nth % 2 == 1,
+            };
+            self.current = draws.then(|| self.draw(Cause::Timeout, paths)).flatten().unwrap_or(self.settled);
+        }
+        self.current
+    }
+
+    /// Takes congestion that has lasted, and returns a path to try. If the last such trial is still open, it was lost.
+    pub fn on_congestion(&mut self, paths: &mut Paths) -> Option<Path> {
+        paths.credit = paths.credit.saturating_sub((self.trial == Some(Cause::Congestion)).into());
+        (!paths.seem_closed()).then(|| self.draw(Cause::Congestion, paths))?
+    }
+
+    /// Puts another path on trial, if there is one.
+    fn draw(&mut self, cause: Cause, paths: &Paths) -> Option<Path> {
+        let path = paths.draw(self.drawn, self.settled)?;
+        (self.drawn, self.trial) = (path, Some(cause));
+        Some(path)
+    }
+
+    /// Takes an answer that was still needed, and that may show that an earlier try `was_lost`. It came by `path`, which
+    /// therefore works both ways. Returns whether that is a new path to keep.
+    pub fn on_answer(&mut self, path: Path, was_lost: bool, paths: &mut Paths) -> bool {
+        let has_moved = self.trial.is_some() && path == self.drawn;
+        if has_moved {
+            (self.settled, self.trial) = (path, None);
+        } else if was_lost && self.trial.is_some() && self.timeouts > 1 && self.current == path {
+            // The peer is there, and the trial did not reach it. A dead host never gets this far.
+            paths.credit = paths.credit.saturating_sub(1);
+        }
+        (self.current, self.timeouts) = (self.settled, 0);
+        has_moved
+    }
+
+    /// The timeouts were not the path's fault, so a late answer to their trial is no reason to move.
+    pub fn call_off(&mut self) {
+        self.trial.take_if(|cause| *cause == Cause::Timeout);
+    }
+}
+
+/// Whether a flow's congestion has lasted long enough to try another path (rule P4).
+#[derive(Debug, Default)]
+pub(crate) struct Congestion {
+    /// When the present round trip began, and its chunks: all, the congested and whether any was lost.
+    round: (Time, usize, usize, bool),
+    rounds: u32,
+    draws: u32,
+}
+
+impl Congestion {
+    pub fn on_loss(&mut self) {
+        self.round.3 = true;
+    }
+
+    /// Takes `chunks` that were granted at `issued`, and have `queued` in the network. Returns whether to draw.
+    pub fn on_arrival(
+        &mut self,
+        now: Time,
+        issued: Time,
+        (chunks, marked): (usize, usize),
+        queued: Duration,
+    ) -> bool {
+        let (began, all, congested, has_loss) = &mut self.round;
+        *all += chunks;
+        *congested += if queued > CONGESTED_DELAY { chunks } else { marked };
+        if issued <= *began {
+            return false;
+        }
+        let enough = CONGESTED_ROUNDS << self.draws.min(MAX_DOUBLINGS);
+        self.rounds = match (*has_loss, 2 * *congested > *all) {
+            (true, _) => self.rounds + enough / LOSSY_ROUNDS,
+            (false, true) => self.rounds + 1,
+            (false, false) => self.rounds.saturating_sub(1),
+        };
+        self.round = (now, 0, 0, false);
+        let draws = self.rounds >= enough;
+        if draws {
+            (self.rounds, self.draws) = (0, self.draws + 1);
+        }
+        draws
+    }
+}
+
+#[cfg(test)]
+#[path = "path_tests.rs"]
+mod tests;
