@@ -66,8 +66,8 @@ def excess_is_refused_at_once(record):
 
 
 def refusals_beat_the_timer(record):
-    """In every flood. A call is timed from before it is made, so one that its own timer ended cannot pass."""
+    """In every flood. A refusal that comes too late is never seen, so this times every call that failed."""
     for call in record.calls:
-        if call.outcome == "not_executed" and record.outages_of([call.peer], call.t, call.t, ["flood"]):
+        if call.outcome not in ("ok", None) and record.outages_of([call.peer], call.t, call.t, ["flood"]):
             waited = call.end.t - call.t
             yield call, None if waited < TIMER else f"{call.end.reason} after {waited:.3f} s"
