@@ -34,3 +34,22 @@ The old lane read between every two calls of a step, and answered 15 times for e
 | `barrier` in the table of scenarios, P99 | 10.0 ms, 3,227 drops | 18.6 ms, 1,282 drops |
 
 The first two would improve if a thread that polls helped with sends only while its own sockets were empty. That was not tried.
+
+## Against the lab
+
+`steps-few --warm` with plain hosts, on the library of 78a2e73. Steps in microseconds from their start, P50 / P99. The lab has one run on each rack, with
+seed 1, on a Xeon. No cost of the model was fitted to these.
+
+| | Lab, process rack | Lab, kernel rack | Simulator, seed 1 | Seeds 2 and 3 |
+|---|---|---|---|---|
+| Lone | 567 / 917 | 572 / 993 | 383 / 1,209 | 384 / 1,791; 382 / 2,017 |
+| Quiet | 642 / 1,408 | 544 / 1,339 | 399 / 2,152 | 401 / 2,049; 401 / 2,261 |
+| Flood | 713 / 1,822 | 641 / 1,605 | 408 / 2,621 | 410 / 1,997; 412 / 2,371 |
+| Goodput, Gbit/s | 8.33 | 9.23 | 8.79 | 8.80; 8.80 |
+| Hosts' processor time, s | 33 | 42 | 22 | 22; 22 |
+
+With the same seed all are within a factor of two. The lone P99 of seed 3 is 2.2 times the lab's. The median is low, probably because a send in the lab also pays for the rack and
+for waking its receiver. The P99 is high, because the model's wakings have the tail of the worst run that was measured. The flood raises the median by 11 to 18% in the lab and by 2 to 3% here,
+so **what a flood does to a step is still to be judged in the lab.**
+
+Beyond the tests' seeds, 22,000 more of the swarm broke no promise: 12,000 tuned, 6,000 with late hosts, and 4,000 with failover.
