@@ -49,7 +49,9 @@ When 2,399 hosts call one at once and overflow its port, the last call of 2 KB e
 - **A calm load costs 2.14 packets a call**, where 2.10 was the aim. The warming is 0.08 of that, and greeting again most of the rest.
 - **At 70% of a limit on packets the tail is unsteady.** In stretches without any fault, P99 was 2.7 ms on one seed and 24 to 74 ms on the others, which also flatters "back" there. Needless retries seem to feed a queue once it
   passes 2 ms. Halving the budget's trickle or its bucket, or a least timeout of 3 ms, did not cure it. After the burst in that case, a call that had left stalled for 512 to 584 ms, which breaks promise 5.
-- **Jitter and loss together** make the window bind at the short target, and calls then wait at the caller for about twelve times the jitter.
+- **Jitter and loss together** make the window bind at the short target, and calls then wait at the caller for about 24 times the jitter. That factor was 12 in all the runs above. Beside the new bulk lane one caller of eight then waited 293 ms
+  in `long_messages_that_short_calls_shut_out`; 24 gives 199 ms, and 48 gives 172.
+- Of 200,000 new swarm seeds one failed, 10005000649: the old bulk lane refused a long request that fitted. In seven, a call that had to succeed took over a second.
 - `fleet` itself, separate machines and the fuzzers were not run.
 
 ## Every mechanism, and what fails without it
@@ -81,10 +83,9 @@ Each was turned off by a temporary switch, on a version from just before the fir
 | Shedding whole steps, on proof | CoDel for RPC queues | `an_overload_sheds_whole_steps_and_only_after_one_has_expired` |
 | Greeting again after 750 ms | | `a_long_silent_session_is_checked` |
 | Narrow steps first | shortest first | `a_narrow_step_passes_a_wide_one`. `fleet-600`'s P99 over all steps does not move |
-| Reading between calls | | `a_host_in_demand`, in the simulator alone |
 
 **No scenario that was tried fails without these**, so they are the next to go: the jitter of the backoff (7% more packets at an overflowing socket), the bound on a sample, the window's interval, its cap of 1,024, counting an empty budget as loss
-(8% more drops), sparing late answers while `alpha` is low, subtracting the sockets' waits, and fifteen answers to a call. The interval and the waits are there for real schedulers, and were ablated only in the simulator.
+(8% more drops), sparing late answers while `alpha` is low, and subtracting the sockets' waits. The interval and the waits are there for real schedulers, and were ablated only in the simulator.
 
 ## Greeting again stays
 

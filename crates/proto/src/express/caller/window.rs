@@ -19,8 +19,9 @@ const MIN_TRIES: f32 = 4.0;
 /// An answer is late if it has queued for this long. Without loss, less may well be jitter, and does little harm.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const LOSSY_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// The target grows by this part of the backlog's wait.
-const WAIT_PARTS: u32 = 12;
+/// The target grows by this part of the backlog's wait. Much more would take it past what a port holds, and losses
+/// share a backlog less evenly than delay does.
+const WAIT_PARTS: u32 = 24;
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
 const LOSS_CUT: f32 = 4.0;

@@ -81,7 +81,7 @@ fn only_what_was_lost_since_it_bound_shrinks_it() {
 
 #[test]
 fn a_caller_whose_steps_have_waited_long_yields_less() {
-    let [patient, pressed] = [Duration::ZERO, 1_000 * MS].map(|wait| {
+    let [patient, pressed] = [Duration::ZERO, 1_500 * MS].map(|wait| {
         let mut trial = Trial { backlog: Some(wait), ..Trial::congested() };
         [trial.answer(20, |_, _| LATE), trial.answer(5, |_, now| Signal { lost_at: Some(now), ..GOOD })]
             .map(Option::unwrap)
