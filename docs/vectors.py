@@ -80,12 +80,12 @@ def packets(key):
         nonce = (int.from_bytes(material[16:], "big") ^ number).to_bytes(16, "big")
         return header + Aegis128L(tag_size=16).encrypt(material[:16], nonce, body, header)
 
-    def express(kind, label, number, body):
-        return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, number), body)
+    def express(kind, label, number, body, path=0):
+        return seal(label + pack(">Q", number >> 24), number, pack(">BQQ", kind, SESSION, path << 61 | number), body)
 
-    def bulk(kind, label, priority, grant, chunk, held_us=0, body=b""):
+    def bulk(kind, label, priority, grant, chunk, held_us=0, body=b"", path=0):
         tag = bytes([(SESSION + 7) % 256]) + expand(secret, b"tag" + message, 8)[1:]
-        header = pack(">BB8sIIH", kind, priority, tag, grant, chunk, held_us)
+        header = pack(">BB8sIIH", kind, path << 3 | priority, tag, grant, chunk, held_us)
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
@@ -93,7 +93,9 @@ def packets(key):
         "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
+        "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
         "grant": bulk(0x10, b"grants", 7, 2, 40, body=pack(">Q", 1)),
+        "grant_by_path_5": bulk(0x10, b"grants", 7, 2, 40, body=pack(">Q", 1), path=5),
         "done": bulk(0x11, b"grants", 7, 0, 2**32 - 1),
         "data": bulk(0x12, b"data", 7, 2, 40, held_us=9, body=b"tail"),
         "marker": bulk(0x13, b"data", 7, 2, 2**32 - 1 - 7),

@@ -30,6 +30,7 @@ field("server_port", 2, "uint16", "Server's port")
 field("filler", 79, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
+field("path", 1, "uint8", "Path")
 field("tag", 8, "uint64", "Message tag", base.HEX)
 field("grant", 4, "uint32", "Grant")
 field("chunk", 4, "uint32", "Chunk")
@@ -78,9 +79,20 @@ local function kind_of(packet)
     return fits and kind or nil
 end
 
+-- The three bits of a path lie within another field: which, and from what bit.
+local PATH_AT = { sent_at = 0, number = 0, priority = 2 }
+
+-- A field of eight bytes, without the path in its top bits.
+local function without_path(range)
+    return range:bitfield(3, 61)
+end
+
 local function summarize(name, range)
     if name == "session" or name == "tag" or name == "key" then
         return range:bytes():tohex(true)
+    end
+    if name == "number" then
+        return tostring(without_path(range))
     end
     return name == "priority" and range:bitfield(5, 3) or tostring(range:uint64())
 end
@@ -92,10 +104,18 @@ function lanebreak.dissector(packet, info, root)
     end
     local tree = root:add(lanebreak, packet(), "Lanebreak, " .. kind[1])
     tree:add(fields.kind, packet(0, 1))
-    local at, ranges = 1, {}
+    local at, ranges, path = 1, {}, 0
     for name in kind[2]:gmatch("%S+") do
         ranges[name] = packet(at, math.max(sizes[name], 1))
-        tree:add(fields[name], ranges[name])
+        if PATH_AT[name] then
+            path = ranges[name]:bitfield(PATH_AT[name], 3)
+            tree:add(fields.path, packet(at, 1), path)
+        end
+        if PATH_AT[name] == 0 then
+            tree:add(fields[name], ranges[name], without_path(ranges[name]))
+        else
+            tree:add(fields[name], ranges[name])
+        end
         at = at + sizes[name]
     end
     local body_bytes = math.min(packet:len(), packet:reported_len() - TRAILER) - at
@@ -109,6 +129,9 @@ function lanebreak.dissector(packet, info, root)
     local summary = kind[1]
     for name in kind[4]:gmatch("%S+") do
         summary = summary .. " " .. name .. "=" .. summarize(name, ranges[name])
+    end
+    if path > 0 then
+        summary = summary .. " path=" .. path
     end
     info.cols.protocol = "Lanebreak"
     info.cols.info = summary

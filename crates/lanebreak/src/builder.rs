@@ -209,6 +209,8 @@ impl Builder {
     }
 
     /// Starts the endpoint on `address` and the port after it. Port 0 picks a free pair.
+    ///
+    /// To get round a failed path it also sends from the 14 ports after those, as far as they are free.
     pub fn bind(mut self, address: impl ToSocketAddrs) -> Result<Endpoint, BindError> {
         let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
         let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;

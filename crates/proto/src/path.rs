@@ -23,7 +23,7 @@ const LOSSY_ROUNDS: u32 = 3;
 const MAX_DOUBLINGS: u32 = 2;
 /// A chunk is congested if it is marked, or has queued for this long. Windows that heed marks leave too few of them to
 /// go by alone. Both constants were chosen in `uplink-path-cut`.
-const CONGESTED_DELAY: Duration = Duration::from_micros(600);
+const CONGESTED_DELAY: Duration = Duration::from_micros(300);
 
 /// One of an endpoint's pairs of source ports. Path `k` of the endpoint at port P is P + 2k and P + 2k + 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -69,8 +69,8 @@ fn congestion_must_last_and_a_draw_doubles_the_wait_for_the_next() {
         }))
     };
     assert_eq!(rounds_that_draw(|_| (6, 0)), [12, 36, 84, 132]);
-    assert_eq!(rounds_that_draw(|_| (0, 700)), [12, 36, 84, 132]);
-    assert_eq!(rounds_that_draw(|round| (if round % 10 < 5 { 10 } else { 0 }, 500)), [0; 0]);
+    assert_eq!(rounds_that_draw(|_| (0, 350)), [12, 36, 84, 132]);
+    assert_eq!(rounds_that_draw(|round| (if round % 10 < 5 { 10 } else { 0 }, 250)), [0; 0]);
 }
 
 #[test]

@@ -123,11 +123,16 @@ fn frames_match_the_vectors() {
 fn express_packets_match_the_vectors() {
     for_both_modes(|mode, _, secret| {
         let working = written(Frame { seq: Seq(7), says: Says::Working(echo()) }, &[]);
-        for (name, kind, number, purpose, body) in [
-            ("from_caller", kind::FROM_CALLER, 3, Purpose::FromCaller(0), request()),
-            ("from_server", kind::FROM_SERVER, (1 << 24) + 3, Purpose::FromServer(1), working),
+        for (name, kind, path, number, purpose, body) in [
+            ("from_caller", kind::FROM_CALLER, 0, 3, Purpose::FromCaller(0), request()),
+            ("from_caller_by_path_5", kind::FROM_CALLER, 5, 3, Purpose::FromCaller(0), request()),
+            ("from_server", kind::FROM_SERVER, 0, (1 << 24) + 3, Purpose::FromServer(1), working),
         ] {
-            let header = SessionHeader { kind, session: SESSION.into(), number: number.into() };
+            let header = SessionHeader {
+                kind,
+                session: SESSION.into(),
+                number: Path::from_low_bits(path).pack(number).into(),
+            };
             let mut packet = [header.as_bytes(), &body, &[0; TRAILER_BYTES]].concat();
             secret.cipher(purpose).seal(number, &mut packet, size_of::<SessionHeader>());
             assert_vector(&format!("{mode}.{name}"), &packet);
@@ -146,6 +151,8 @@ fn bulk_packets_match_the_vectors() {
             Grant { number, chunks: Chunks::run(Chunk(40), 1), priority: Priority::TOP, path: Path::FIRST };
         let length = grant.seal(tag, &grants, &mut out);
         assert_vector(&format!("{mode}.grant"), &out[..length]);
+        let length = Grant { path: Path::from_low_bits(5), ..grant }.seal(tag, &grants, &mut out);
+        assert_vector(&format!("{mode}.grant_by_path_5"), &out[..length]);
         for (name, header, cipher, body) in [
             ("data", Header::data(tag, &grant, Chunk(40), 9 * US), &data, &b"tail"[..]),
             ("done", Header::done(tag), &grants, &[]),

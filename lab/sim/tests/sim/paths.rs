@@ -103,3 +103,13 @@ fn steps_and_shards_get_round_a_path_that_is_cut_or_loses_a_tenth() {
         assert!(goodputs.len() == 3 && goodputs.iter().all(|&gbps| gbps >= 0.75 * 10.0), "{name}");
     }
 }
+
+#[test]
+fn shards_get_three_quarters_of_what_an_uplinks_sound_paths_carry() {
+    for name in ["uplink-path-cut", "uplink-path-loss"] {
+        let (calls, at_ns) = play(name);
+        let goodputs = goodputs_gbps(&calls, at_ns);
+        eprintln!("{name}: waves at {goodputs:.2?} Gbit/s");
+        assert!(goodputs.len() == 3 && goodputs.iter().all(|&gbps| gbps >= 0.75 * 14.0), "{name}");
+    }
+}
