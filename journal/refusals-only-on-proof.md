@@ -38,3 +38,6 @@ Seed 137. Each entry is one flood: calls finished, of those that fitted.
 
 The rebuilt lane kept the rules about refusals in every flood, and **missed the 85% in most**. Where the record was examined it had resent nothing, and
 spent little on calls that did not finish: it left the link idle. Until it keeps that rule, `leave-room-to-slow-down` shows little.
+
+With small pages and on idle cores, a later run finished 13/13 and 12/13 at the stated rate, 14/23 and 20/28 in `overload`, and 13/20 twice in `tuned-overload`.
+In one of its stated floods only 12 of 27 were refused within 250 ms. The rest took up to 280 ms.
