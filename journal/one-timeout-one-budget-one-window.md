@@ -45,6 +45,8 @@ When 2,399 hosts call one at once and overflow its port, the last call of 2 KB e
 
 ## What is missed
 
+- **Slow hosts do not come back from a pause in the present simulator.** The row above is from before simulated hosts had the library's partitions. With them, and the factor of 24 below, the same pause fails no call at 100 µs a packet
+  (cores 30% used over the run). At 140 and 170 µs (51% and 64%) it fails 4,592 and 36,019 calls, at three packets a call, and is never back. One seed each; the cause is not known.
 - **It is not smaller.** The express lane went from 3,860 lines to 4,249, and from 71 constants to 69. The old lane had no notion of a step, and no defence against overload. But the window is not one published algorithm either.
 - **A calm load costs 2.14 packets a call**, where 2.10 was the aim. The warming is 0.08 of that, and greeting again most of the rest.
 - **At 70% of a limit on packets the tail is unsteady.** In stretches without any fault, P99 was 2.7 ms on one seed and 24 to 74 ms on the others, which also flatters "back" there. Needless retries seem to feed a queue once it
