@@ -156,10 +156,13 @@ impl Lanes {
         sum
     }
 
-    /// Each calling partition has its own suspects. Those that take no new calls do not count.
+    /// The calling partitions that take new calls.
+    fn callers_in_use(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
+        self.partitions().take(self.express.callers_in_use.load(Relaxed))
+    }
+
     pub fn suspects(self: &Arc<Self>) -> Vec<SocketAddr> {
-        let callers = self.partitions().take(self.express.callers_in_use.load(Relaxed));
-        Vec::from_iter(BTreeSet::from_iter(callers.flat_map(|partition| partition.suspects())))
+        Vec::from_iter(BTreeSet::from_iter(self.callers_in_use().flat_map(|partition| partition.suspects())))
     }
 
     fn close_express(self: &Arc<Self>) {

@@ -33,6 +33,10 @@ pub(crate) enum Command {
     Route(Method, Handler),
     SetKeys(Box<Keys>),
     Drain(Arc<Ending>),
+    /// Another calling partition has found this peer suspect.
+    Suspect(SocketAddr),
+    /// More calling partitions have come into use.
+    RepeatSuspects,
 }
 
 /// Where a packet came from and went to, and when it reached this host.
@@ -91,6 +95,8 @@ impl State {
             Command::Packet(arrival, packet) => self.receive(now, arrival, &packet),
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
             Command::SetKeys(keys) => self.express.set_keys(*keys),
+            Command::Suspect(peer) => self.express.adopt_suspect(now, peer),
+            Command::RepeatSuspects => self.express.repeat_suspects(),
             Command::Drain(ending) => {
                 self.express.drain();
                 self.drain.add_waiter(now, ending);
@@ -198,6 +204,12 @@ impl Sink<Ending> for Events<'_> {
                 .screen(self.partition.lanes(), peer, method, bytes)
                 .err()
                 .map(|verdict| (id, verdict)),
+            Event::Suspect(peer) => {
+                let others =
+                    self.partition.lanes().callers_in_use().filter(|other| !other.is(self.partition));
+                others.for_each(|other| other.post(Command::Suspect(peer)));
+                None
+            }
             Event::Cancelled(id) => {
                 self.cancelled.extend(self.dispatcher.cancel(id));
                 None

@@ -97,4 +97,7 @@ pub enum Event<T> {
     Request(Request),
     /// The caller no longer wants this request, which has not been answered yet.
     Cancelled(RequestId),
+    /// This peer has become suspect. The endpoint's other calling partitions should
+    /// [adopt](super::Express::adopt_suspect) that.
+    Suspect(SocketAddr),
 }

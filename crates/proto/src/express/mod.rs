@@ -218,6 +218,16 @@ impl<T> Express<T> {
         self.caller.suspects()
     }
 
+    /// Takes a suspect from another partition of the same endpoint. From then on this one probes it too.
+    pub fn adopt_suspect(&mut self, now: Time, peer: SocketAddr) {
+        self.caller.adopt_suspect(now, peer, &self.shared);
+    }
+
+    /// Repeats [`Event::Suspect`] for every suspect, for a partition that has only now come into use.
+    pub fn repeat_suspects(&mut self) {
+        self.shared.events.extend(self.caller.suspects().map(Event::Suspect));
+    }
+
     /// Totals so far.
     pub fn counters(&self) -> &Counters {
         &self.shared.counters

@@ -147,6 +147,21 @@ fn probes_back_off_however_many_calls_fail_and_stop_when_the_calls_have() {
     network.assert_nothing_is_left();
 }
 
+/// Rule F2.
+#[test]
+fn a_suspect_is_adopted_unless_it_has_answered_lately_and_is_then_probed() {
+    let mut network = warm();
+    network.hosts[0].express.adopt_suspect(network.now, address(1));
+    assert_eq!(suspects(&network), [0; 0]);
+    network.run(1_000 * MS);
+    network.hosts[0].express.adopt_suspect(network.now, address(1));
+    let call = fail_fast(&mut network, 1);
+    assert_eq!(took(&mut network, call), (Err(UNREACHABLE), Duration::ZERO));
+    network.run(101 * MS);
+    assert_eq!(suspects(&network), [0; 0]);
+    network.assert_nothing_is_left();
+}
+
 /// Rule F3.
 #[test]
 fn a_wrong_key_is_reported_after_a_quarter_of_a_second() {

@@ -237,7 +237,7 @@ impl Network {
                     self.executed.push((index, request));
                 }
                 Event::Cancelled(id) => self.cancelled.push(id),
-                Event::Announced { .. } => {}
+                Event::Announced { .. } | Event::Suspect(_) => {}
             }
         }
         while let Some(handoff) = host.express.poll_handoff() {

@@ -4,6 +4,7 @@
 //! ends in [`Express::finish_turn`]. A turn happens at one instant, so no thread ever finds a lock held.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,7 +108,9 @@ impl ExpressLane {
     /// The partition for a step of so many calls. Steps come from any of the workers, so those in use take turns.
     pub fn choose_caller(&mut self, now: Time, calls: usize) -> usize {
         let in_use = self.caller_load.balance(now, self.each(), || self.calls * LOCKED_CALL_NS);
-        self.callers_in_use = in_use.unwrap_or(self.callers_in_use);
+        if in_use.is_some_and(|in_use| std::mem::replace(&mut self.callers_in_use, in_use) < in_use) {
+            self.partitions[0].protocol.repeat_suspects();
+        }
         self.calls += calls as u64;
         self.steps += 1;
         self.steps % self.callers_in_use
@@ -128,13 +131,25 @@ impl ExpressLane {
             protocol.handle_stale_packet(now, waited, cargo.source(), address_of(cargo.to), cargo.bytes());
         }
         let mut sends = context.sends.take().expect("one turn is taken at a time");
-        let mut events =
-            Events { partition: index, tasks: &mut output.tasks, orders: &mut self.orders, context };
+        let mut events = Events {
+            partition: index,
+            tasks: &mut output.tasks,
+            orders: &mut self.orders,
+            suspects: Vec::new(),
+            context,
+        };
         let more = protocol.finish_turn(now, read, &mut events, &mut sends);
+        let suspects = events.suspects;
         let batch = |(transmit, bytes)| Batch::new(context.host, LaneKind::Express, transmit, bytes);
         output.sends.extend(sends.drain().map(batch));
         *context.sends = Some(sends);
         *due_ns = protocol.poll_timeout().map(|due| context.clock.when(due));
+        for peer in suspects {
+            for Partition { protocol, due_ns, .. } in &mut self.partitions[..self.callers_in_use] {
+                protocol.adopt_suspect(now, peer);
+                *due_ns = protocol.poll_timeout().map(|due| context.clock.when(due));
+            }
+        }
         more
     }
 }
@@ -143,6 +158,7 @@ struct Events<'e, 'c, 'a> {
     partition: usize,
     tasks: &'e mut VecDeque<Task>,
     orders: &'e mut Vec<ToBulk>,
+    suspects: Vec<SocketAddr>,
     context: &'e mut Context<'c, 'a>,
 }
 
@@ -160,6 +176,7 @@ impl Sink<Token> for Events<'_, '_, '_> {
                 self.tasks.push_back(Task::Serve { partition: self.partition, request })
             }
             Event::Ended(token, result) => self.tasks.push_back(Task::End(token, result)),
+            Event::Suspect(peer) => self.suspects.push(peer),
             // A handler that has started runs to its end.
             Event::Announced { .. } | Event::Cancelled(_) => {}
         }

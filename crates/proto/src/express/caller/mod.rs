@@ -276,7 +276,7 @@ impl<T> Caller<T> {
                 Some(Timer::Call(handle)) => self.review_call(now, handle, shared),
                 Some(Timer::Greeting(peer)) => self.review_greeting(now, peer),
                 Some(Timer::Session(id)) => self.review_session(now, id, shared),
-                Some(Timer::Silence(peer)) => self.review_silence(now, peer),
+                Some(Timer::Silence(peer)) => self.review_silence(now, peer, shared),
                 Some(Timer::Hedge(pair)) => self.hedges.on_due(pair),
                 Some(Timer::Budget) => self.budget_due = Time::NEVER,
                 None => break,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::peers::{Overdue, PeerKey};
 use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
-use crate::express::Shared;
+use crate::express::{Event, Shared};
 use crate::failure::{Failure, Refusal};
 use crate::units::Time;
 
@@ -114,7 +114,7 @@ impl<T> Caller<T> {
     }
 
     /// Does one tick.
-    pub(super) fn review_silence(&mut self, now: Time, key: PeerKey) {
+    pub(super) fn review_silence(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) {
         let (address, has_calls) = (self.peers[key].address, self.peers[key].calls > 0);
         let Some(silence) = self.silences.get_mut(&address) else { return };
         let (was_suspect, has_tried) =
@@ -137,10 +137,30 @@ impl<T> Caller<T> {
             self.peers.push_overdue(key, Time(0), Overdue::Probe);
         }
         if silence.is_suspect() && !was_suspect {
-            for (nth, &handle) in (0..).zip(self.peers[key].waiting.iter().rev()) {
-                if let Some(call) = self.calls.get_mut(handle).filter(|call| call.would_fail_fast()) {
-                    self.timers.advance(Timer::Call(handle), &mut call.due, now + ENDING_GAP * nth);
-                }
+            shared.events.push_back(Event::Suspect(address));
+            self.hurry_waiting(now, key);
+        }
+    }
+
+    /// Takes another partition's word that a peer is suspect, unless the peer has answered this one lately.
+    pub fn adopt_suspect(&mut self, now: Time, address: SocketAddr, shared: &Shared<T>) {
+        let key = self.peers.find_or_add(address, self.paths.first());
+        let session = self.peers[key].session.and_then(|id| self.sessions.get(&id));
+        if !session.is_some_and(|session| session.is_trusted(now, &shared.keys)) {
+            self.watch(now, key, now);
+            if let Some(silence) = self.silences.get_mut(&address).filter(|silence| !silence.is_suspect()) {
+                silence.length = SUSPECT_AFTER;
+                self.hurry_waiting(now, key);
+            }
+        }
+        self.peers.tidy(key);
+    }
+
+    /// Brings forward the timers of the calls that wait for a new suspect, if they fail fast.
+    fn hurry_waiting(&mut self, now: Time, key: PeerKey) {
+        for (nth, &handle) in (0..).zip(self.peers[key].waiting.iter().rev()) {
+            if let Some(call) = self.calls.get_mut(handle).filter(|call| call.would_fail_fast()) {
+                self.timers.advance(Timer::Call(handle), &mut call.due, now + ENDING_GAP * nth);
             }
         }
     }
