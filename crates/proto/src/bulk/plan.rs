@@ -50,6 +50,12 @@ pub(super) struct Rank {
     pub tag: Tag,
 }
 
+impl Rank {
+    pub fn is_deferred(self) -> bool {
+        self.class == Class::Deferred
+    }
+}
+
 impl Class {
     /// Urgent messages go by deadline, and all others by their remaining bytes.
     pub fn rank(self, message: &Identity, remaining_bytes: usize) -> Rank {
@@ -99,6 +105,8 @@ pub(super) struct Plan {
     pub classes: Vec<(Tag, Class)>,
     /// Those that are proved not to fit, or whose time is up.
     pub refused: Vec<Tag>,
+    /// Whether a message that is no newcomer is short of time.
+    pub is_pressed: bool,
     /// A guess at when a message refused now would find room.
     pub retry_after: Duration,
 }
@@ -173,6 +181,7 @@ impl Planner {
         let class = |place| if place < urgent { Class::Urgent } else { Class::Normal };
         let on_time = jobs.iter().enumerate().map(|(place, job)| (job.tag, class(place)));
         Plan {
+            is_pressed: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + PROOF_AFTER),
             classes: on_time.chain(deferred.iter().map(|job| (job.tag, Class::Deferred))).collect(),
             refused: refused.iter().map(|job| job.tag).collect(),
             retry_after: (backlog / 2).clamp(PLAN_EVERY, MAX_TIMEOUT),

@@ -3,6 +3,7 @@
 use super::window::{INITIAL_BYTES, Window};
 use super::{FlowKey, Scheduler};
 use crate::bulk::fairness::{FAIRNESS_AFTER, FAIRNESS_BURST, fairness_gap};
+use crate::bulk::plan::Rank;
 use crate::units::{Chunk, Chunks, Priority, Tag, Time};
 use crate::wire::Transmit;
 use crate::wire::bulk::{BARE_BYTES, Grant};
@@ -49,8 +50,12 @@ impl Scheduler {
                 let end = message.identity.layout.bytes(chunk).end;
                 self.buffers.set(&message.identity, allowance, end.max(allowance.bytes()));
             }
-            let gap =
+            let mut gap =
                 fairness_gap(self.known_rate.or(self.pacer.estimate()), message.chunk_bytes(), messages);
+            if self.may_be_shut_out {
+                // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
+                gap = (3 * FAIRNESS_AFTER / messages as u32).clamp(gap, 6 * gap);
+            }
             self.fairness.charge(now, gap, FAIRNESS_BURST);
             // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again.
             if self.credit_bytes > 0 {
@@ -105,14 +110,23 @@ impl Scheduler {
             return None;
         }
         let cap_bytes = self.pacer.cap_bytes();
-        let choice = self.candidates.iter().take(ACTIVE_FLOWS).find_map(|best| {
+        // No flow gets all of the cap while another could use it, so that a slow sender does not hold the link.
+        let most_bytes = match self.candidates.len() {
+            _ if self.may_be_shut_out => 0,
+            1 => cap_bytes,
+            _ => cap_bytes / 2,
+        };
+        // A deferred message gets only what better ones leave of the link, or equal shares would finish nothing.
+        let is_full = self.pacer.meets_queue();
+        let may_go = |&(place, best): &(usize, &Rank)| place == 0 || !is_full || !best.is_deferred();
+        let active = self.candidates.iter().take(ACTIVE_FLOWS).enumerate().take_while(may_go);
+        let choice = active.map(|(_, best)| best).find_map(|best| {
             let message = &self.messages[&best.tag];
-            let window_bytes = if self.may_be_shut_out { 0 } else { self.window_bytes(message.flow) };
+            let window_bytes = self.window_bytes(message.flow).min(most_bytes);
             let chunk_bytes = message.chunk_bytes();
             // A grant is at most half a window, so that the other half keeps the path busy meanwhile.
             let batch = self.pacer.quantum_bytes() / (chunk_bytes + BARE_BYTES);
-            let count =
-                batch.min(window_bytes.min(cap_bytes) / 2 / chunk_bytes).clamp(1, message.board.wanted());
+            let count = batch.min(window_bytes / 2 / chunk_bytes).clamp(1, message.board.wanted());
             let credit_bytes = self.flows[&message.flow].credit_bytes;
             let has_room = credit_bytes == 0 || credit_bytes + count * chunk_bytes <= window_bytes;
             has_room.then_some((best.tag, count, count * chunk_bytes))

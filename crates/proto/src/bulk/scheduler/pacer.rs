@@ -15,26 +15,29 @@ use crate::units::{Rate, Time};
 /// An interval lasts at least a round trip, this long, and until so many packets have come.
 const INTERVAL: Duration = Duration::from_millis(2);
 const INTERVAL_PACKETS: usize = 16;
-/// Delay moves the pace by up to this part of the estimate, either way: BBR's gains of 0.75 and 1.25.
+/// For each target by which the delay is off, the pace moves by this part of the estimate, between 1.25 and 0.5 of it.
 const TRIM: f64 = 0.25;
 /// A sample that is this many times the one before shows a pipe that is still filling. If it is that many times the
 /// estimate, the pace is doubled for two intervals, since what that brings shows an interval later.
 const GROWTH: f64 = 1.15;
 const STARTUP_GAIN: f64 = 2.0;
 const STARTUP_INTERVALS: u32 = 2;
-/// While a queue stands, the pace is trimmed for the first of these in every second.
+/// Trimming is given up after the first of these intervals in vain, and tried again after the second.
 const TRIMMED_INTERVALS: u32 = 4;
 const CYCLE_INTERVALS: u32 = 96;
+/// Marks are given up after so many intervals in which every chunk had one.
 const SATURATED_INTERVALS: u32 = 12;
 /// The link's time that one grant asks for: a full batch at 10 Gbit/s.
 const QUANTUM: Duration = Duration::from_micros(55);
 /// The network delay that is aimed at. It keeps the link busy while a thread is that late.
 const TARGET_DELAY: Duration = Duration::from_micros(45);
-const MAX_TARGET_DELAY: Duration = Duration::from_micros(150);
-/// A thread that wakes late may make up for this much of the pace.
-const CATCH_UP: Duration = Duration::from_micros(200);
+/// As in Swift, the target also has a packet's time for each hop, and a part that is longer for a slower receiver, which
+/// makes those behind one port share it. That part is the time of so many packets, up to a limit.
 const HOPS: usize = 4;
 const SHARE_PACKETS: u32 = 8;
+const MAX_SHARE_DELAY: Duration = Duration::from_micros(150);
+/// A thread that wakes late may make up for this much of the pace.
+const CATCH_UP: Duration = Duration::from_micros(200);
 /// The estimate goes no lower. On a slower link the windows decide.
 const LEAST_GBPS: f64 = 0.01;
 /// What may be granted beyond what the last interval had in flight. Eight endpoints may so begin behind a port of 1 MB.
@@ -61,6 +64,8 @@ pub(super) struct Pacer {
     saturated: u32,
     /// For how many more the pace is doubled.
     starting: u32,
+    /// Some message is running out of time.
+    pub is_pressed: bool,
     shaper: Shaper,
 }
 
@@ -103,6 +108,7 @@ impl Pacer {
             standing: 0,
             saturated: 0,
             starting: 0,
+            is_pressed: false,
             shaper: Shaper::default(),
         }
     }
@@ -131,10 +137,15 @@ impl Pacer {
         self.fixed_cap_bytes.unwrap_or(in_path + in_queues + HEADROOM_BYTES).min(self.socket_bytes)
     }
 
-    /// Whether marks say anything about our own load. They do not once every chunk has been marked for twice as long
-    /// as the pace is trimmed: the queue is then of traffic that heeds none. RFC 9000 gives up ECN on the same sign.
+    /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
+    /// the queue is then of traffic that heeds none. RFC 9000 gives up ECN on the same sign.
     pub fn heeds_marks(&self) -> bool {
         self.saturated < SATURATED_INTERVALS
+    }
+
+    /// Whether the latest grants met a queue in the network.
+    pub fn meets_queue(&self) -> bool {
+        self.delays[0].min(self.delays[1]) > self.target_delay()
     }
 
     /// When the next grant is due.
@@ -149,7 +160,8 @@ impl Pacer {
 
     pub fn on_grant(&mut self, now: Time, bytes: usize) {
         if let Some(pace) = self.pace().filter(|_| self.fixed_cap_bytes.is_none()) {
-            self.shaper.charge(now, pace.time_for(bytes), CATCH_UP);
+            let catch_up = if self.is_pressed { 2 * INTERVAL } else { CATCH_UP };
+            self.shaper.charge(now, pace.time_for(bytes), catch_up);
         }
     }
 
@@ -160,14 +172,14 @@ impl Pacer {
         trimmed.into_iter().chain(self.known).reduce(Rate::min)
     }
 
-    /// Whether trimming has been in vain.
+    /// Whether the windows alone decide: trimming has been in vain, or cannot be afforded.
     fn is_competing(&self) -> bool {
-        self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
+        self.is_pressed || self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
     }
 
     fn target_delay(&self) -> Duration {
         let packet = self.estimate.map_or(Duration::ZERO, |rate| rate.time_for(self.packet_bytes));
-        let for_share = MAX_TARGET_DELAY.min(SHARE_PACKETS * packet);
+        let for_share = MAX_SHARE_DELAY.min(SHARE_PACKETS * packet);
         let for_hops = self.fastest.map_or(Duration::ZERO, |rate| rate.time_for(HOPS * self.packet_bytes));
         (TARGET_DELAY + for_share + for_hops).max(self.round_trip.base / 8)
     }
