@@ -153,7 +153,7 @@ impl Terms {
     }
 
     /// The level for a head, by its own length. If it went by its message's, a long message's head would wait
-    /// behind short calls, and the receiver would not learn that there is anything to nudge.
+    /// behind short calls, and the receiver would not learn that there is anything to grant.
     pub fn priority(&self, head_bytes: usize) -> Priority {
         Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| head_bytes > cutoff.get().into()).count())
     }

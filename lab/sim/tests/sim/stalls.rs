@@ -30,7 +30,7 @@ fn callers_that_fill_a_link_with_short_calls_share_the_wait() {
     (1..=5_u64).into_par_iter().for_each(|seed| _ = run_without_stalls(&scenario.build(seed, 1.0), seed));
 }
 
-/// Rules M3, G5 and G10. The link is overbooked by what the nudges take, so this misses the aim and keeps the rule.
+/// Rules M3, G5 and G6. The link is overbooked by what fairness grants take, so this misses the aim and keeps the rule.
 #[test]
 fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
     let cases = [(500, 30_000, 250.0), (2_000, 10_000, 400.0)];

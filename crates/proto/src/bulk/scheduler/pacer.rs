@@ -167,14 +167,16 @@ impl Pacer {
 
     fn pace(&self) -> Option<Rate> {
         let excess = self.delays[0].min(self.delays[1]).div_duration_f64(self.target_delay()) - 1.0;
-        let gain = if self.starting > 0 { STARTUP_GAIN } else { 1.0 - TRIM * excess.min(2.0) };
+        // A receiver that is short of time cannot afford to give way to delay that comes and goes.
+        let deepest = if self.is_pressed && self.standing == 0 { -1.0 } else { 2.0 };
+        let gain = if self.starting > 0 { STARTUP_GAIN } else { 1.0 - TRIM * excess.min(deepest) };
         let trimmed = self.estimate.filter(|_| !self.is_competing()).map(|estimate| estimate.times(gain));
         trimmed.into_iter().chain(self.known).reduce(Rate::min)
     }
 
-    /// Whether the windows alone decide: trimming has been in vain, or cannot be afforded.
+    /// Whether the windows alone decide: trimming has been in vain.
     fn is_competing(&self) -> bool {
-        self.is_pressed || self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
+        self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
     }
 
     fn target_delay(&self) -> Duration {
