@@ -217,3 +217,7 @@ fn count_urgent(jobs: &[Job], now: Time, rate: Rate) -> usize {
     }
     urgent
 }
+
+#[cfg(test)]
+#[path = "plan_tests.rs"]
+mod tests;

@@ -194,3 +194,7 @@ impl Scoreboard {
         (loss.chunks > 0).then_some(loss)
     }
 }
+
+#[cfg(test)]
+#[path = "scoreboard_tests.rs"]
+mod tests;

@@ -94,3 +94,7 @@ impl Window {
         (self.slow_start_threshold, self.cut_at, self.undo) = (self.bytes, now, None);
     }
 }
+
+#[cfg(test)]
+#[path = "window_tests.rs"]
+mod tests;

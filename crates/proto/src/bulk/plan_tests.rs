@@ -1,0 +1,54 @@
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+const NOW: Time = Time(200_000_000);
+
+/// At 8 Gbit/s a megabyte takes a millisecond.
+fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
+    Job {
+        tag: Tag(tag),
+        bytes: megabytes * 1_000_000,
+        due: NOW + due_in_ms * MS,
+        allowed: 1_000 * MS,
+        began: Time(0),
+    }
+}
+
+fn plan(known_gbps: Option<f64>, jobs: Vec<Job>) -> Plan {
+    let mut planner = Planner::new(known_gbps.map(Rate::from_gbps));
+    planner.admit(NOW - PLAN_EVERY, 0);
+    planner.on_carried(10_000_000);
+    planner.plan(NOW, jobs.len(), jobs)
+}
+
+#[test]
+fn as_few_are_late_as_in_the_best_of_all_choices() {
+    let (mut chance, rate) = (fastrand::Rng::with_seed(1), Rate::from_gbps(8.0));
+    for _ in 0..500 {
+        let mut jobs = Vec::from_iter((0..8).map(|tag| job(tag, chance.usize(1..50), chance.u32(1..150))));
+        jobs.sort_by_key(|job| job.due);
+        let fits = |choice: &u32| {
+            let mut bytes = 0;
+            jobs.iter().enumerate().filter(|(at, _)| choice >> at & 1 == 1).all(|(_, job)| {
+                bytes += job.bytes;
+                NOW + rate.time_for(bytes) <= job.due
+            })
+        };
+        let most = (0..256).filter(fits).map(u32::count_ones).max();
+        assert_eq!(Some(8 - take_late(&mut jobs, NOW, rate).len() as u32), most);
+    }
+}
+
+#[test]
+fn a_measured_rate_only_defers_what_a_known_one_refuses() {
+    let jobs = || vec![job(1, 500, 800), job(2, 400, 800)];
+    let (measured, known) = (plan(None, jobs()), plan(Some(8.0), jobs()));
+    assert!(measured.refused.is_empty() && measured.classes.contains(&(Tag(1), Class::Deferred)));
+    assert_eq!(known.refused, [Tag(1)]);
+}
+
+#[test]
+fn a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it() {
+    let classes = plan(None, vec![job(1, 1, 600), job(2, 500, 700), job(3, 1, 990)]).classes;
+    assert_eq!(classes, [(Tag(1), Class::Urgent), (Tag(2), Class::Urgent), (Tag(3), Class::Normal)]);
+}
