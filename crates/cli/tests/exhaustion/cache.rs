@@ -11,7 +11,6 @@ use crate::support::Site;
 const OFFER: &str = "cache.offer";
 
 #[test]
-#[ignore = "often fails: in a flood of long requests the bulk lane refuses a newcomer, however short"]
 fn no_member_exhausts_a_cache() {
     Trial {
         site: &Site::new(),

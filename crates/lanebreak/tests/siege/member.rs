@@ -243,6 +243,7 @@ fn withstand_seeds(seeds: std::ops::Range<u64>) {
 #[test]
 fn a_member_with_any_habits_harms_nobody() {
     withstand_seeds(0..6);
+    withstand_seeds(43..44);
 }
 
 /// `LANEBREAK_SEEDS=100..130` chooses others.

@@ -41,8 +41,11 @@ impl Scheduler {
         while now >= self.fairness.empty_at() {
             let tag = self.fairness_timers.pop(now, |tag| Some(self.messages.get(&tag)?.fairness_due))?;
             let message = self.messages.get_mut(&tag)?;
-            let is_starved = now >= message.progress_at + FAIRNESS_AFTER;
-            let next_turn = if is_starved { now } else { message.progress_at } + FAIRNESS_AFTER;
+            // One whose chunk is lost keeps its lead over those that have waited less, once the answer is overdue.
+            let ready_at =
+                (message.progress_at + FAIRNESS_AFTER).max(message.turn_at + FAIRNESS_AFTER * 3 / 4);
+            let is_starved = now >= ready_at;
+            let next_turn = if is_starved { message.fairness_due + FAIRNESS_AFTER } else { ready_at };
             self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
             let Some(chunk) = message.board.any_missing().filter(|_| is_starved) else { continue };
 
@@ -67,7 +70,7 @@ impl Scheduler {
                 0 => steering.settled(),
                 _ => steering.on_timeout(now, now - FAIRNESS_AFTER, &self.paths),
             };
-            message.unanswered_turns += 1;
+            (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
             let (number, chunks) = (message.board.take_number(), Chunks::run(chunk, 1));
             let transmit =
                 message.write_grant(Grant { number, chunks, priority: Priority::TOP, path }, buffer);

@@ -26,6 +26,8 @@ pub(super) struct Inbound {
     pub probing: Probing,
     /// When it last got a new byte.
     pub progress_at: Time,
+    /// When it last got a fairness grant.
+    pub turn_at: Time,
     /// The fairness grants since its sender last answered anything.
     pub unanswered_turns: u32,
     /// When its two timers are set for.
@@ -75,6 +77,7 @@ impl Inbound {
             allowance,
             waits_for_memory: false,
             probing: Probing::default(),
+            turn_at: Time(0),
             unanswered_turns: 0,
             recovery_due: Time::NEVER,
             fairness_due: Time::NEVER,

@@ -31,6 +31,8 @@ const SATURATED_INTERVALS: u32 = 12;
 const QUANTUM: Duration = Duration::from_micros(55);
 /// The network delay that is aimed at. It keeps the link busy while a thread is that late.
 const TARGET_DELAY: Duration = Duration::from_micros(45);
+/// A receiver that is short of time gives up the short queue, and rides out longer hiccups.
+const PRESSED_TARGET_DELAY: Duration = Duration::from_micros(450);
 /// As in Swift, the target also has a packet's time for each hop, and a part that is longer for a slower receiver, which
 /// makes those behind one port share it. That part is the time of so many packets, up to a limit.
 const HOPS: usize = 4;
@@ -167,9 +169,7 @@ impl Pacer {
 
     fn pace(&self) -> Option<Rate> {
         let excess = self.delays[0].min(self.delays[1]).div_duration_f64(self.target_delay()) - 1.0;
-        // A receiver that is short of time cannot afford to give way to delay that comes and goes.
-        let deepest = if self.is_pressed && self.standing == 0 { -1.0 } else { 2.0 };
-        let gain = if self.starting > 0 { STARTUP_GAIN } else { 1.0 - TRIM * excess.min(deepest) };
+        let gain = if self.starting > 0 { STARTUP_GAIN } else { 1.0 - TRIM * excess.min(2.0) };
         let trimmed = self.estimate.filter(|_| !self.is_competing()).map(|estimate| estimate.times(gain));
         trimmed.into_iter().chain(self.known).reduce(Rate::min)
     }
@@ -183,7 +183,8 @@ impl Pacer {
         let packet = self.estimate.map_or(Duration::ZERO, |rate| rate.time_for(self.packet_bytes));
         let for_share = MAX_SHARE_DELAY.min(SHARE_PACKETS * packet);
         let for_hops = self.fastest.map_or(Duration::ZERO, |rate| rate.time_for(HOPS * self.packet_bytes));
-        (TARGET_DELAY + for_share + for_hops).max(self.round_trip.base / 8)
+        let least = if self.is_pressed { PRESSED_TARGET_DELAY } else { TARGET_DELAY };
+        (least + for_share + for_hops).max(self.round_trip.base / 8)
     }
 
     /// There is nothing to grant, so the present interval cannot show the network's limit.
