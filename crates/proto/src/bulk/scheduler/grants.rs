@@ -44,7 +44,7 @@ impl Scheduler {
             // One whose chunk is lost keeps its lead over those that have waited less, once the answer is overdue.
             let ready_at =
                 (message.progress_at + FAIRNESS_AFTER).max(message.turn_at + FAIRNESS_AFTER * 3 / 4);
-            let is_starved = now >= ready_at;
+            let is_starved = now >= ready_at && message.fairness_due >= message.progress_at + FAIRNESS_AFTER;
             let next_turn = if is_starved { message.fairness_due + FAIRNESS_AFTER } else { ready_at };
             self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
             let Some(chunk) = message.board.any_missing().filter(|_| is_starved) else { continue };
