@@ -69,6 +69,20 @@ impl Thread {
         let shard = &shared.shards[self.index];
         if shared.settings.bulk_polling == Polling::Briefly {
             lanebreak_udp::lengthen_time_slice();
+            for (name, command) in [
+                ("idle", &["chrt", "-i", "-p", "0"][..]),
+                ("batch", &["chrt", "-b", "-p", "0"]),
+                ("nice", &["renice", "-n", "19", "-p"]),
+            ] {
+                if crate::x(name) {
+                    let t = std::fs::read_link("/proc/thread-self").unwrap();
+                    std::process::Command::new(command[0])
+                        .args(&command[1..])
+                        .arg(t.file_name().unwrap())
+                        .output()
+                        .unwrap();
+                }
+            }
         }
         while !shard.mailbox.is_closed() {
             let has_read = self.receive(&mut inbox);
@@ -79,6 +93,9 @@ impl Thread {
                 stats.counters.clone_from(self.partition.counters());
             }
             self.report();
+            if crate::x("yield") && (has_read || has_sent) {
+                std::thread::yield_now();
+            }
             if !has_read && !has_sent {
                 self.rest();
             }
