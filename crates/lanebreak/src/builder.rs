@@ -87,13 +87,7 @@ impl Builder {
             bulk_polling: Polling::default(),
             cores,
             express_threads: 1,
-            bulk_threads: if crate::x("third") {
-                (cores / 3).max(1)
-            } else if crate::x("half") {
-                (cores / 2).max(1)
-            } else {
-                partitions_for(cores)
-            },
+            bulk_threads: partitions_for(cores),
             offloads: true,
             handler_queue: 65_536,
             on_thread_start: Arc::new(|_| ()),

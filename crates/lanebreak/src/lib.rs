@@ -55,13 +55,6 @@ struct Guides;
 #[doc = include_str!("../../../docs/failover.md")]
 struct FailoverGuide;
 
-/// For comparing designs: `LANEBREAK_TRY` names those to use.
-pub(crate) fn x(n: &str) -> bool {
-    static V: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
-        std::env::var("LANEBREAK_TRY").unwrap_or_default().split(",").map(Into::into).collect()
-    });
-    V.iter().any(|w| w == n)
-}
 pub use bytes::Bytes;
 #[doc(hidden)]
 pub use lanebreak_proto::Tuning;

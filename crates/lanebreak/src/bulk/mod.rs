@@ -2,6 +2,7 @@
 //!
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
+mod courtesy;
 mod mailbox;
 mod thread;
 

@@ -11,6 +11,7 @@ use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
 use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Path, Time, Transmit, partition_of};
 use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
+use super::courtesy::Courtesy;
 use super::mailbox::Mail;
 use super::{Report, Shared};
 use crate::memory::Pool;
@@ -69,21 +70,8 @@ impl Thread {
         let shard = &shared.shards[self.index];
         if shared.settings.bulk_polling == Polling::Briefly {
             lanebreak_udp::lengthen_time_slice();
-            for (name, command) in [
-                ("idle", &["chrt", "-i", "-p", "0"][..]),
-                ("batch", &["chrt", "-b", "-p", "0"]),
-                ("nice", &["renice", "-n", "19", "-p"]),
-            ] {
-                if crate::x(name) {
-                    let t = std::fs::read_link("/proc/thread-self").unwrap();
-                    std::process::Command::new(command[0])
-                        .args(&command[1..])
-                        .arg(t.file_name().unwrap())
-                        .output()
-                        .unwrap();
-                }
-            }
         }
+        let mut courtesy = Courtesy::default();
         while !shard.mailbox.is_closed() {
             let has_read = self.receive(&mut inbox);
             self.partition.handle_timeout(shared.clock.now());
@@ -93,11 +81,10 @@ impl Thread {
                 stats.counters.clone_from(self.partition.counters());
             }
             self.report();
-            if crate::x("yield") && (has_read || has_sent) {
-                std::thread::yield_now();
-            }
             if !has_read && !has_sent {
                 self.rest();
+            } else if shared.settings.bulk_polling == Polling::Briefly {
+                courtesy.give_way(shared.clock);
             }
         }
     }

@@ -119,7 +119,6 @@ impl Partition {
         let Readers { polled_until, waits_to_skip, .. } = &self.shared().readers;
         let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
         self.lanes().express.cores > 1
-            && !crate::x("nopoll")
             && waits_to_skip.fetch_update(Relaxed, Relaxed, |waits| waits.checked_sub(1)).is_err()
             && polled_until.fetch_update(Relaxed, Relaxed, lease).is_ok()
     }

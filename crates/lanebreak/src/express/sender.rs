@@ -35,7 +35,7 @@ impl Partition {
     pub(super) fn send_all(&self, sends: &mut Sends) {
         let (sender, lane, sends) = (&self.shared().sender, &self.lanes().express, sends.drain());
         let per_send = Duration::from_nanos(sender.send_ns.load(Relaxed));
-        if crate::x("noshare") || lane.cores == 1 || !shares_sends(sends.len(), per_send, lane.polls) {
+        if lane.cores == 1 || !shares_sends(sends.len(), per_send, lane.polls) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));

@@ -28,12 +28,7 @@ type Block = Box<dyn DerefMut<Target = [u8]> + Send>;
 
 fn new_block(capacity: usize) -> Block {
     match (capacity >= LARGE_BYTES).then(|| MmapMut::map_anon(capacity)) {
-        Some(Ok(map)) => {
-            if crate::x("huge") {
-                let _ = map.advise(memmap2::Advice::HugePage);
-            }
-            Box::new(map)
-        }
+        Some(Ok(map)) => Box::new(map),
         _ => Box::new(vec![0; capacity]),
     }
 }
