@@ -9,14 +9,18 @@ fn outage(at_ms: u64, action: Action, target: u32, duration_ms: u64) -> Fault {
     Fault::outage(at_ms * MS, action, target, duration_ms * MS)
 }
 
-fn run_with(faults: &[Fault], rows: impl IntoIterator<Item = Row>) -> History {
-    let history = run(&Workload { faults: faults.to_vec(), ..workload(rows) }, &["--warm"]);
-    assert_eq!(history.events.len(), faults.len());
-    for (event, fault) in history.events.iter().zip(faults) {
-        assert_eq!((event.action, event.target), (fault.action, fault.target));
-        assert!(event.began_ns >= fault.at_ns && event.ended_ns >= fault.end_ns(), "{event:?}");
-    }
-    history
+/// One history on plain hosts, and one on tuned hosts.
+fn run_with(faults: &[Fault], rows: impl IntoIterator<Item = Row>) -> [History; 2] {
+    let workload = Workload { faults: faults.to_vec(), ..workload(rows) };
+    ["plain", "tuned"].map(|hosts| {
+        let history = run(&workload, &["--warm", "--hosts", hosts]);
+        assert_eq!(history.events.len(), faults.len());
+        for (event, fault) in history.events.iter().zip(faults) {
+            assert_eq!((event.action, event.target), (fault.action, fault.target));
+            assert!(event.began_ns >= fault.at_ns && event.ended_ns >= fault.end_ns(), "{event:?}");
+        }
+        history
+    })
 }
 
 fn slow(row: Row) -> Row {
@@ -25,20 +29,22 @@ fn slow(row: Row) -> Row {
 
 #[test]
 fn a_killed_server_keeps_its_executions_and_comes_back_as_a_new_incarnation() {
-    let history = run_with(&[outage(1000, Action::Kill, 0, 100)], [slow(call(0, 2, 0)), call(3000, 2, 0)]);
-    assert_eq!(outcomes(&history), [Unknown, Ok]);
-    assert_eq!(
-        Vec::from_iter(history.executions.iter().map(|it| (it.row, it.incarnation))),
-        [(0, 0), (1, 1)]
-    );
+    for history in run_with(&[outage(1000, Action::Kill, 0, 100)], [slow(call(0, 2, 0)), call(3000, 2, 0)]) {
+        assert_eq!(outcomes(&history), [Unknown, Ok]);
+        assert_eq!(
+            Vec::from_iter(history.executions.iter().map(|it| (it.row, it.incarnation))),
+            [(0, 0), (1, 1)]
+        );
+    }
 }
 
 #[test]
 fn a_killed_caller_keeps_its_outcomes_skips_the_rows_it_missed_and_takes_up_the_rest() {
     let rows = [call(0, 1, 0), slow(call(500, 1, 0)), call(1700, 1, 0), call(3000, 1, 0)];
-    let history = run_with(&[outage(1000, Action::Kill, 1, 1000)], rows);
-    assert_eq!(outcomes(&history), [Ok, CallerDown, CallerDown, Ok]);
-    assert_eq!(history.calls[2].issued_ns, None);
+    for history in run_with(&[outage(1000, Action::Kill, 1, 1000)], rows) {
+        assert_eq!(outcomes(&history), [Ok, CallerDown, CallerDown, Ok]);
+        assert_eq!(history.calls[2].issued_ns, None);
+    }
 }
 
 #[test]
@@ -49,36 +55,41 @@ fn overlapping_kills_and_pauses_of_every_host_end_when_the_last_does() {
         all(outage(100, Action::Kill, 0, 0)),
         outage(100, Action::Kill, 1, 900),
     ];
-    let history = run_with(&faults, [call(700, 1, 0), call(3000, 1, 0)]);
-    assert_eq!(outcomes(&history), [CallerDown, Ok]);
+    for history in run_with(&faults, [call(700, 1, 0), call(3000, 1, 0)]) {
+        assert_eq!(outcomes(&history), [CallerDown, Ok]);
+    }
 }
 
 #[test]
 fn a_paused_caller_issues_late_what_fell_due_meanwhile() {
-    let history = run_with(&[outage(0, Action::Pause, 1, 1000)], [call(800, 1, 0)]);
-    assert_all_ok(&history);
-    assert!(history.calls[0].issued_ns.unwrap() >= SECOND);
+    for history in run_with(&[outage(0, Action::Pause, 1, 1000)], [call(800, 1, 0)]) {
+        assert_all_ok(&history);
+        assert!(history.calls[0].issued_ns.unwrap() >= SECOND);
+    }
 }
 
 #[test]
 fn a_call_waits_out_a_pause_a_cut_or_a_dead_switch() {
     for action in [Action::Pause, Action::Isolate, Action::KillSwitch] {
-        let history = run_with(&[outage(0, action, 0, 1000)], [call(700, 2, 0)]);
-        assert_all_ok(&history);
-        assert!(history.executions[0].at_ns >= SECOND, "{action:?}");
+        for history in run_with(&[outage(0, action, 0, 1000)], [call(700, 2, 0)]) {
+            assert_all_ok(&history);
+            assert!(history.executions[0].at_ns >= SECOND, "{action:?}");
+        }
     }
 }
 
 #[test]
 fn a_call_that_cannot_leave_for_a_long_cut_is_not_executed() {
-    let history = run_with(&[outage(0, Action::Isolate, 0, 3000)], [call(700, 1, 0)]);
-    assert_eq!((outcomes(&history), history.executions.len()), (vec![NotExecuted], 0));
+    for history in run_with(&[outage(0, Action::Isolate, 0, 3000)], [call(700, 1, 0)]) {
+        assert_eq!((outcomes(&history), history.executions.len()), (vec![NotExecuted], 0));
+    }
 }
 
 #[test]
 fn a_call_whose_response_meets_a_long_cut_ends_unknown() {
-    let history = run_with(&[outage(1000, Action::Isolate, 0, 2000)], [slow(call(0, 1, 0))]);
-    assert_eq!((outcomes(&history), history.executions.len()), (vec![Unknown], 1));
+    for history in run_with(&[outage(1000, Action::Isolate, 0, 2000)], [slow(call(0, 1, 0))]) {
+        assert_eq!((outcomes(&history), history.executions.len()), (vec![Unknown], 1));
+    }
 }
 
 #[test]
@@ -90,14 +101,15 @@ fn calls_survive_each_harm_to_packets_and_the_switch_counts_that_harm_alone() {
         (Action::Corrupt, "packets_corrupted"),
     ];
     for (action, _) in harms {
-        let history = run_with(&[Fault { value: 3.0, ..outage(0, action, 0, 1000) }], mixed_calls());
-        assert_all_ok(&history);
-        for (counted, counter) in harms {
-            assert_eq!(
-                history.counters.details[counter] > 0,
-                counted == action,
-                "{counter} under {action:?}"
-            );
+        for history in run_with(&[Fault { value: 3.0, ..outage(0, action, 0, 1000) }], mixed_calls()) {
+            assert_all_ok(&history);
+            for (counted, counter) in harms {
+                assert_eq!(
+                    history.counters.details[counter] > 0,
+                    counted == action,
+                    "{counter} under {action:?}"
+                );
+            }
         }
     }
 }
@@ -105,12 +117,13 @@ fn calls_survive_each_harm_to_packets_and_the_switch_counts_that_harm_alone() {
 #[test]
 fn jitter_makes_calls_slower_and_loses_nothing() {
     let jitter = Fault { value: 100_000.0, ..outage(0, Action::Jitter, 0, 2000) };
-    let history = run_with(&[jitter], (0..8).map(|nth| call(200 + 200 * nth, 1, 0)));
-    assert_all_ok(&history);
-    let waited_ns: u64 =
-        history.calls.iter().map(|call| call.ended_ns.unwrap() - call.issued_ns.unwrap()).sum();
-    assert!(waited_ns > 300 * MS, "16 crossings of up to 100 ms took {waited_ns} ns in all");
-    assert_eq!(history.counters.switch_drops, 0);
+    for history in run_with(&[jitter], (0..8).map(|nth| call(200 + 200 * nth, 1, 0))) {
+        assert_all_ok(&history);
+        let waited_ns: u64 =
+            history.calls.iter().map(|call| call.ended_ns.unwrap() - call.issued_ns.unwrap()).sum();
+        assert!(waited_ns > 300 * MS, "16 crossings of up to 100 ms took {waited_ns} ns in all");
+        assert_eq!(history.counters.switch_drops, 0);
+    }
 }
 
 #[test]

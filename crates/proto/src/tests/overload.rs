@@ -58,7 +58,8 @@ fn a_call_that_never_had_a_chance_costs_the_others_nothing() {
     let hopeless = network.new_call(0, SINK, payload(20 * SHARD_BYTES));
     let (hopeless, _) = network.start(1, NewCall { timeout: 500 * MS, ..hopeless });
     assert_eq!(send(&mut network, 38, |_| 1.0).0, 38);
-    assert!(matches!(network.finish(hopeless), Err(Failure::NotExecuted(_))));
+    let result = network.finish(hopeless);
+    assert!(matches!(result, Err(Failure::NotExecuted(Refusal::Overloaded { .. }))), "{result:?}");
 }
 
 fn early(refusals: &[Duration]) -> usize {
@@ -135,4 +136,14 @@ fn messages_on_a_link_of_two_megabits_end_not_executed() {
     for shards in [1, 5] {
         assert_eq!(send(&mut network(None), shards, |_| 0.01).0, 0);
     }
+}
+
+#[test]
+fn a_message_that_is_well_under_way_is_not_refused_for_a_later_flood() {
+    let mut network = network(Some(GBPS));
+    network.port_rate = Rate::from_gbps(GBPS);
+    let call = network.call(1, 0, SINK, payload(12 * SHARD_BYTES));
+    network.run(200 * MS);
+    (1..=SENDERS).for_each(|host| _ = network.call(host, 0, SINK, payload(20 * SHARD_BYTES)));
+    assert_eq!(network.finish(call).map(drop), Ok(()));
 }

@@ -87,7 +87,17 @@ fn chunks_that_come_out_of_a_long_queue_are_not_granted_again_behind_themselves(
         vec![if is_queued { 200 * MS + chunks * 100 * US } else { Duration::ZERO }]
     });
     network.call(0, 1, HOLD, payload(1_000_000));
+    network.run(190 * MS);
+    let sent_before = network.sent.len();
     network.run_until(began + 204 * MS, |_| false);
+    // At any priority, so fairness chunks count too.
+    let is_copy = |&at: &usize| {
+        let chunk = |packet: &Packet| (packet.bytes[0] == kind::DATA).then(|| packet.bytes[14..18].to_vec());
+        let this = chunk(&network.sent[at]);
+        this.is_some() && network.sent[..at].iter().any(|earlier| chunk(earlier) == this)
+    };
+    let copies = (sent_before..network.sent.len()).filter(is_copy).count();
+    assert!(copies <= 2, "{copies}");
     let scheduled =
         network.sent.iter().filter(|packet| packet.bytes[0] == kind::DATA && packet.priority.level() == 0);
     let mut chunks = Vec::from_iter(scheduled.map(|packet| &packet.bytes[14..18]));

@@ -62,7 +62,7 @@ fn a_host_works_no_faster_than_its_cores() {
         percentile_us(&workload, Hosts::Plain, 100)
     };
     // Every call is a task and a packet each way.
-    assert!(finish_us(1, 0) > 8_000);
+    assert!(finish_us(1, 0) > 8_000 && finish_us(1, 0) > finish_us(4, 0));
     assert!(finish_us(1, 2 * US) > 2 * finish_us(4, 2 * US));
 }
 

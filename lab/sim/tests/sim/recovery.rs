@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lanebreak_sim::{Options, simulate};
+use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_workload::{
     Action, Fault, History, Host, MS, Outcome, Row, SECOND, Topology, Workload, scenarios,
 };
@@ -51,11 +51,16 @@ fn packets_a_call(history: &History) -> f64 {
 
 #[test]
 fn switches_near_their_limit_come_back_from_an_outage_within_a_second() {
-    let mut workload = scenarios::find("relapse").unwrap().build(1, 1.0);
-    workload.trace.retain(|row| row.start_ns < 4 * SECOND);
-    let history = run(&workload);
-    assert_eq!(errors(&history), 0);
-    assert!(slowest_ms(&workload, &history, 3_400 * MS) < 50 && packets_a_call(&history) < 2.5);
+    let workload = scenarios::find("relapse").unwrap().build(1, 1.0);
+    [Hosts::Plain, Hosts::Tuned].into_par_iter().for_each(|hosts| {
+        let options = Options { hosts, stand_ins: true, ..Options::default() };
+        let history = simulate(&workload, options, |_| ()).unwrap();
+        assert_eq!(errors(&history), 0, "{hosts:?}");
+        assert!(
+            slowest_ms(&workload, &history, 3_400 * MS) < 50 && packets_a_call(&history) < 2.5,
+            "{hosts:?}"
+        );
+    });
 }
 
 /// At 70% of the uplinks, the backlog of 0.4 s needs 0.93 s.
