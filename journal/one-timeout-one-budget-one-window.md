@@ -45,8 +45,7 @@ When 2,399 hosts call one at once and overflow its port, the last call of 2 KB e
 
 ## What is missed
 
-- **Slow hosts do not come back from a pause in the present simulator.** The row above is from before simulated hosts had the library's partitions. With them, and the factor of 24 below, the same pause fails no call at 100 µs a packet
-  (cores 30% used over the run). At 140 and 170 µs (51% and 64%) it fails 4,592 and 36,019 calls, at three packets a call, and is never back. One seed each; the cause is not known.
+- **The slowest hosts still do not come back from a pause.** The table's row is from before simulated hosts had the library's partitions. Now 140 µs a packet comes back, and 170 and 200 µs do not: see the next section.
 - **It is not smaller.** The express lane went from 3,860 lines to 4,249, and from 71 constants to 69. The old lane had no notion of a step, and no defence against overload. But the window is not one published algorithm either.
 - **A calm load costs 2.14 packets a call**, where 2.10 was the aim. The warming is 0.08 of that, and greeting again most of the rest.
 - **At 70% of a limit on packets the tail is unsteady.** In stretches without any fault, P99 was 2.7 ms on one seed and 24 to 74 ms on the others, which also flatters "back" there. Needless retries seem to feed a queue once it
@@ -55,6 +54,34 @@ When 2,399 hosts call one at once and overflow its port, the last call of 2 KB e
   in `long_messages_that_short_calls_shut_out`; 24 gives 199 ms, and 48 gives 172.
 - Of 200,000 new swarm seeds one failed, 10005000649: the old bulk lane refused a long request that fitted. In seven, a call that had to succeed took over a second.
 - `fleet` itself, separate machines and the fuzzers were not run.
+
+## Slow hosts after a pause
+
+120 hosts of one core, which make 580 calls a second each, and a third of them are paused for 0.8 s. Most were back within two seconds. About ten stayed a second or more behind until the load stopped.
+A trace of one of those, by thread and socket, showed two loops. Either is enough to keep it there.
+
+1. **A budget for each caller bounds what a caller sends, not what a server gets.** Every caller spent its whole budget, much of it earned from healthy peers, on the few that were behind, and the fewer those became, the more each got.
+   The host read about 2,900 requests a second, where 580 were new. Each answer said how long its request had lain in the socket, and the caller threw that away as the trace of a pause.
+   Now a retry is put off while the server is still reading older tries (`socket_queue.rs`).
+2. **The own thread took a busy runtime for a blocked one.** A worker that had been away from a socket for 2 ms lost it. What the own thread read became tasks, which kept the worker away longer: with the first loop cured, it read nothing for four seconds.
+   The queue moved from the socket to the tasks, where retries and polls each cost a read and a WORKING. Now an answer from the reading runtime counts as attending, in the simulator and in the library.
+
+Seed 106. "Back" is here the first quarter second from which P99 stays within twice the usual, counted from the end of the pause. The load goes on for 4.2 s after that end.
+
+| | 140 µs a packet: fail, retries, packets a call, back | 170 µs |
+|---|---|---|
+| Before | 4,592, 129,000, 2.99, never | 29,956, 147,000, 3.14, never |
+| The first cure alone | 744, 70,000, 3.07, never | 7,850, 111,000, 3.27, never |
+| The second alone | 3,184, 128,000, 2.77, never | 6,752, 129,000, 2.83, never |
+| **Both** | **0, 33,000, 2.35, 2.2 s** | **2, 61,000, 2.53, not yet** |
+| Both, with no echoes from calls that have ended | 0, 35,000, 2.36, 2.5 s | 99, 78,000, 2.60, never |
+| Both, and the own thread leaves a serving socket for 20 ms | not run | 0, 32,000, 2.34, 2.7 s |
+| The first, and the own thread reads only for timers | 0, 21,000, 2.27, 1.7 s | 0, 26,000, 2.30, 2.5 s |
+
+On three more seeds, both cures failed no call at 140 µs, and 3, 130 and 8 at 170 µs. `slow-hosts-frozen`, at 200 µs, fails 8,773 calls where it failed 71,247; 3 with the 20 ms, and none if the own thread reads only for timers.
+
+So what remains is the second loop. One read of 32 such packets takes longer than two looks, and the own thread steps in during it. The longer patience was not taken: it makes a runtime that really is blocked hold up
+other handlers for 20 ms in place of 4, and that price has not been measured. The library's half of the second cure follows from reading its code, and has not been measured on real hosts.
 
 ## Every mechanism, and what fails without it
 
@@ -73,6 +100,7 @@ Each was turned off by a temporary switch, on a version from just before the fir
 | Retry budget | gRPC, Finagle | Shallow, 0.4 s: twice the drops, and 2.6 packets a call |
 | ...repairs earn two | slow start | `slow_handlers_do_not_hold_up` |
 | ...a reserve against silent peers | ours | A tenth of the hosts dead under 1% loss: over 1% of the other calls fail |
+| No retry behind a server's queue | RFC 6298 (5.3), RACK | Slow hosts after a pause, above |
 | Large heads only on evidence | RACK; Homa's RESEND | `large_heads_that_are_only_queued`. At one packet in place of 512 bytes, the test of the ceiling |
 | ANSWERED after a slow handler | ours | `a_slow_answer_that_is_lost` |
 | Top priority after 40 ms | ours | `a_large_head_gets_through` needs it by construction. No older test does |

@@ -17,7 +17,7 @@ use lanebreak_udp::Inbox;
 
 use super::Port;
 use super::deadlines::Deadlines;
-use super::presence::{Presence, VISITED, WANTED};
+use super::presence::{ATTENDED, Presence, VISITED, WANTED};
 use super::readers::Readers;
 use super::sender::Sender;
 use super::state::{Arrival, Command, Output, State};
@@ -144,7 +144,10 @@ impl Partition {
                 self.flush();
             }
         }
-        self.leave_signs(VISITED);
+        // A runtime that is working off requests will come back for more. Reading for it would only move the queue
+        // from the socket, where callers can see it, to its tasks, and put its reader further back among them.
+        let is_reader = is_answer && shared.readers.is_current_runtime();
+        self.leave_signs(if is_reader { ATTENDED | VISITED } else { VISITED });
     }
 
     /// Like [`Self::submit`], for a command that starts calls.

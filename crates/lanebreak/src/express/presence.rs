@@ -10,7 +10,7 @@ use super::sync::AtomicU8;
 
 /// One of the application's threads has taken a turn, or left mail, so timers may have been set.
 pub(super) const VISITED: u8 = 1;
-/// One of them reads the socket.
+/// One of them reads the socket, or is working off what was read and will come back.
 pub(super) const ATTENDED: u8 = 2;
 /// There is work that only the endpoint's thread will do.
 pub(super) const WANTED: u8 = 4;

@@ -61,6 +61,11 @@ impl Readers {
         self.summons.load(SeqCst) > 0
     }
 
+    /// Whether this thread is in the runtime that has a task here.
+    pub fn is_current_runtime(&self) -> bool {
+        Handle::try_current().is_ok_and(|runtime| hash_of(&runtime) == self.runtime.load(Relaxed))
+    }
+
     /// Has the runtime's task and the guests show that they are able to read. While another thread empties the socket,
     /// nothing else would wake them.
     pub fn recall(&self) {
@@ -79,6 +84,10 @@ impl Readers {
     fn readiness(&self) -> MutexGuard<'_, Option<AsyncFd<OwnedFd>>> {
         self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn hash_of(runtime: &Handle) -> u64 {
+    FxBuildHasher.hash_one(runtime.id()) | 1
 }
 
 /// One wait's polling.
@@ -168,7 +177,7 @@ impl Partition {
     pub fn read_on(&self, runtime: &Handle) -> bool {
         let (current, unfit) = (&self.shared().readers.runtime, &self.lanes().express.unfit_runtimes);
         let unfit = || unfit.lock().unwrap_or_else(PoisonError::into_inner);
-        let id = FxBuildHasher.hash_one(runtime.id()) | 1;
+        let id = hash_of(runtime);
         if current.load(Relaxed) == NO_RUNTIME
             && !unfit().contains(&id)
             && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()

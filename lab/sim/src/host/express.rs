@@ -7,7 +7,8 @@
 //! | Fires timers | whoever reads, or the own thread at its next look | the own thread, on time |
 //! | Answers hellos, takes the bulk lane's reports, and helps with sends | the own thread | the own thread |
 //!
-//! On a plain host the own thread also reads a socket that the workers have neglected from one look to the next.
+//! On a plain host the own thread also reads a socket that the workers have neglected from one look to the next. Workers
+//! that are giving a partition's answers have not neglected it.
 
 use std::time::Duration;
 
@@ -140,7 +141,8 @@ impl ExpressThread {
             return Some(WANTED);
         }
         let (patience_ns, every_ns) = if is_plain { (LOOK_NS, LOOK_NS) } else { (0, 1) };
-        let due_ns = arrived_ns.map(|at_ns| at_ns + patience_ns).into_iter().chain(partition.due_ns).min();
+        let neglected_ns = arrived_ns.map(|at_ns| at_ns.max(partition.answered_ns) + patience_ns);
+        let due_ns = neglected_ns.into_iter().chain(partition.due_ns).min();
         due_ns.filter(|_| owns).and_then(|due_ns| due_ns.checked_next_multiple_of(every_ns))
     }
 
@@ -229,7 +231,10 @@ impl ExpressThread {
 
     /// Takes a turn, and shares its sends if they would take long.
     fn turn(&mut self, read: Read, lane: &mut ExpressLane, context: &mut Context) -> u64 {
-        let protocol = &mut lane.partitions[self.partition].protocol;
+        let Partition { protocol, answered_ns, .. } = &mut lane.partitions[self.partition];
+        if context.is_plain() && !self.answers.is_empty() {
+            *answered_ns = context.now_ns;
+        }
         self.answers.drain(..).for_each(|(id, answer)| protocol.answer(context.now, id, answer));
         let more = lane.turn(self.partition, (read, &mut self.arrivals), &mut self.output, context);
         self.next = if more { Next::Turn(Read::Skipped) } else { Next::RunTasks };

@@ -45,6 +45,8 @@ pub(super) struct Partition {
     pub due_ns: Option<u64>,
     /// Whether a worker is running the task that reads this socket.
     pub is_attended: bool,
+    /// When a plain host's worker last gave an answer here.
+    pub answered_ns: u64,
 }
 
 /// What a turn leaves to the thread that took it.
@@ -67,8 +69,8 @@ impl ExpressLane {
         let partition = |index| {
             let config = Config { partition: (index % each) as u8, partitions: each, ..host.config.clone() };
             let protocol = Express::new(config, script.keys.clone(), seed(index));
-            let (mail, shared, due_ns, is_attended) = Default::default();
-            Partition { protocol, socket: Socket::new(host), mail, shared, due_ns, is_attended }
+            let (mail, shared, due_ns, is_attended, answered_ns) = Default::default();
+            Partition { protocol, socket: Socket::new(host), mail, shared, due_ns, is_attended, answered_ns }
         };
         Self {
             partitions: (0..2 * each).map(partition).collect(),

@@ -79,6 +79,28 @@ fn an_uplink_with_a_deep_or_a_shallow_buffer_comes_back_from_an_outage() {
     });
 }
 
+/// Every caller has a budget, so without the servers' queues in view the slowest server would get all their retries.
+#[test]
+fn slow_hosts_come_back_when_a_third_of_them_were_paused() {
+    let topology = Topology { host_cores: 1, packet_cost_ns: 140_000, ..Topology::new(3, 40, 10.0, 100.0) };
+    let (mut workload, mut chance) = (Workload::new(topology), fastrand::Rng::with_seed(1));
+    for step in 0..26_000 {
+        let (start_ns, src) = (chance.u64(..4_500 * MS), chance.u32(..120));
+        let servers = chance.choose_multiple((0..120).filter(|&dst| dst != src), 12);
+        let call = |dst| Row { step: Some(step), ..Row::new(start_ns, Host(src), Host(dst), 100, 100) };
+        workload.trace.extend(servers.into_iter().map(call));
+    }
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload
+        .faults
+        .extend((0..120).step_by(3).map(|host| Fault::outage(SECOND, Action::Pause, host, 800 * MS)));
+    let options = Options { hosts: Hosts::Plain, warm: true, stand_ins: true, ..Options::default() };
+    let history = simulate(&workload, options, |_| ()).unwrap();
+    assert_eq!(errors(&history), 0);
+    let (slowest_ms, packets) = (slowest_ms(&workload, &history, 4 * SECOND), packets_a_call(&history));
+    assert!(slowest_ms < 250 && packets < 2.6, "{slowest_ms} ms, {packets} packets a call");
+}
+
 #[test]
 fn an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others() {
     let mut workload = two_racks(4_000_000);

@@ -201,6 +201,10 @@ impl<T> Caller<T> {
                 && flight.is_overdue
             {
                 let Some(session) = self.sessions.get_mut(&flight.session) else { continue };
+                if flight.put_off(now, session) {
+                    self.set_timer(handle);
+                    continue;
+                }
                 session.channel.path =
                     self.peers[peer].steering.on_timeout(now, flight.active_at, &self.paths);
                 flight.probe(now, session, shared);

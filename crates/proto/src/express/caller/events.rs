@@ -55,6 +55,9 @@ impl<T> Caller<T> {
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        if let Some(echo) = says.echo() {
+            session.queue.on_echo(now - waited, echo);
+        }
         let Some(handle) = session.find(seq) else { return Ok(()) };
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };

@@ -9,8 +9,9 @@
 //!
 //! This file owns the tables and the timers, and holds a call's start and end. `dispatch` lets calls and retries
 //! leave, `greeting` finds sessions, `session` numbers their calls, `flight` is a call that has left, and `events`
-//! brings it what concerns it. The policies are one each for the whole caller: `rto`, `budget`, `window` and
-//! `backlog`. On top of all that, `suspicion` knows which peers seem dead, and `hedge` pairs a call with a backup.
+//! brings it what concerns it. `socket_queue` spares a slow server its retries. The policies are one each for the whole
+//! caller: `rto`, `budget`, `window` and `backlog`. On top of all that, `suspicion` knows which peers seem dead, and
+//! `hedge` pairs a call with a backup.
 
 mod backlog;
 mod budget;
@@ -23,6 +24,7 @@ mod hedge_policy;
 mod peers;
 mod rto;
 mod session;
+mod socket_queue;
 mod suspicion;
 mod window;
 

@@ -15,7 +15,7 @@ const MIN_RTO: Duration = Duration::from_millis(2);
 /// The least wait before a tail-loss probe.
 const MIN_PTO: Duration = Duration::from_micros(100);
 /// The timeout follows a queue this far, which still leaves a call seven tries.
-const MAX_RTO: Duration = Duration::from_millis(250);
+pub(super) const MAX_RTO: Duration = Duration::from_millis(250);
 /// Backing off stops here, so that a healed path is noticed soon. It is the retry budget that bounds the load.
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(40);
 /// The network counts as lossy for this many answers after a loss, and for a few before anything is known of it.

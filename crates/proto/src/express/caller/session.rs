@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::socket_queue::SocketQueue;
 use super::{CallHandle, Timer};
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
@@ -33,6 +34,7 @@ pub(super) struct Session {
     timed_at: Time,
     /// How long the latest call that lost nothing took, with its handler.
     pub response_time: Duration,
+    pub queue: SocketQueue,
     pub due: Time,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
@@ -54,6 +56,7 @@ impl Session {
             rtt: round_trip,
             timed_at: hello_sent_at,
             response_time: Duration::ZERO,
+            queue: SocketQueue::default(),
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
             used_at: now,

@@ -31,6 +31,8 @@ pub(super) struct Flight {
     pub bypassed: bool,
     /// Its timeout has passed, and it waits for its turn to retry.
     pub is_overdue: bool,
+    /// Its retry was put off until then, for the queue in its server's socket.
+    put_off_to: Time,
     /// When the latest try that went unanswered had left.
     pub timed_out_try_at: Time,
     seq: Seq,
@@ -95,6 +97,7 @@ impl Flight {
             slot: Slot::default(),
             bypassed: false,
             is_overdue: false,
+            put_off_to: now,
             seq,
             method: call.method,
             one_way: call.one_way,

@@ -29,7 +29,7 @@ impl Flight {
             return Time::NEVER;
         }
         let timeout = rto.timeout_for(session.rtt, session.response_time).min(self.ceiling);
-        let timeout_at = rto.due(timeout, self.active_at, self.probes);
+        let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         timeout_at.max(match self.reply {
             Reply::Working if !self.sending => {
                 self.active_at + (2 * (self.active_at - self.launched_at)).clamp(MIN_POLL, MAX_POLL)
@@ -40,6 +40,13 @@ impl Flight {
             }
             _ => return timeout_at,
         })
+    }
+
+    /// Puts off the retry of a try that seems to be queued in its server's socket. Returns whether it did.
+    pub fn put_off(&mut self, now: Time, session: &Session) -> bool {
+        self.put_off_to = session.queue.holds_until(self.active_at).max(now);
+        self.is_overdue = now == self.put_off_to;
+        !self.is_overdue
     }
 
     /// Whether the probe that has fallen due is a poll, which is no retry and costs no token.

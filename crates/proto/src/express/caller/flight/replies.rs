@@ -49,6 +49,7 @@ impl Flight {
         let is_later_piece = matches!(says, Says::Response { .. }) && earning.is_none();
         let echo = says.echo().filter(|_| !is_later_piece);
         (self.active_at, self.probes, self.is_overdue) = (now, 0, false);
+        self.put_off_to = now;
         session.prove(self.launched_at);
         let rtt = echo.map(|echo| session.time_round_trip((now, waited), self.sent_at(now, echo), echo));
         self.ceiling = rtt.map_or(self.ceiling, Rto::ceiling);

@@ -1,0 +1,44 @@
+//! The queue in one server's socket, as its latest answer showed it (rule R5).
+//!
+//! The timeout and the retry budget are for all peers together, so neither sees one slow server, and every caller
+//! would spend its whole budget there. But a queue keeps order. While a server is still reading older tries, a newer
+//! one is waiting its turn, and a retry would only wait behind it. So each such answer restarts the wait for a retry,
+//! as in RFC 6298 (5.3). An answer to a newer try ends it, as in RACK.
+
+use std::time::Duration;
+
+use super::rto::MAX_RTO;
+use crate::units::Time;
+use crate::wire::frame::Echo;
+
+/// The newest try that the server is known to have read.
+#[derive(Default)]
+pub(super) struct SocketQueue {
+    sent_at: Time,
+    read_at: Time,
+    /// How long it lay in the socket.
+    wait: Duration,
+}
+
+impl SocketQueue {
+    /// Takes an echo that reached our host at this time. Its call may have ended.
+    pub fn on_echo(&mut self, arrived_at: Time, echo: Echo) {
+        let (sent_at, read_at) = (echo.stamp.before(arrived_at), arrived_at - echo.held);
+        if sent_at >= self.sent_at {
+            let wait = if echo.waited < Echo::MAX_WAITED { echo.waited } else { read_at - sent_at };
+            *self = Self { sent_at, read_at, wait };
+        }
+    }
+
+    /// Until when this queue explains that a try which left at `sent_at` has had no answer.
+    pub fn holds_until(&self, sent_at: Time) -> Time {
+        if sent_at < self.sent_at {
+            return sent_at;
+        }
+        (sent_at.max(self.read_at) + MAX_RTO).min(self.read_at + 2 * self.wait)
+    }
+}
+
+#[cfg(test)]
+#[path = "socket_queue_tests.rs"]
+mod tests;

@@ -1,0 +1,36 @@
+use super::*;
+use crate::wire::frame::Stamp;
+
+fn at(ms: u64) -> Time {
+    Time(0) + Duration::from_millis(ms)
+}
+
+/// The server reads a try, and answers at once.
+fn read(queue: &mut SocketQueue, sent_ms: u64, read_ms: u64) {
+    let waited = (at(read_ms) - at(sent_ms)).min(Echo::MAX_WAITED);
+    queue.on_echo(at(read_ms), Echo { stamp: Stamp::of(at(sent_ms)), waited, held: Duration::ZERO });
+}
+
+#[test]
+fn each_answer_to_an_older_try_restarts_the_wait() {
+    let mut queue = SocketQueue::default();
+    read(&mut queue, 100, 900);
+    assert_eq!(queue.holds_until(at(500)), at(1_150));
+    read(&mut queue, 300, 1_100);
+    assert_eq!(queue.holds_until(at(500)), at(1_350));
+}
+
+#[test]
+fn a_try_that_a_newer_one_has_overtaken_is_not_held() {
+    let mut queue = SocketQueue::default();
+    read(&mut queue, 300, 900);
+    read(&mut queue, 100, 910);
+    assert_eq!(queue.holds_until(at(200)), at(200));
+}
+
+#[test]
+fn a_queue_is_believed_for_twice_its_length() {
+    let mut queue = SocketQueue::default();
+    read(&mut queue, 100, 130);
+    assert_eq!(queue.holds_until(at(1_000)), at(190));
+}
