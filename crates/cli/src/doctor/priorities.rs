@@ -12,8 +12,9 @@ use super::path::LONG_BYTES;
 
 const TRUST: &str = "Have each switch and hypervisor trust DSCP, or choose codes that they do with --dscp.";
 const LOAD_FOR: Duration = Duration::from_millis(500);
-const LOAD_MESSAGES: usize = 4;
-const LOAD_MESSAGE_BYTES: usize = 4_000_000;
+/// The load is of messages that need no grants, since the peer would pace long ones so that no queue formed.
+const LOAD_MESSAGES: usize = 64;
+const LOAD_MESSAGE_BYTES: usize = 8_000;
 /// Smaller differences come and go with how the hosts' threads are scheduled.
 const TELLING: Duration = Duration::from_micros(200);
 
@@ -72,7 +73,8 @@ fn median_under_load(patient: &Patient<'_>, table: [u8; 8]) -> anyhow::Result<Du
     let (endpoint, peer) = (patient.endpoint(|builder| builder.dscp(table))?, patient.peer);
     endpoint.connect(peer).wait()?;
     let message = Bytes::from(vec![0; LOAD_MESSAGE_BYTES]);
-    let send = || endpoint.send(peer, PING, message.clone());
+    let loader = patient.endpoint(|builder| builder.dscp([table[0]; 8]))?;
+    let send = || loader.send(peer, PING, message.clone());
     let mut load: [Call<()>; LOAD_MESSAGES] = std::array::from_fn(|_| send());
     let (began, mut times) = (Instant::now(), Vec::new());
     while times.is_empty() || began.elapsed() < LOAD_FOR {
