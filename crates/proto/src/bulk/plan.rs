@@ -50,12 +50,6 @@ pub(super) struct Rank {
     pub tag: Tag,
 }
 
-impl Rank {
-    pub fn is_deferred(self) -> bool {
-        self.class == Class::Deferred
-    }
-}
-
 impl Class {
     /// Urgent messages go by deadline, and all others by their remaining bytes.
     pub fn rank(self, message: &Identity, remaining_bytes: usize) -> Rank {

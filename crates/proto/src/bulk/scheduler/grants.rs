@@ -112,20 +112,26 @@ impl Scheduler {
             self.pacer.on_idle();
             return None;
         }
-        let cap_bytes = self.pacer.cap_bytes();
+        // Each partition has a socket of its own.
+        let cap_bytes =
+            self.pacer.cap_bytes().min(self.socket_bytes * self.partitions.min(self.candidates.len()));
         // No flow gets all of the cap while another could use it, so that a slow sender does not hold the link.
         let most_bytes = match self.candidates.len() {
             _ if self.may_be_shut_out => 0,
             1 => cap_bytes,
             _ => cap_bytes / 2,
         };
-        // A deferred message gets only what better ones leave of the link, or equal shares would finish nothing.
-        let is_full = self.pacer.meets_queue();
-        let may_go = |&(place, best): &(usize, &Rank)| place == 0 || !is_full || !best.is_deferred();
-        let active = self.candidates.iter().take(ACTIVE_FLOWS).enumerate().take_while(may_go);
-        let choice = active.map(|(_, best)| best).find_map(|best| {
+        // On a swamped link more flows would only take equal shares, which finish nothing. And one sender's flows never
+        // take every place, or a member that only announces messages would keep all others out.
+        let places = if self.pacer.is_swamped() { 1 } else { ACTIVE_FLOWS };
+        let peer = |best: &Rank| self.messages[&best.tag].flow.0;
+        let first = self.candidates.first().map(peer);
+        let other = self.candidates.iter().skip(places).take(1).filter(|_| {
+            places > 1 && self.candidates.iter().take(places).all(|best| Some(peer(best)) == first)
+        });
+        let choice = self.candidates.iter().take(places).chain(other).find_map(|best| {
             let message = &self.messages[&best.tag];
-            let window_bytes = self.window_bytes(message.flow).min(most_bytes);
+            let window_bytes = self.window_bytes(message.flow).min(most_bytes).min(self.socket_bytes);
             let chunk_bytes = message.chunk_bytes();
             // A grant is at most half a window, so that the other half keeps the path busy meanwhile.
             let batch = self.pacer.quantum_bytes() / (chunk_bytes + BARE_BYTES);

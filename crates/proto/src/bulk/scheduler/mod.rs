@@ -52,6 +52,7 @@ const MAX_HOLD: Duration = Duration::from_micros(500);
 /// Decides what the senders of an endpoint's long messages may send.
 pub struct Scheduler {
     partitions: usize,
+    socket_bytes: usize,
     known_rate: Option<Rate>,
     fixed_probe_timeout: Option<Duration>,
     messages: FxHashMap<Tag, Inbound>,
@@ -88,6 +89,7 @@ impl Scheduler {
     pub fn new(config: &Config, partitions: usize) -> Self {
         Self {
             partitions,
+            socket_bytes: config.socket_bytes,
             known_rate: config.goodput(),
             fixed_probe_timeout: config.tuning.fixed_resend,
             messages: FxHashMap::default(),
@@ -208,7 +210,8 @@ impl Scheduler {
         let Some(window) = &mut flow.window else { return };
         window.on_arrival(now, issued, bytes, marked_bytes, chunk_bytes);
         // A window grows only while it is what keeps the link from being full (RFC 7661).
-        let was_the_limit = self.window_limited_at >= issued && arrival.held < MAX_HOLD + flow.base_rtt;
+        let was_the_limit = self.window_limited_at >= issued
+            && (arrival.held < MAX_HOLD + flow.base_rtt || self.pacer.is_pressed);
         if was_the_limit || window.bytes() < window::INITIAL_BYTES {
             window.grow(issued, bytes, chunk_bytes);
         }

@@ -31,8 +31,6 @@ const SATURATED_INTERVALS: u32 = 12;
 const QUANTUM: Duration = Duration::from_micros(55);
 /// The network delay that is aimed at. It keeps the link busy while a thread is that late.
 const TARGET_DELAY: Duration = Duration::from_micros(45);
-/// A receiver that is short of time gives up the short queue, and rides out longer hiccups.
-const PRESSED_TARGET_DELAY: Duration = Duration::from_micros(450);
 /// As in Swift, the target also has a packet's time for each hop, and a part that is longer for a slower receiver, which
 /// makes those behind one port share it. That part is the time of so many packets, up to a limit.
 const HOPS: usize = 4;
@@ -49,7 +47,6 @@ const HEADROOM_BYTES: usize = 64 << 10;
 pub(super) struct Pacer {
     known: Option<Rate>,
     packet_bytes: usize,
-    socket_bytes: usize,
     fixed_cap_bytes: Option<usize>,
     estimate: Option<Rate>,
     /// The highest that it has been.
@@ -99,7 +96,6 @@ impl Pacer {
         Self {
             known: config.goodput(),
             packet_bytes: config.mtu,
-            socket_bytes: config.socket_bytes,
             fixed_cap_bytes: config.tuning.fixed_budget_bytes,
             estimate: config.goodput(),
             fastest: config.goodput(),
@@ -120,23 +116,28 @@ impl Pacer {
         self.estimate
     }
 
+    /// What grants and the cap are sized for. Late hosts lower the estimate, and small grants would make them later.
+    fn sizing_rate(&self) -> Option<Rate> {
+        if self.is_pressed { self.fastest } else { self.estimate }
+    }
+
     /// The most that one grant should ask for.
     pub fn quantum_bytes(&self) -> usize {
-        self.estimate.map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(QUANTUM).min(MAX_BATCH_BYTES))
+        self.sizing_rate().map_or(MAX_BATCH_BYTES, |rate| rate.bytes_in(QUANTUM).min(MAX_BATCH_BYTES))
     }
 
     /// The most that may be granted and not have arrived: twice what an empty path and its hosts hold, what was in the
     /// network's queues, and the headroom.
     pub fn cap_bytes(&self) -> usize {
         let RoundTrip { whole, queued, .. } = self.round_trip;
-        let in_path = self.estimate.map_or(0, |rate| {
+        let in_path = self.sizing_rate().map_or(0, |rate| {
             rate.bytes_in(if whole.is_zero() { whole } else { 2 * (whole - queued + self.target_delay()) })
         });
         let in_queues = self
             .sample
             .filter(|_| self.starting > 0 || self.is_competing())
             .map_or(0, |rate| rate.bytes_in(if self.starting > 0 { 2 * queued } else { queued }));
-        self.fixed_cap_bytes.unwrap_or(in_path + in_queues + HEADROOM_BYTES).min(self.socket_bytes)
+        self.fixed_cap_bytes.unwrap_or(in_path + in_queues + HEADROOM_BYTES)
     }
 
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
@@ -145,9 +146,9 @@ impl Pacer {
         self.saturated < SATURATED_INTERVALS
     }
 
-    /// Whether the latest grants met a queue in the network.
-    pub fn meets_queue(&self) -> bool {
-        self.delays[0].min(self.delays[1]) > self.target_delay()
+    /// Whether the latest grants queued for long, and the rate has stopped growing: the link is full beyond doubt.
+    pub fn is_swamped(&self) -> bool {
+        self.starting == 0 && self.delays[0].min(self.delays[1]) > INTERVAL.max(self.target_delay())
     }
 
     /// When the next grant is due.
@@ -174,17 +175,16 @@ impl Pacer {
         trimmed.into_iter().chain(self.known).reduce(Rate::min)
     }
 
-    /// Whether the windows alone decide: trimming has been in vain.
+    /// Whether the windows alone decide: trimming has been in vain, or time is too short to risk an idle link.
     fn is_competing(&self) -> bool {
-        self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
+        self.is_pressed || self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
     }
 
     fn target_delay(&self) -> Duration {
         let packet = self.estimate.map_or(Duration::ZERO, |rate| rate.time_for(self.packet_bytes));
         let for_share = MAX_SHARE_DELAY.min(SHARE_PACKETS * packet);
         let for_hops = self.fastest.map_or(Duration::ZERO, |rate| rate.time_for(HOPS * self.packet_bytes));
-        let least = if self.is_pressed { PRESSED_TARGET_DELAY } else { TARGET_DELAY };
-        (least + for_share + for_hops).max(self.round_trip.base / 8)
+        (TARGET_DELAY + for_share + for_hops).max(self.round_trip.base / 8)
     }
 
     /// There is nothing to grant, so the present interval cannot show the network's limit.
