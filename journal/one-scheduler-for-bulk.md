@@ -35,7 +35,7 @@ The last column is what was seen to fail before the mechanism was there, or the 
 | Giving up marks that never stop | RFC 9000, 13.4.2 | seen: windows of one chunk beside CUBIC |
 | Pacing at the estimate, trimmed by delay | BBR, Swift | `neighbours_without_ecn_drop_little_even_after_an_unlucky_start` |
 | Giving up trimming | Copa | seen: 3.9 Gbit/s beside CUBIC |
-| A longer target when time is short; half the cap for a flow | | seen: errors in `sixty_receivers_behind_one_slow_uplink` |
+| No pacing when time is short; half the cap for a flow | | seen: errors in `sixty_receivers_behind_one_slow_uplink` |
 | Deferred messages get only spare capacity | | seen: 1 of 6 finish in `four_threads_finish_most_of_the_few_shards_that_fit`, with the pacer off |
 | Fairness grants | Homa's FIFO share | `waiting_messages_keep_moving_in_little_memory` |
 | Moore and Hodgson | 1968 | `what_cannot_fit_is_refused_early_and_the_rest_finishes` |
@@ -51,13 +51,14 @@ The last column is what was seen to fail before the mechanism was there, or the 
 - **The window's floor must not apply to marks.** 120 flows at that floor held a queue over the threshold, gave up marks together, and starved the rest.
 - **Probes that back off only to 25 ms** filled a 2.5 Mbit/s uplink with markers. **A replayed marker** kept a dead sender's buffer.
 - **A fairness share of a sixteenth** cannot serve 10,000 messages in 100 ms. A sixth took 107 ms.
+- **Granting to one flow only while the delay is over 2 ms** made overloads on a slow link finish more, but failed 117 of 250 shards of an incast with 4 ms of jitter.
 - One scheduled priority was enough for `mixed` and `starve`. A second was not tried, and nor was spreading grants over senders on purpose.
 
 ## Still weak
 
-- **Crowded hosts in overload.** Where a relay's own waits for a core look like network delay, the estimate falls to a tenth, and grants to one chunk.
-  The black-box floods then finish a fifth to two thirds of what fits. A floor under the estimate, larger grants, no pacing, and windows that grow whatever the sender holds, each only while
-  time is short, showed no clear gain in single runs on a crowded machine.
+- **Late threads in overload.** Where a relay's own waits for a core look like network delay, the estimate fell to a tenth, and grants to one chunk:
+  on a crowded machine the black-box floods finished a fifth to two thirds of what fits. So the pacer now stands aside while time is short. One run on an
+  idle machine then finished 81 to 92%, where the rule asks for 85%. A crowded one has not been measured since.
 - Eight *plain* receivers behind one port without ECN all give up trimming, and drop about a tenth of their packets, as TCP would. Tuned ones drop none.
 - `shuffle` at a twentieth of its rate uses 62% of the links, where it used 79%. At the full rate it is level.
 - A sender proves an overload only within each of its threads.

@@ -69,12 +69,13 @@ pub fn effect(patient: &Patient<'_>, table: [u8; 8]) -> anyhow::Result<Finding> 
     })
 }
 
-fn median_under_load(patient: &Patient<'_>, table: [u8; 8]) -> anyhow::Result<Duration> {
+fn median_under_load(patient: &Patient<'_>, mut table: [u8; 8]) -> anyhow::Result<Duration> {
+    // The load would ride priority 6, and is marked as bulk.
+    table[6] = table[0];
     let (endpoint, peer) = (patient.endpoint(|builder| builder.dscp(table))?, patient.peer);
     endpoint.connect(peer).wait()?;
     let message = Bytes::from(vec![0; LOAD_MESSAGE_BYTES]);
-    let loader = patient.endpoint(|builder| builder.dscp([table[0]; 8]))?;
-    let send = || loader.send(peer, PING, message.clone());
+    let send = || endpoint.send(peer, PING, message.clone());
     let mut load: [Call<()>; LOAD_MESSAGES] = std::array::from_fn(|_| send());
     let (began, mut times) = (Instant::now(), Vec::new());
     while times.is_empty() || began.elapsed() < LOAD_FOR {

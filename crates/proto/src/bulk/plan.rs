@@ -22,8 +22,8 @@ const PLAN_EVERY_A_MESSAGE: Duration = Duration::from_micros(2);
 const URGENT_LAXITY: f64 = 0.35;
 /// A message has to be in this part of its allowed time before its deadline, so that its caller hears of it in time.
 const MARGIN: f64 = 1.0 / 64.0;
-/// A message is part of a proof only from this age, by when a sender that is dead has been found out.
-const PROOF_AFTER: Duration = FAIRNESS_AFTER.saturating_mul(2);
+/// Before this age, the measured rate says too little about a message to act on.
+const SETTLED_AFTER: Duration = FAIRNESS_AFTER.saturating_mul(2);
 /// Small messages may pass urgent ones with this part of the link, and save it up for this many plans.
 const PASSING_SHARE: f64 = 1.0 / 16.0;
 const PASSING_PLANS: usize = 2;
@@ -50,6 +50,12 @@ pub(super) struct Rank {
     pub tag: Tag,
 }
 
+impl Rank {
+    pub fn is_deferred(self) -> bool {
+        self.class == Class::Deferred
+    }
+}
+
 impl Class {
     /// Urgent messages go by deadline, and all others by their remaining bytes.
     pub fn rank(self, message: &Identity, remaining_bytes: usize) -> Rank {
@@ -74,6 +80,8 @@ pub(super) struct Job {
     due: Time,
     allowed: Duration,
     began: Time,
+    /// Whether its other end has been heard from. If not, it is no part of a proof.
+    pub is_heard: bool,
 }
 
 impl Job {
@@ -89,6 +97,7 @@ impl Job {
             due: message.deadline - allowed.mul_f64(MARGIN),
             allowed,
             began: message.began,
+            is_heard: true,
         }
     }
 }
@@ -157,8 +166,9 @@ impl Planner {
         jobs.sort_unstable_by_key(|job| (job.due, job.tag));
         let mut refused: Vec<_> = jobs.extract_if(.., |job| job.due <= now).collect();
         if let Some(known) = self.known {
-            let mut certain =
-                Vec::from_iter(jobs.iter().copied().filter(|job| now >= job.began + PROOF_AFTER));
+            let mut certain = Vec::from_iter(
+                jobs.iter().copied().filter(|job| job.is_heard && now >= job.began + FAIRNESS_AFTER),
+            );
             refused.extend(take_late(&mut certain, now, known));
             let tags = FxHashSet::from_iter(refused.iter().map(|job| job.tag));
             jobs.retain(|job| !tags.contains(&job.tag));
@@ -166,7 +176,7 @@ impl Planner {
         let backlog = self.known.unwrap_or(rate).time_for(jobs.iter().map(|job| job.bytes).sum());
         let mut deferred = take_late(&mut jobs, now, rate);
         refused
-            .extend(deferred.extract_if(.., |job| job.due <= now + next && now >= job.began + PROOF_AFTER));
+            .extend(deferred.extract_if(.., |job| job.due <= now + next && now >= job.began + SETTLED_AFTER));
         let urgent = count_urgent(&jobs, now, rate);
 
         let earned = rate.times(PASSING_SHARE).bytes_in(next);
@@ -175,7 +185,7 @@ impl Planner {
         let class = |place| if place < urgent { Class::Urgent } else { Class::Normal };
         let on_time = jobs.iter().enumerate().map(|(place, job)| (job.tag, class(place)));
         Plan {
-            is_pressed: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + PROOF_AFTER),
+            is_pressed: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + SETTLED_AFTER),
             classes: on_time.chain(deferred.iter().map(|job| (job.tag, Class::Deferred))).collect(),
             refused: refused.iter().map(|job| job.tag).collect(),
             retry_after: (backlog / 2).clamp(PLAN_EVERY, MAX_TIMEOUT),

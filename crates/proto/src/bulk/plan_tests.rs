@@ -11,6 +11,7 @@ fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
         due: NOW + due_in_ms * MS,
         allowed: 1_000 * MS,
         began: Time(0),
+        is_heard: true,
     }
 }
 

@@ -121,15 +121,15 @@ impl Scheduler {
             1 => cap_bytes,
             _ => cap_bytes / 2,
         };
-        // On a swamped link more flows would only take equal shares, which finish nothing. And one sender's flows never
-        // take every place, or a member that only announces messages would keep all others out.
-        let places = if self.pacer.is_swamped() { 1 } else { ACTIVE_FLOWS };
-        let peer = |best: &Rank| self.messages[&best.tag].flow.0;
-        let first = self.candidates.first().map(peer);
-        let other = self.candidates.iter().skip(places).take(1).filter(|_| {
-            places > 1 && self.candidates.iter().take(places).all(|best| Some(peer(best)) == first)
-        });
-        let choice = self.candidates.iter().take(places).chain(other).find_map(|best| {
+        // On a swamped link a deferred message would only take an equal share, and equal shares finish nothing.
+        let is_swamped = self.pacer.is_swamped();
+        let may_go = |&(place, best): &(usize, &Rank)| place == 0 || !is_swamped || !best.is_deferred();
+        // One sender's flows never take every place, or a member that only announces messages would keep all others out.
+        let mut peers = self.candidates.iter().take(ACTIVE_FLOWS).map(|best| self.messages[&best.tag].flow.0);
+        let places =
+            ACTIVE_FLOWS + usize::from(peers.next().is_some_and(|first| peers.all(|peer| peer == first)));
+        let active = self.candidates.iter().take(places).enumerate().take_while(may_go);
+        let choice = active.map(|(_, best)| best).find_map(|best| {
             let message = &self.messages[&best.tag];
             let window_bytes = self.window_bytes(message.flow).min(most_bytes).min(self.socket_bytes);
             let chunk_bytes = message.chunk_bytes();
