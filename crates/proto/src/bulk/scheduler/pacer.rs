@@ -175,9 +175,11 @@ impl Pacer {
         trimmed.into_iter().chain(self.known).reduce(Rate::min)
     }
 
-    /// Whether the windows alone decide: trimming has been in vain, or time is too short to risk an idle link.
+    /// Whether the windows alone decide: trimming has been in vain, or time is too short to risk an idle link for the sake
+    /// of any but a very long queue.
     fn is_competing(&self) -> bool {
-        self.is_pressed || self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
+        let is_deep = self.standing > 0 && self.round_trip.queued > INTERVAL;
+        self.is_pressed && !is_deep || self.standing % CYCLE_INTERVALS >= TRIMMED_INTERVALS
     }
 
     fn target_delay(&self) -> Duration {
@@ -240,10 +242,12 @@ impl Pacer {
             (round_trip.queued, std::mem::replace(&mut self.round_trip, round_trip).queued);
         let is_long = interval.is_congested || queued > self.target_delay() + 2 * TARGET_DELAY;
         let is_standing = is_long && 4 * interval.queued >= 3 * interval.round_trips.1;
+        let was_trimmed = self.standing % CYCLE_INTERVALS < TRIMMED_INTERVALS;
         // An interval that lacked work says nothing of whose queue it is.
         if !interval.was_idle {
             let is_draining = queued.mul_f64(GROWTH) < before;
-            let is_in_vain = self.is_competing() || self.starting == 0 && !is_draining;
+            let is_in_vain =
+                !was_trimmed || self.starting == 0 && !is_draining && (queued > INTERVAL || !self.is_pressed);
             self.standing = if is_standing { self.standing.wrapping_add(is_in_vain.into()) } else { 0 };
             // Our own trimming lets some chunks through unmarked, so marks stay given up while the queue stands.
             let is_saturated = interval.is_saturated || is_standing && !self.heeds_marks();
