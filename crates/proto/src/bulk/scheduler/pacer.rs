@@ -25,6 +25,8 @@ const STARTUP_INTERVALS: u32 = 2;
 /// Trimming is given up after the first of these intervals in vain, and tried again after the second.
 const TRIMMED_INTERVALS: u32 = 4;
 const CYCLE_INTERVALS: u32 = 96;
+/// It is tried again at once if a long queue has grown to this many times what it left: a deep buffer drops nothing.
+const BLOAT: u32 = 3;
 /// Marks are given up after so many intervals in which every chunk had one.
 const SATURATED_INTERVALS: u32 = 12;
 /// The link's time that one grant asks for: a full batch at 10 Gbit/s.
@@ -61,6 +63,8 @@ pub(super) struct Pacer {
     /// For how many intervals in a row a queue has stood, and every chunk has been marked.
     standing: u32,
     saturated: u32,
+    /// The delay that trimming last left.
+    foreign_queue: Duration,
     /// For how many more the pace is doubled.
     starting: u32,
     /// Some message is running out of time.
@@ -105,6 +109,7 @@ impl Pacer {
             delays: Default::default(),
             standing: 0,
             saturated: 0,
+            foreign_queue: Duration::ZERO,
             starting: 0,
             is_pressed: false,
             shaper: Shaper::default(),
@@ -243,6 +248,11 @@ impl Pacer {
         let is_long = interval.is_congested || queued > self.target_delay() + 2 * TARGET_DELAY;
         let is_standing = is_long && 4 * interval.queued >= 3 * interval.round_trips.1;
         let was_trimmed = self.standing % CYCLE_INTERVALS < TRIMMED_INTERVALS;
+        if was_trimmed {
+            self.foreign_queue = queued;
+        } else if queued > INTERVAL.max(BLOAT * self.foreign_queue) {
+            self.standing = 0;
+        }
         // An interval that lacked work says nothing of whose queue it is.
         if !interval.was_idle {
             let is_draining = queued.mul_f64(GROWTH) < before;
