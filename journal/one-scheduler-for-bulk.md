@@ -19,7 +19,9 @@ All simulated, one seed each, and taken while the pacer was still changing. Befo
 | 4 MB with 0 to 20 ms of jitter each way | all fail | none; 317 ms at the median, 559 for the first |
 | `incast --no-priorities`, short P99 | 229 us | 149 us, 11.6 times unloaded |
 | `scatter`, `shuffle` with no rate known, short P99 | 58x; 17 to 51x | 7.5x; 16x |
-| `overload`: finished | 30 | 33 |
+| `overload`: finished | 30 | 33; 29 with plain hosts |
+
+On the final code, 30,000 new swarm seeds all passed, and of 100 generated loads 99 had no error. The other had busy hosts beside TCP.
 
 ## Mechanisms
 
@@ -36,7 +38,8 @@ The last column is what was seen to fail before the mechanism was there, or the 
 | Pacing at the estimate, trimmed by delay | BBR, Swift | `neighbours_without_ecn_drop_little_even_after_an_unlucky_start` |
 | Giving up trimming | Copa | seen: 3.9 Gbit/s beside CUBIC |
 | No pacing when time is short; half the cap for a flow | | seen: errors in `sixty_receivers_behind_one_slow_uplink` |
-| Deferred messages get only spare capacity | | seen: 1 of 6 finish in `four_threads_finish_most_of_the_few_shards_that_fit`, with the pacer off |
+| Trimming again when our own queue triples | | seen: 285 ms of queue in `a_link_that_keeps_changing_its_rate` |
+| Deferred messages get nothing of a swamped link | | seen: 1 of 6 finish in `four_threads_finish_most_of_the_few_shards_that_fit`, with the pacer off |
 | Fairness grants | Homa's FIFO share | `waiting_messages_keep_moving_in_little_memory` |
 | Moore and Hodgson | 1968 | `what_cannot_fit_is_refused_early_and_the_rest_finishes` |
 | The sender's queue limit | Byte Queue Limits | `scatter` with no rate known |
@@ -56,9 +59,11 @@ The last column is what was seen to fail before the mechanism was there, or the 
 
 ## Still weak
 
-- **Late threads in overload.** Where a relay's own waits for a core look like network delay, the estimate fell to a tenth, and grants to one chunk:
-  on a crowded machine the black-box floods finished a fifth to two thirds of what fits. So the pacer now stands aside while time is short. One run on an
-  idle machine then finished 81 to 92%, where the rule asks for 85%. A crowded one has not been measured since.
+- **Overload through a software relay.** Where the relay's own waits for a core look like network delay, the estimate fell to a tenth, and grants to one chunk:
+  on a crowded machine the black-box floods finished a fifth to two thirds of what fits. So the pacer now stands aside while time is short. In one run on an idle
+  machine, floods with a stated rate then finished 12 and 13 of 13. **Those without finished 14 and 16 of 26, and 13 and 12 of 18, where the rule asks for 85%.**
+  Up to three shards' worth went to messages that never finished, since eight flows share the link once the windows decide. Why the rest was not carried is not known.
+  Granting to one flow at a time (above) gave 81 to 90% in one run, against a gauge that read lower. A crowded machine has not been measured since.
 - Eight *plain* receivers behind one port without ECN all give up trimming, and drop about a tenth of their packets, as TCP would. Tuned ones drop none.
 - `shuffle` at a twentieth of its rate uses 62% of the links, where it used 79%. At the full rate it is level.
 - A sender proves an overload only within each of its threads.
