@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::UnixDatagram;
 
 use libc::{TUN_F_CSUM, TUN_F_TSO_ECN, TUN_F_TSO4, TUN_F_USO4, TUN_F_USO6};
 use nix::errno::Errno;
@@ -12,9 +13,7 @@ use nix::errno::Errno;
 /// Adds a queue to the device `name`. Reads and writes on it are whole [frames](super::frame), and never block.
 pub(super) fn attach(name: &str) -> io::Result<File> {
     let queue = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
-    // SAFETY: a request holds only integers and raw pointers.
-    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, from)| *to = from as _);
+    let mut request = request_about(name);
     request.ifr_ifru.ifru_flags =
         (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE | libc::IFF_VNET_HDR) as _;
     // SAFETY: this command reads and writes one `ifreq`.
@@ -28,7 +27,27 @@ pub(super) fn attach(name: &str) -> io::Result<File> {
     // Before Linux 6.2 a TUN device takes TCP batches only, and the kernel splits those of UDP.
     let tcp = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN;
     offload(tcp | TUN_F_USO4 | TUN_F_USO6).or_else(|_| offload(tcp))?;
+    settle_link(name)?;
     Ok(queue)
+}
+
+/// The first queue gives a device its carrier, but the device drops what hosts send until a kernel worker has
+/// noticed. Asking for the link's state does that work at once, since Linux 6.8.
+fn settle_link(name: &str) -> io::Result<()> {
+    const ETHTOOL_GLINK: u32 = 10;
+    let (socket, mut request, mut command_and_state) =
+        (UnixDatagram::unbound()?, request_about(name), [ETHTOOL_GLINK, 0]);
+    request.ifr_ifru.ifru_data = command_and_state.as_mut_ptr().cast();
+    // SAFETY: this command reads one `ifreq`, and reads and writes the two words that it points to.
+    Errno::result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) })?;
+    Ok(())
+}
+
+fn request_about(name: &str) -> libc::ifreq {
+    // SAFETY: a request holds only integers and raw pointers.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, from)| *to = from as _);
+    request
 }
 
 /// Counts the batches that a device drops because the switch has not read it in time.
