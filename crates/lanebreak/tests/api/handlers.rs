@@ -20,7 +20,8 @@ async fn every_kind_of_handler_can_answer_fail_and_panic_without_harm() {
     for handler in every_kind(|body| match body[0] {
         0 => Ok(body),
         1 => Err("no such shard".into()),
-        _ => panic!("as the test intends"),
+        // A panic without the hook, which can take seconds to print a backtrace.
+        _ => std::panic::resume_unwind(Box::new("as the test intends")),
     }) {
         let server = bind(builder().handle_others(handler));
         for length in [10, 100_000] {
