@@ -82,8 +82,10 @@ fn exit_quietly_on_a_broken_pipe() {
 /// `LANEBREAK_LOG=lanebreak=debug` prints each call and handler as it ends.
 fn log_if_asked() {
     if let Some(filter) = std::env::var("LANEBREAK_LOG").ok().and_then(|text| text.parse::<Targets>().ok()) {
-        let printer =
-            tracing_subscriber::fmt::layer().with_span_events(FmtSpan::CLOSE).with_writer(std::io::stderr);
+        let printer = tracing_subscriber::fmt::layer()
+            .with_ansi(false)
+            .with_span_events(FmtSpan::CLOSE)
+            .with_writer(std::io::stderr);
         tracing_subscriber::registry().with(printer).with(filter).init();
     }
 }

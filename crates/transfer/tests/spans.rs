@@ -12,7 +12,7 @@ use tracing_subscriber::fmt::format::FmtSpan;
 fn a_transfer_has_a_span_around_those_of_its_calls() {
     let log = Arc::new(tempfile::tempfile().unwrap());
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_span_events(FmtSpan::CLOSE);
-    subscriber.with_writer(log.clone()).init();
+    subscriber.with_ansi(false).with_writer(log.clone()).init();
     let builder = || Endpoint::builder().keys(Key::from([7; 32]));
     let server = builder().serve(Shelf::new(1 << 20)).bind("127.0.0.1:0").unwrap();
     let (client, to) = (builder().bind("127.0.0.1:0").unwrap(), server.address());
