@@ -27,7 +27,7 @@ pub enum TransferError {
     Superseded,
     #[error("the transfer was cancelled")]
     Cancelled,
-    /// A wrong key or address, a peer that is shutting down, or an endpoint that is closed.
+    /// A wrong key or address, a peer that goes on shutting down, or an endpoint that is closed.
     #[error(transparent)]
     Call(CallError),
     /// This end's file or buffer failed.

@@ -29,6 +29,8 @@ const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
 const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// A peer that has just restarted may be bound a moment before it is given its store.
 const STORE_GRACE: Duration = Duration::from_millis(500);
+/// A peer that is shutting down may be restarting. It has as long to come back as one that went without a word.
+const RESTART_GRACE: Duration = PING_TIMEOUT;
 /// How long to wait when the peer gives no hint.
 pub(crate) const PAUSE: Duration = Duration::from_millis(50);
 /// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
@@ -59,6 +61,8 @@ pub(crate) struct Link<'a> {
     lost_since: Option<Instant>,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
+    /// Since when the peer has been saying that it is shutting down.
+    draining_since: Option<Instant>,
 }
 
 impl<'a> Link<'a> {
@@ -85,6 +89,7 @@ impl<'a> Link<'a> {
             ping: None,
             lost_since: None,
             storeless_since: None,
+            draining_since: None,
         })
     }
 
@@ -228,13 +233,18 @@ impl<'a> Link<'a> {
                     }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there".into()));
                 }
+                Failure::NotExecuted(Refusal::Draining)
+                    if self.draining_since.get_or_insert_with(Instant::now).elapsed() < RESTART_GRACE =>
+                {
+                    return Ok(Reply::Later(PAUSE));
+                }
                 _ => return Err(TransferError::Call(error).into()),
             },
         };
         if has_just_come {
             (self.heard_at, self.ping) = (Instant::now(), None);
         }
-        self.storeless_since = None;
+        (self.storeless_since, self.draining_since) = (None, None);
         Ok(reply)
     }
 

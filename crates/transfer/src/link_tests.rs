@@ -56,3 +56,20 @@ fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
     link.lost_since = Some(Instant::now() - STALLED_AFTER);
     assert!(matches!(link.find(), Err(Setback::Failed(TransferError::Stalled { .. }))));
 }
+
+#[test]
+fn a_peer_that_is_shutting_down_is_waited_for_but_only_as_long_as_a_silent_one() {
+    let (key, controls) = (Key::generate(), Controls::default());
+    let (client, server) = (endpoint(&key), endpoint(&key));
+    server.drain().wait();
+    let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
+
+    let began = Instant::now();
+    let Err(Setback::Failed(TransferError::Call(error))) = link.find() else { panic!("it was not refused") };
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::Draining));
+    assert!(began.elapsed() >= PING_TIMEOUT);
+
+    // An answer shows that the peer is back, and its next restart gets as long again.
+    assert!(link.finish(ready_answer()).is_ok());
+    assert!(matches!(link.judge(Err(error), true), Ok(Reply::Later(_))));
+}

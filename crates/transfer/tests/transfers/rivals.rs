@@ -125,7 +125,8 @@ fn a_push_that_rides_out_a_restart_by_itself_does_not_replace_a_later_one() {
         let elsewhere = (site.start)(own_address(), &Gate::opened());
         site.client.push(elsewhere.address(), "a", "later").wait().unwrap();
         site.restart();
-        assert!(matches!(earlier.wait(), Err(TransferError::Superseded)));
+        let outcome = earlier.wait();
+        assert!(matches!(outcome, Err(TransferError::Superseded)), "{outcome:?}");
         assert_eq!(site.object(), "later");
     }
 }
