@@ -19,7 +19,21 @@ pub(crate) struct Watch {
     /// The watched peer's [`fingerprint`].
     peer: AtomicU64,
     /// For each lane. A lane only ever tries these locks.
-    sightings: [Mutex<Sighting>; 2],
+    sightings: [Mutex<ByPath>; 2],
+}
+
+/// Any path's port but the first's may be a neighbour's as well, so those count only if the peer never used the first.
+#[derive(Default)]
+struct ByPath {
+    first: Sighting,
+    others: Sighting,
+}
+
+impl ByPath {
+    fn best(self) -> Sighting {
+        let paths = self.first.paths | self.others.paths;
+        Sighting { paths, ..if self.first.paths == 0 { self.others } else { self.first } }
+    }
 }
 
 impl Watch {
@@ -41,18 +55,16 @@ impl Watch {
         if watched != NOBODY
             && let port_offset = fingerprint(batch.from, lane).wrapping_sub(watched)
             && let Some(path) = Path::all().find(|path| 2 * path.index() as u64 == port_offset)
-            && let Ok(mut sighting) = self.sightings[lane as usize].try_lock()
+            && let Ok(mut seen) = self.sightings[lane as usize].try_lock()
         {
+            let sighting = if path == Path::FIRST { &mut seen.first } else { &mut seen.others };
             sighting.paths |= 1 << path.index();
-            // Another path's port may be a neighbour's as well.
-            if path == Path::FIRST {
-                sighting.add(socket, batch);
-            }
+            sighting.add(socket, batch);
         }
     }
 
     fn take(&self) -> [Sighting; 2] {
-        let take = |mut sighting: MutexGuard<'_, Sighting>| std::mem::take(&mut *sighting);
+        let take = |mut seen: MutexGuard<'_, ByPath>| std::mem::take(&mut *seen).best();
         self.sightings
             .each_ref()
             .map(|sighting| take(sighting.lock().unwrap_or_else(PoisonError::into_inner)))
