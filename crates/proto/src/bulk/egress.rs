@@ -25,6 +25,8 @@ const MAX_YIELD_BURSTS: u32 = 6;
 /// The next burst is made at least this long before the link needs it, and earlier by as much as threads wake late.
 const LEAD: Duration = Duration::from_micros(3);
 const MAX_LEAD: Duration = Duration::from_micros(100);
+/// On a slow link that is less than a packet's time, so a thread that is later still may make up for this many bytes.
+const CATCH_UP_BYTES: usize = 24 << 10;
 
 /// The state of the link that an endpoint sends through.
 #[derive(Debug)]
@@ -90,10 +92,12 @@ impl Egress {
         Time(self.idle_at.load(Relaxed)) - self.lead()
     }
 
-    /// Learns that a thread came for its burst so `late`.
-    pub(super) fn on_waking(&self, late: Duration) {
+    /// Learns that a thread came for its burst so `late`. Returns how much of that it may make up for.
+    pub(super) fn on_waking(&self, late: Duration) -> Duration {
         let late_ns = late.min(MAX_LEAD).as_nanos() as u64;
         self.lateness_ns.store((7 * self.lateness_ns.load(Relaxed) + late_ns) / 8, Relaxed);
+        let catch_up = self.pace.map_or(Duration::ZERO, |pace| pace.time_for(CATCH_UP_BYTES));
+        late.min(catch_up).saturating_sub(2 * MAX_LEAD)
     }
 
     fn lead(&self) -> Duration {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -43,6 +44,8 @@ pub(super) struct Sender {
     pub queue_limit: QueueLimit,
     /// When the pacer last asked to be called again.
     paced_until: Option<Time>,
+    /// How much of the link's time the bursts since then may make up for.
+    catch_up: Duration,
 }
 
 struct Outbound {
@@ -79,6 +82,7 @@ impl Sender {
             egress,
             queue_limit: QueueLimit::new(),
             paced_until: None,
+            catch_up: Duration::ZERO,
         }
     }
 
@@ -194,17 +198,17 @@ impl Sender {
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         let send_at = self.send_at();
         if send_at.is_none_or(|at| now < at) {
-            self.paced_until = send_at;
+            (self.paced_until, self.catch_up) = (send_at, Duration::ZERO);
             return None;
         }
         if let Some(asked) = self.paced_until.take() {
-            self.egress.on_waking(now - asked);
+            self.catch_up = self.egress.on_waking(now - asked);
         }
         let transmit = self
             .finish_answer(buffer)
             .or_else(|| self.serve_starved(now, buffer))
             .or_else(|| self.serve_best(now, buffer))?;
-        self.egress.on_burst(now, transmit.wire_bytes());
+        self.egress.on_burst(now - self.catch_up, transmit.wire_bytes());
         self.planner.on_carried(transmit.bytes - transmit.packets() * BARE_BYTES);
         Some(transmit)
     }

@@ -38,8 +38,9 @@ const TARGET_DELAY: Duration = Duration::from_micros(45);
 const HOPS: usize = 4;
 const SHARE_PACKETS: u32 = 8;
 const MAX_SHARE_DELAY: Duration = Duration::from_micros(150);
-/// A thread that wakes late may make up for this much of the pace.
+/// A thread that wakes late may make up for this much of the pace, or on a slow link for this many bytes.
 const CATCH_UP: Duration = Duration::from_micros(200);
+const CATCH_UP_BYTES: usize = 10 << 10;
 /// The estimate goes no lower. On a slower link the windows decide.
 const LEAST_GBPS: f64 = 0.01;
 /// What may be granted beyond what the last interval had in flight. Eight endpoints may so begin behind a port of 1 MB.
@@ -169,7 +170,8 @@ impl Pacer {
     pub fn on_grant(&mut self, now: Time, bytes: usize) {
         if let Some(pace) = self.pace().filter(|_| self.fixed_cap_bytes.is_none()) {
             let catch_up = if self.is_pressed { 2 * INTERVAL } else { CATCH_UP };
-            self.shaper.charge(now, pace.time_for(bytes), catch_up);
+            let on_slow_link = self.known.map_or(Duration::ZERO, |known| known.time_for(CATCH_UP_BYTES));
+            self.shaper.charge(now, pace.time_for(bytes), catch_up.max(on_slow_link));
         }
     }
 
