@@ -129,9 +129,10 @@ fn conduct(
         load.leave_out_switches();
     }
     let (placement, vigil) = match options.hosts {
-        Hosts::Plain => {
-            (Placement::plain(cores, machine.occupied_cores(), &mut load, machine.can_poll()), None)
+        Hosts::Plain if machine.can_poll() => {
+            (Placement::plain(cores, machine.occupied_cores(), &mut load, true), None)
         }
+        Hosts::Plain => (Placement::plain_unclaimed(cores, &mut load), None),
         Hosts::Tuned if machine.can_poll() => {
             let (cores, vigil) = nearest_first(cores);
             (Placement::new(&cores, machine.occupied_cores(), &load), Some(vigil))

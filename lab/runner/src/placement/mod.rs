@@ -129,6 +129,12 @@ impl Placement {
         placement
     }
 
+    /// Like [`Self::plain`], for a lab that cannot claim its cores. Its switches and checkers may run on any, since
+    /// every such lab would otherwise crowd them onto the same two.
+    pub fn plain_unclaimed(cores: &[usize], load: &mut Load) -> Self {
+        Self { sets: Self::plain(cores, &[], load, false).sets, ..Self::all_sleeping(cores) }
+    }
+
     /// Seats are taken from the pool's end, so the first of `cores` go there, and the occupied ones to the front.
     fn unseated(cores: &[usize], occupied: &[usize]) -> Self {
         let mut placement = Self::all_sleeping(cores);
