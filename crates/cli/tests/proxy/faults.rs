@@ -90,8 +90,9 @@ async fn when_the_clients_side_restarts_its_handlers_end() {
 
 #[tokio::test]
 async fn when_the_clients_side_is_paused_for_long_its_handlers_end_and_then_its_calls() {
-    let (history, began) = inflict(Fault::Pause, Side::In, OUTAGE).await;
+    let (mut history, began) = inflict(Fault::Pause, Side::In, OUTAGE).await;
     history.assert_handlers_ended_soon_after(began);
+    history.set_aside_refused_responses(began);
     history.assert_no_retry_could_run_twice();
 }
 

@@ -11,6 +11,7 @@ use crate::load::{Attempt, Kind, Load};
 
 /// The promise is two seconds. The third is for a busy machine, and for passing the news on over HTTP/2.
 const ENDS_WITHIN: Duration = Duration::from_secs(3);
+const SIGNAL_ACTS_WITHIN: Duration = Duration::from_millis(100);
 
 pub struct History {
     attempts: Vec<Attempt>,
@@ -48,6 +49,24 @@ impl History {
         for (attempt, status) in ran {
             assert_eq!((status.code(), outcome(status)), (Code::Unknown, Some("unknown")), "{attempt:?}");
         }
+    }
+
+    /// Forgets the calls whose long response was refused because their caller slept through `fault` and their deadline.
+    /// Those are known to have run, so each must have, and must say so with a status that no client retries.
+    pub fn set_aside_refused_responses(&mut self, fault: Instant) {
+        let (refused, executions) = (lanebreak::Fault::ResponseRefused.to_string(), &self.executions);
+        self.attempts.retain(|attempt| {
+            let Some(status) = attempt.result.as_ref().err().filter(|it| it.message().ends_with(&refused))
+            else {
+                return true;
+            };
+            assert_eq!((status.code(), outcome(status)), (Code::Internal, Some("executed")), "{attempt:?}");
+            assert!(executions.contains_key(&attempt.call), "it never ran: {attempt:?}");
+            let slept_through =
+                attempt.began < fault + SIGNAL_ACTS_WITHIN && attempt.ended > fault + ENDS_WITHIN;
+            assert!(slept_through, "refused for no reason: {attempt:?}");
+            false
+        });
     }
 
     /// No call lasted long past the fault, or past its own start if that came later.
