@@ -27,7 +27,7 @@ from the calling thread's core: the mailbox, the result's slot, the reference co
 | and a plain `recvmsg` after an empty poll (6fd403a) | 180 | 487 | 579 |
 
 The last change did nothing for steps. It was kept for the single call, 8.4 us to 8.2, which is also within the noise.
-`docs/performance.md` has the repeated runs.
+[Its figures](the-first-versions-figures.md) have the repeated runs.
 
 ## What was designed in
 

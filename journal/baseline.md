@@ -26,4 +26,4 @@ On 32 cores of an Intel Xeon VM, seeds 1, 2 and 3. No run of the first three had
 `starve` was less solid than it seemed when this commit was chosen. It had passed its one run, at 8e2d291. Run again later at this commit, it fell behind and 7,351 of its
 27,265 calls failed. The final code passed three runs of three.
 
-The controls (`--no-priorities`, `--transport classic`) were run on the final code, and are in [performance](../docs/performance.md).
+The controls (`--no-priorities`, `--transport classic`) were run on the final code, and are in [its figures](the-first-versions-figures.md).

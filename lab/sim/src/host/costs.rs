@@ -26,7 +26,7 @@ pub(super) const TICK_NS: u64 = 4 * MS;
 /// A send and a read, beyond `packet_cost_ns`. Measured: the means of the slowest run.
 pub(super) const SEND_NS: u64 = 3_700;
 pub(super) const READ_NS: u64 = 1_000;
-/// Copying and sealing or opening 1,000 bytes. One bulk thread receives 16 to 22 Gbit/s (`docs/performance.md`), and
+/// Copying and sealing or opening 1,000 bytes. One bulk thread receives 16 to 22 Gbit/s (`journal/the-first-versions-figures.md`), and
 /// the cipher alone takes 200 (`journal/the-cost-of-a-byte.md`).
 pub(super) const SEND_KB_NS: u64 = 300;
 pub(super) const READ_KB_NS: u64 = 400;

@@ -1,8 +1,10 @@
-# Performance
+# The first version's figures
 
-Measured on the release's code (0cdf825) unless another commit is given, with keys on, through the public API, at MTU 1500, on an otherwise idle VM with 32 cores of an Intel Xeon.
-Hosts and switches are real processes, and the switch is software: see [the lab](lab.md). Where three figures are given they are
-seeds 1, 2 and 3, in order. The VM's host was calm. In its [busiest minutes](../journal/near-cores.md#what-it-cannot-do), P99s were two to four times these, with or without a flood.
+Both lanes have been rebuilt since. [Performance](../docs/performance.md) has today's figures; these are kept for the scenarios that were not run again.
+
+Measured on the first version (0cdf825) unless another commit is given, with keys on, through the public API, at MTU 1500, on an otherwise idle VM with 32 cores of an Intel Xeon.
+Hosts and switches are real processes, and the switch is software: see [the lab](../docs/lab.md). Where three figures are given they are
+seeds 1, 2 and 3, in order. The VM's host was calm. In its [busiest minutes](near-cores.md#what-it-cannot-do), P99s were two to four times these, with or without a flood.
 
 ## The main job
 
@@ -16,11 +18,11 @@ A step is 36 calls. The flood is 50 shards of 16 MB, pulled at once by the host 
 | 1,250 a second, no flood | 149, 134, 134 | 260, 234, 237 | 354, 306, 468 |
 | the same, in the flood | 157, 140, 149 | **285, 244, 271** | 346, 342, 327 |
 
-The flood adds 6 to 15 us to the median step. [Following a step](../journal/following-a-step.md) says where the rest goes, and [a later entry](../journal/turns-on-a-shared-core.md) what the tail is made of.
+The flood adds 6 to 15 us to the median step. [Following a step](following-a-step.md) says where the rest goes, and [a later entry](turns-on-a-shared-core.md) what the tail is made of.
 Most is the lab's: the same protocol, simulated with a core for each thread and switches that cost nothing, has a flood P99 of about 83 us.
 
 **Even an ordinary day moves this figure by a third.** On a slower one, 4f0d638 gave 400, 341 and 319 us, and nothing since has made a step quicker.
-One run of earlier code gave **634 ms**. [The likely cause](../journal/one-stall-of-half-a-second.md) is a lane that waited for the disk, which the lab now prevents. That is not proved, but it has not come again.
+One run of earlier code gave **634 ms**. [The likely cause](one-stall-of-half-a-second.md) is a lane that waited for the disk, which the lab now prevents. That is not proved, but it has not come again.
 
 ### Other shapes of step
 
@@ -67,18 +69,18 @@ These have uneven servers, and shards that are both pushed and pulled. All carri
 The direct figures are from `lanebreak bench --milliseconds 500`, and the others from `lanebreak lab SCENARIO --seed N`.
 
 - **The bare echo** takes either 4 to 5 us or 8 to 9, depending on where the hypervisor has put two cores. So ratios to it swing twofold. Lanebreak adds 4 to 5 us either way, and
-  [no one part is much of that](../journal/following-a-step.md#tried-with-no-gain).
+  [no one part is much of that](following-a-step.md#tried-with-no-gain).
 - **P99.9** is some forty calls of a size and rack, so one pause of a core decides it, as in the quiet phase of the third pull. At 4f0d638 one run of six had 52x.
-- **At 25 Gbit/s** the lab gives the receiver two bulk threads, and has no core to spare. See [the cost of a byte](../journal/the-cost-of-a-byte.md).
-- **`overload`** could finish 32, but [leaves room for the link to slow down](../journal/room-to-slow-down.md).
+- **At 25 Gbit/s** the lab gives the receiver two bulk threads, and has no core to spare. See [the cost of a byte](the-cost-of-a-byte.md).
+- **`overload`** could finish 32, but [leaves room for the link to slow down](room-to-slow-down.md).
 
 ## Against other transports
 
     sudo lanebreak figures incast --runs 3 -- --warm --hosts tuned
 
-![Short calls' latency under a 50-to-1 incast](incast.svg)
+![Short calls' latency under a 50-to-1 incast](../docs/incast.svg)
 
-All cross the same TUN ports, with the same cores. [The peers](peers.md) says how each was tuned. `incast` gives the slowest size and rack, in the median
+All cross the same TUN ports, with the same cores. [The peers](../docs/peers.md) says how each was tuned. `incast` gives the slowest size and rack, in the median
 run of three. `steps` is `lanebreak lab steps --hosts tuned --warm --tun --transport T --seed N`. No call failed.
 
 | | `incast` lone P50 | flood P99 (worst run) | over Lanebreak | Gbit/s | `steps` quiet P99, us | flood P99, us | Gbit/s |
@@ -122,15 +124,15 @@ Processor time is both ends' together.
 | blocking, 1,000 calls a second | 69, 79, 64 | 152, 216, 181 | 195, 249, 226 |
 | Tokio, 1,000 calls a second | 70, 72, 66 | 214, 222, 199 | 226, 274, 249 |
 
-The aim for the last two is 1.3 times the bare echo. On a Zen 3 that is **missed**: they take 81 to 90 us, and [the bare echo 23 to 28](../journal/the-hottest-host.md#one-call-at-a-time).
+The aim for the last two is 1.3 times the bare echo. On a Zen 3 that is **missed**: they take 81 to 90 us, and [the bare echo 23 to 28](the-hottest-host.md#one-call-at-a-time).
 
 With every host asleep and one express thread each, a step took 394, 322 and 355 us alone.
 Its P99 was 597, 617 and 684 us without the flood, and 1259, 1087 and 879 in it, at 9.3 Gbit/s. So **by default a step does notice the flood**, where 80 hosts' threads
-[wake on the same cores](../journal/sleeping-lanes.md).
+[wake on the same cores](sleeping-lanes.md).
 
 ## Against the baseline
 
-[The baseline](../journal/baseline.md) is 748e6fc. It and 4830598, which has the release's library, were run in turn, with seeds 91 to 95, on a second, slower machine: 32 cores of an AMD EPYC (Zen 3) VM, where a bare echo takes 7 to 12 us.
+[The baseline](baseline.md) is 748e6fc. It and 4830598, which has the release's library, were run in turn, with seeds 91 to 95, on a second, slower machine: 32 cores of an AMD EPYC (Zen 3) VM, where a bare echo takes 7 to 12 us.
 Each ran in its own lab, so this compares the two as wholes. Much of the gain is the lab's, and comes with more cores for the step's caller.
 
 | | Baseline | Now |
@@ -149,7 +151,7 @@ What it cost:
 
 - Three more cores for a host that runs steps, and two fewer in the lab's pool. The three scenarios used 6% more CPU.
 - In `incast` and `steps` the fullest port holds 450 to 570 KB, where it held 330 to 510.
-- The cipher is AEGIS-128L, which is [not FIPS-approved](security.md).
+- The cipher is AEGIS-128L, which is [not FIPS-approved](../docs/security.md).
 
 The EPYC has no time to spare at 10 Gbit/s, and so often **misses** `starve`'s 100 ms.
 
