@@ -11,7 +11,6 @@ use crate::load::{Attempt, Kind, Load};
 
 /// The promise is two seconds. The third is for a busy machine, and for passing the news on over HTTP/2.
 const ENDS_WITHIN: Duration = Duration::from_secs(3);
-const SIGNAL_ACTS_WITHIN: Duration = Duration::from_millis(100);
 
 pub struct History {
     attempts: Vec<Attempt>,
@@ -61,9 +60,10 @@ impl History {
                 return true;
             };
             assert_eq!((status.code(), outcome(status)), (Code::Internal, Some("executed")), "{attempt:?}");
-            assert!(executions.contains_key(&attempt.call), "it never ran: {attempt:?}");
-            let slept_through =
-                attempt.began < fault + SIGNAL_ACTS_WITHIN && attempt.ended > fault + ENDS_WITHIN;
+            assert!(attempt.awaits_long_answer, "only a long first answer can be refused: {attempt:?}");
+            let execution =
+                executions.get(&attempt.call).unwrap_or_else(|| panic!("it never ran: {attempt:?}"));
+            let slept_through = execution.began < fault + ENDS_WITHIN && attempt.ended > fault + ENDS_WITHIN;
             assert!(slept_through, "refused for no reason: {attempt:?}");
             false
         });

@@ -38,6 +38,8 @@ pub struct Attempt {
     pub sent: Option<u64>,
     /// Whether an answer was missing, out of order or had wrong bytes, with no error to say so.
     pub spoilt: bool,
+    /// Whether it ended before a first answer that may have been a long message.
+    pub awaits_long_answer: bool,
     pub result: Result<(), Status>,
 }
 
@@ -82,8 +84,16 @@ async fn keep_calling(mut client: Client, kind: Kind, shared: Arc<Shared>) -> Ve
     let mut attempts = Vec::new();
     while !shared.stopping.load(Relaxed) {
         let (call, began) = (shared.calls.fetch_add(1, Relaxed), Instant::now());
-        let mut attempt =
-            Attempt { call, kind, began, ended: began, sent: None, spoilt: false, result: Ok(()) };
+        let mut attempt = Attempt {
+            call,
+            kind,
+            began,
+            ended: began,
+            sent: None,
+            spoilt: false,
+            awaits_long_answer: false,
+            result: Ok(()),
+        };
         attempt.result = match kind {
             Kind::Say => attempt.say(&mut client).await,
             Kind::Gather => attempt.gather(&mut client).await,
@@ -101,12 +111,22 @@ async fn keep_calling(mut client: Client, kind: Kind, shared: Arc<Shared>) -> Ve
 }
 
 fn note(call: u64, number: u64) -> Note {
-    Note::new(call, number, LENGTHS[(call + number) as usize % LENGTHS.len()]).delayed(1)
+    Note::new(call, number, length(call, number)).delayed(1)
+}
+
+fn length(call: u64, number: u64) -> usize {
+    LENGTHS[(call + number) as usize % LENGTHS.len()]
+}
+
+/// Whether the note is too big for a short message.
+fn is_long(call: u64, number: u64) -> bool {
+    length(call, number) >= 20_000
 }
 
 impl Attempt {
     async fn say(&mut self, client: &mut Client) -> Result<(), Status> {
         self.sent = Some(1);
+        self.awaits_long_answer = is_long(self.call, 0);
         let answer = client.say(Witness::request(self.call, note(self.call, 0))).await?;
         self.spoilt = *answer.get_ref() != note(self.call, 0);
         Ok(())
@@ -121,8 +141,10 @@ impl Attempt {
     }
 
     async fn scatter(&mut self, client: &mut Client) -> Result<(), Status> {
+        self.awaits_long_answer = is_long(self.call, NOTES);
         let mut answers =
             client.scatter(Witness::request(self.call, note(self.call, NOTES))).await?.into_inner();
+        self.awaits_long_answer = false;
         let mut number = 0;
         while let Some(answer) = answers.message().await? {
             self.spoilt |= !answer.is(self.call, number);
