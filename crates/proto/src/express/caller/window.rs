@@ -116,10 +116,12 @@ impl Window {
         }
         if is_lost || is_late || !signal.bypassed {
             self.alpha += (f32::from(is_lost || is_late) - self.alpha) / GAIN_PARTS as f32;
+            // What would not have made the window bind does not keep it shut, or one lossy peer would hold up all.
+            let is_congested = self.alpha >= CONGESTED_SHARE;
             self.limit = self.limit.map(|limit| {
-                let change = if is_lost {
+                let change = if is_lost && is_congested {
                     -LOSS_CUT / (1.0 + wait.div_duration_f32(HALF_CUT_WAIT))
-                } else if is_late && self.alpha >= CONGESTED_SHARE {
+                } else if is_late && is_congested {
                     -LATE_CUT
                 } else {
                     limit.recip()

@@ -102,3 +102,11 @@ fn answers_from_peers_that_are_clear_do_not_hide_the_congestion() {
     let mixed = |number, _| if number % 10 == 0 { LATE } else { Signal { bypassed: true, ..GOOD } };
     assert!(Trial::new().answer(300, mixed).is_some());
 }
+
+#[test]
+fn loss_that_would_not_make_it_bind_does_not_keep_it_shut() {
+    let mut trial = Trial::congested();
+    assert_eq!(trial.answer(200, |_, _| LATE), Some(MIN_TRIES));
+    let lossy = |number, now| Signal { lost_at: (number % 10 == 0).then_some(now), is_lossy: true, ..GOOD };
+    assert!(trial.answer(5_000, lossy).unwrap() > 50.0);
+}
