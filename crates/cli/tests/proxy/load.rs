@@ -16,6 +16,7 @@ use crate::support::Client;
 
 const CLIENTS_OF_A_KIND: usize = 4;
 const NOTES: u64 = 12;
+const LONGEST_SHORT_MESSAGE: usize = 8_192;
 const LENGTHS: [usize; 5] = [100, 2_000, 0, 20_000, 200_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,15 +119,10 @@ fn length(call: u64, number: u64) -> usize {
     LENGTHS[(call + number) as usize % LENGTHS.len()]
 }
 
-/// Whether the note is too big for a short message.
-fn is_long(call: u64, number: u64) -> bool {
-    length(call, number) >= 20_000
-}
-
 impl Attempt {
     async fn say(&mut self, client: &mut Client) -> Result<(), Status> {
         self.sent = Some(1);
-        self.awaits_long_answer = is_long(self.call, 0);
+        self.awaits_long_answer = length(self.call, 0) > LONGEST_SHORT_MESSAGE;
         let answer = client.say(Witness::request(self.call, note(self.call, 0))).await?;
         self.spoilt = *answer.get_ref() != note(self.call, 0);
         Ok(())
@@ -141,7 +137,8 @@ impl Attempt {
     }
 
     async fn scatter(&mut self, client: &mut Client) -> Result<(), Status> {
-        self.awaits_long_answer = is_long(self.call, NOTES);
+        // The first answer takes all the notes that have piled up.
+        self.awaits_long_answer = NOTES as usize * length(self.call, NOTES) > LONGEST_SHORT_MESSAGE;
         let mut answers =
             client.scatter(Witness::request(self.call, note(self.call, NOTES))).await?.into_inner();
         self.awaits_long_answer = false;
