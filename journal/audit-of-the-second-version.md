@@ -83,3 +83,9 @@ so that the load fitted is a judgement, and not a measurement.
 - Secrecy on the wire, key rotation, forged packets, hostile members and the bounds on memory.
 - A transfer's time limits and needless errors, what resuming sends, and loss of power.
 - Python, gRPC, the cache, the commands, and separate machines.
+
+## After the last fix
+
+[The shedding had a cause](one-lossy-peer.md), and the audit was repeated on 64c233d, on a machine that was running the tests as well. Seed 23 and five new seeds made 1,575,309 calls through
+26 kills, 21 pauses, 14 drains and 55 faults of the relay, and **broke no rule**. Seed 23 fits the fix but does not prove it: its caller began under a third as many calls after the fault as before.
+Its median was still 237 ms a second after its link had healed, and 1 ms half a second later.

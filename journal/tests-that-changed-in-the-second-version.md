@@ -58,3 +58,9 @@ again, once, on the code of `98ffa6d`. The others are by reading. The black box'
 | Unit tests of capacity, load, budget, clog, delays, gate, ledger, slack, the last look, inquiry, news, patience, the old window, invitations, wakefulness and loans | Justified: deleted with their mechanisms |
 | `staleness_tests.rs`, `hellos_tests.rs` | **A gap.** The mechanisms live on in `express/port.rs` and `own_thread.rs`, with no unit test. `a_request_whose_time_ran_out_in_the_socket…` and the siege cover them in part |
 | Planted bugs | `never-nudge` and `never-reclaim-credit` have successors. `no-budget`, a receiver that grants to all at once, has none |
+
+## Later changes
+
+- **A paused proxy's test** wanted *unknown* of every failed call that had run. But a long first answer that its caller slept through is refused, and that call is known to have run.
+  An independent check agreed that the test was wrong, and found the first replacement too loose. A second check passed the present one, which excuses only that case.
+- Letting late threads catch up on slow links (d774c80) took the simulated `chaos` from 710 errors to 719, and its longest stall from 190 to 206 ms.
