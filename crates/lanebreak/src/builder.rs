@@ -208,9 +208,10 @@ impl Builder {
         self
     }
 
-    /// Starts the endpoint on `address` and the port after it. Port 0 picks a free pair.
+    /// Starts the endpoint on `address` and the port after it.
     ///
-    /// To get round a failed path it also sends from the 14 ports after those, as far as they are free.
+    /// To get round a failed path it also sends from the 14 ports after those, as far as they are free. Port 0 picks
+    /// 16 free ports, which overlap no other endpoint's.
     pub fn bind(mut self, address: impl ToSocketAddrs) -> Result<Endpoint, BindError> {
         let address = address.to_socket_addrs().map_err(BindError::Address)?.next();
         let address = address.ok_or_else(|| BindError::Address(std::io::ErrorKind::NotFound.into()))?;

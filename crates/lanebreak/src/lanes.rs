@@ -16,7 +16,7 @@ use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Handler, Stats};
 
-/// How many free ports to try for one whose neighbour is free too.
+/// How many free ports to try for one that has room around it, and then for one that has at least the next free.
 const BIND_TRIES: usize = 64;
 
 /// Every call counts a reference to this. The alignment keeps that count off the cache lines that are read.
@@ -41,9 +41,8 @@ impl Lanes {
         keys: &Keys,
         routes: &Routes,
     ) -> Result<Arc<Self>, BindError> {
-        let retries = if address.port() == 0 { BIND_TRIES } else { 0 };
-        let (ports, bulk_port) = (0..retries)
-            .fold(bind(address, &settings), |bound, _| bound.or_else(|_| bind(address, &settings)))?;
+        let (ports, bulk_port) =
+            if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
         let ledger = Arc::new(Ledger::new(&settings.config));
@@ -127,6 +126,13 @@ pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
         ip => ip,
     });
     peer
+}
+
+/// Chooses the ports. On a host too crowded to leave room for every path, any pair will do.
+fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
+    let pairs = || (0..BIND_TRIES).filter_map(|_| bind(address, settings).ok());
+    let roomy = pairs().find(|(ports, _)| SourcePorts::have_room(ports[0].socket.local_addr()));
+    roomy.or_else(|| pairs().next()).map_or_else(|| bind(address, settings), Ok)
 }
 
 fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {

@@ -37,6 +37,19 @@ impl SourcePorts {
         Self { address, offloads, sockets, lacking, told_of_taken: Once::new(), told_of_closed: Once::new() }
     }
 
+    /// Whether the endpoint that has bound `address` can have all its source ports, and is on none of a neighbour's.
+    ///
+    /// Of two that bind side by side at the same moment, at least one sees the other.
+    pub fn have_room(address: SocketAddr) -> bool {
+        let (port, span) = (address.port(), 2 * Path::COUNT as u16);
+        let (Some(below), Some(end)) = (port.checked_sub(span), port.checked_add(span)) else { return false };
+        (below + 1..port).chain(port + 2..end).all(|port| {
+            let mut nearby = address;
+            nearby.set_port(port);
+            Socket::borrow_port(nearby, &Options::default()).is_ok()
+        })
+    }
+
     /// The socket for `path`, unless that is the first path or its port cannot be had.
     pub fn get(&self, traffic: Traffic, path: Path) -> Option<&Socket> {
         if path == Path::FIRST {

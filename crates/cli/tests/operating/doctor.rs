@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use lanebreak::{Builder, Endpoint, Key};
 use lanebreak_switch::model::Fabric;
 
@@ -6,8 +8,14 @@ use crate::rack::Racks;
 use crate::relay::Relay;
 use crate::support::*;
 
+/// The doctor notices any socket among the ports of either end. So each end has an address of its own.
 fn bind(builder: Builder) -> Endpoint {
-    builder.bind("127.0.0.1:0").unwrap()
+    builder.bind(own_address()).unwrap()
+}
+
+#[track_caller]
+fn examine(site: &Site, peer: SocketAddr, code: i32) -> String {
+    site.run(&format!("doctor {peer} --gentle --bind {}", own_address()), code)
 }
 
 /// What the doctor says through a hop with these MTUs.
@@ -16,7 +24,7 @@ fn through_relay(mtus: [usize; 2], code: i32) -> String {
     let mut relay = Relay::bind();
     let server = bind(site.builder().alias(relay.address));
     relay.start(server.address(), mtus);
-    site.run(&format!("doctor {} --gentle", relay.address), code)
+    examine(&site, relay.address, code)
 }
 
 /// What the doctor says across an uplink that is much slower than the hosts' links, so that a queue forms there.
@@ -34,7 +42,7 @@ fn through_switches(priorities: bool) -> String {
 fn a_sound_path_gets_a_clean_bill() {
     let site = Site::new();
     let server = bind(site.builder().link_gbps(25.0));
-    let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
+    let said = examine(&site, server.address(), 0);
     for line in [
         "key       ok",
         "ports     ok",
@@ -53,9 +61,9 @@ fn a_sound_path_gets_a_clean_bill() {
 fn a_wrong_key_and_a_dead_peer_are_told_apart() {
     let site = Site::new();
     let server = bind(site.builder().keys(Key::generate()));
-    assert_says(&site.run(&format!("doctor {}", server.address()), 1), "does not hold our key");
+    assert_says(&examine(&site, server.address(), 1), "does not hold our key");
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    assert_says(&site.run(&format!("doctor {}", silent.local_addr().unwrap()), 1), "Nothing answers");
+    assert_says(&examine(&site, silent.local_addr().unwrap(), 1), "Nothing answers");
 }
 
 #[test]
@@ -82,7 +90,7 @@ fn a_source_port_that_a_neighbour_holds_is_named() {
     let address = own_address();
     let _neighbour = site.builder().bind((address.ip(), 17_404)).unwrap();
     let server = site.builder().bind(address).unwrap();
-    let said = site.run(&format!("doctor {} --gentle", server.address()), 0);
+    let said = examine(&site, server.address(), 0);
     assert_says(&said, "something else holds 17404-17405:");
 }
 
@@ -90,10 +98,7 @@ fn a_source_port_that_a_neighbour_holds_is_named() {
 fn a_peer_without_offloads_is_named() {
     let site = Site::new();
     let server = bind(site.builder().without_offloads());
-    assert_says(
-        &site.run(&format!("doctor {} --gentle", server.address()), 0),
-        "On the peer, packets leave one by one",
-    );
+    assert_says(&examine(&site, server.address(), 0), "On the peer, packets leave one by one");
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::address::own_address;
+
 /// It always clears DSCP.
 pub struct Relay {
     pub address: SocketAddr,
@@ -13,13 +15,9 @@ pub struct Relay {
 
 impl Relay {
     pub fn bind() -> Self {
-        let pair = || {
-            let first = UdpSocket::bind("127.0.0.1:0").ok()?;
-            let second = UdpSocket::bind(("127.0.0.1", first.local_addr().ok()?.port() + 1)).ok()?;
-            Some([first, second])
-        };
-        let sockets = std::iter::repeat_with(pair).flatten().next().unwrap();
-        Self { address: sockets[0].local_addr().unwrap(), sockets: sockets.into(), running: Arc::new(()) }
+        let address = own_address();
+        let sockets = [0, 1].map(|lane| UdpSocket::bind((address.ip(), address.port() + lane)).unwrap());
+        Self { address, sockets: sockets.into(), running: Arc::new(()) }
     }
 
     /// Passes IP packets of up to these lengths, on the express port and on the bulk port.

@@ -37,6 +37,21 @@ fn a_server_answers_from_the_ports_of_its_callers_path_and_frees_them_when_it_cl
     (0..16).for_each(|port| drop(UdpSocket::bind(above(server.address(), port)).unwrap()));
 }
 
+/// By chance alone, a third of these would be too near another port.
+#[test]
+fn endpoints_that_choose_their_own_ports_leave_room_for_their_paths_and_their_neighbours() {
+    let ip = own_address().ip();
+    let small = || builder().lane_threads(1).bind((ip, 0)).unwrap();
+    let taken = Vec::from_iter((0..400).map(|_| UdpSocket::bind((ip, 0)).unwrap()));
+    let endpoints = Vec::from_iter((0..20).map(|_| small()));
+    let ours = endpoints.iter().map(|endpoint| endpoint.address().port());
+    let all =
+        Vec::from_iter(taken.iter().map(|socket| socket.local_addr().unwrap().port()).chain(ours.clone()));
+    for port in ours {
+        assert_eq!(all.iter().filter(|other| other.abs_diff(port) < 16).count(), 1);
+    }
+}
+
 /// A dead neighbour is what makes an endpoint try other paths, and the first of those is the neighbour's own port.
 #[test]
 fn a_neighbour_two_ports_up_can_start_while_its_port_is_borrowed() {
