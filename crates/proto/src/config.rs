@@ -5,14 +5,10 @@ use std::time::Duration;
 
 use crate::path::Path;
 use crate::units::Rate;
-use crate::wire;
+use crate::wire::{self, MAX_HEAD_BYTES, MIN_MTU};
 
-/// The smallest MTU that leaves useful room behind the headers.
-pub(crate) const MIN_MTU: usize = 576;
 /// The largest jumbo frame in common use.
 pub(crate) const MAX_MTU: usize = 9_216;
-/// The most of a message that may ever be sent without a grant.
-pub(crate) const MAX_HEAD_BYTES: usize = 40_000;
 /// The least of a long message that its head holds. Thousands of such heads fit in a port, and fifty delay a short call
 /// by a few microseconds.
 const MIN_PREFIX_BYTES: usize = 64;

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::bulk::Buffer;
 use crate::crypto::Secret;
-use crate::express::{Destination, Route};
+use crate::memory::Buffer;
 use crate::parts::Parts;
-use crate::units::{Seq, SessionId, Time};
+use crate::route::{Destination, Route};
+use crate::units::Time;
+pub(crate) use crate::units::{Leg, MessageId};
 
 /// From the express lane to the bulk lane. Opaque to whoever carries it.
 #[derive(Debug)]
@@ -50,30 +51,6 @@ impl ToExpress {
             Destination::Server
         };
         side(Route::of(self.id.session))
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Leg {
-    Request,
-    Response,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct MessageId {
-    pub session: SessionId,
-    pub seq: Seq,
-    pub leg: Leg,
-}
-
-impl MessageId {
-    /// The first byte of its tag. A session's calls take the partitions in turn, at both ends (rule K3).
-    pub fn partition_byte(self) -> u8 {
-        self.session.0.wrapping_add(self.seq.0) as u8
-    }
-
-    pub fn partition(self, count: usize) -> usize {
-        usize::from(self.partition_byte()) % count
     }
 }
 

@@ -25,9 +25,11 @@ pub mod driver;
 mod express;
 mod failure;
 mod handoff;
+mod memory;
 mod parts;
 mod path;
 mod ranges;
+mod route;
 mod rtt;
 mod timers;
 mod units;
@@ -37,27 +39,27 @@ mod wire;
 #[cfg_attr(fuzzing, allow(unused, reason = "the fuzzers use only a part of it"))]
 mod tests;
 
-pub use bulk::{
-    Buffer, Bulk, Egress, Heap, Memory, News, PARTITION_BYTE, Partition, Scheduler, partition_of,
-    partitions_for,
-};
+pub use bulk::{Bulk, Egress, News, PARTITION_BYTE, Partition, Scheduler, partition_of, partitions_for};
 pub use config::{Config, ConfigError, Tuning};
 pub use counters::Counters;
 pub use crypto::{Key, Keys, ParseKeyError};
-pub use express::{
-    Answer, CallHandle, Destination, Event, Express, NewCall, Read, Request, RequestId, Route, Sends, Sink,
-};
+pub use express::{Answer, CallHandle, Event, Express, NewCall, Read, Request, RequestId, Sends, Sink};
 pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
 pub use handoff::{ToBulk, ToExpress};
+pub use memory::{Buffer, Heap, Memory};
 pub use path::Path;
+pub use route::{Destination, Route};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};
 pub use units::{Method, Priority, Rate, Time};
+pub use wire::Transmit;
 pub use wire::bulk::GRANT_BYTES;
-pub use wire::{Transmit, VERSION};
 
 use std::net::SocketAddr;
 use std::time::Duration;
+
+/// The wire version. Both ends of a session have the same.
+pub const VERSION: u8 = 1;
 
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

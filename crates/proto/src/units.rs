@@ -1,7 +1,11 @@
 //! Times, rates and identifiers, each a type of its own.
 
+use std::net::{IpAddr, SocketAddr};
 use std::ops::{Add, Sub};
 use std::time::Duration;
+
+use zerocopy::network_endian::U16;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// A moment on the driver's monotonic clock, in nanoseconds from any zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -235,5 +239,48 @@ impl Chunks {
         let chunk = (!self.is_empty()).then(|| Chunk(self.first.0 + self.bits.trailing_zeros()))?;
         self.bits &= self.bits - 1;
         Some(chunk)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Leg {
+    Request,
+    Response,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct MessageId {
+    pub session: SessionId,
+    pub seq: Seq,
+    pub leg: Leg,
+}
+
+impl MessageId {
+    /// The first byte of its tag. A session's calls take the partitions in turn, at both ends (rule K3).
+    pub fn partition_byte(self) -> u8 {
+        self.session.0.wrapping_add(self.seq.0) as u8
+    }
+
+    pub fn partition(self, count: usize) -> usize {
+        usize::from(self.partition_byte()) % count
+    }
+}
+
+/// The IP address and port that a caller dialled, which is all that names a server (rule S7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct ServerAddress {
+    /// An IPv4 address is mapped.
+    ip: [u8; 16],
+    port: U16,
+}
+
+impl From<SocketAddr> for ServerAddress {
+    fn from(address: SocketAddr) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        Self { ip: ip.octets(), port: address.port().into() }
     }
 }

@@ -9,7 +9,7 @@ use crate::handoff::{LongMessage, MessageId};
 use crate::path::Path;
 use crate::units::{Tag, Time};
 use crate::wire::Transmit;
-use crate::wire::bulk::Layout;
+use crate::wire::bulk::{Layout, chunk_bytes_in};
 
 #[derive(Clone, Debug)]
 pub(super) struct Identity {
@@ -39,7 +39,11 @@ impl Identity {
             tag: message.secret.tag(message.id),
             peer: message.peer,
             local: message.local,
-            layout: Layout::of(message),
+            layout: Layout {
+                length: message.length,
+                head_bytes: message.head_bytes,
+                chunk_bytes: chunk_bytes_in(message.packet_bytes),
+            },
             deadline: message.deadline,
             began: now,
             round_trip: message.round_trip,

@@ -10,7 +10,6 @@
 mod egress;
 mod fairness;
 mod identity;
-mod memory;
 mod news;
 mod partition;
 mod plan;
@@ -24,13 +23,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::egress::Egress;
-pub use self::memory::{Buffer, Heap, Memory};
 pub use self::news::News;
 pub use self::partition::{PARTITION_BYTE, Partition, partition_of, partitions_for};
 pub use self::scheduler::Scheduler;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::handoff::{ToBulk, ToExpress};
+use crate::memory::Memory;
 use crate::units::Time;
 use crate::wire::Transmit;
 use crate::{MAX_BATCH_BYTES, Stall};

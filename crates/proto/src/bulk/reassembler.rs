@@ -10,13 +10,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::identity::Identity;
-use super::memory::fetch_ahead;
 use super::news::{Allowance, Arrival, Event, News};
 use super::partition::Context;
-use super::{Buffer, Memory};
 use crate::Stall;
 use crate::config::Config;
 use crate::handoff::{PeersMessage, Report};
+use crate::memory::{Buffer, Memory, fetch_ahead};
 use crate::path::Path;
 use crate::units::{Chunk, Chunks, Tag, Time};
 use crate::wire::bulk::{Header, Packet};

@@ -6,8 +6,8 @@ use aegis::aegis128l::{Aegis128L, Key, Nonce};
 use crc_fast::crc32_iscsi as crc32c;
 
 use super::expand;
-use crate::handoff::{Leg, MessageId};
 use crate::units::Tag;
+use crate::units::{Leg, MessageId};
 
 pub(crate) const TRAILER_BYTES: usize = 16;
 

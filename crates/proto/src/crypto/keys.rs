@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
-use crate::wire::handshake::ServerAddress;
+use crate::units::ServerAddress;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
 #[derive(Clone, PartialEq, Eq)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::bulk::Buffer;
 use crate::failure::{Failure, Verdict};
+use crate::memory::Buffer;
 use crate::units::{Method, Seq, SessionId, Time};
 
 /// A call to start.

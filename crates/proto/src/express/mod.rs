@@ -11,7 +11,6 @@ mod head;
 mod interface;
 mod outbox;
 mod pool;
-mod route;
 mod server;
 mod shared;
 mod turn;
@@ -29,12 +28,12 @@ use crate::counters::Counters;
 use crate::crypto::{self, Keys};
 use crate::handoff::{ToBulk, ToExpress};
 use crate::path::Path;
+use crate::route::Destination;
 use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
 
 pub use self::caller::CallHandle;
 pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
-pub use self::route::{Destination, Route};
 pub use self::turn::{Read, Sends, Sink};
 
 /// The express lane of one endpoint.

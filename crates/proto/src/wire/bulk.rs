@@ -8,7 +8,6 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use super::{Dropped, Sealed, kind, put};
 use crate::crypto::{Cipher, TRAILER_BYTES};
-use crate::handoff::LongMessage;
 use crate::path::Path;
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Tag};
 
@@ -35,11 +34,6 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn of(message: &LongMessage) -> Self {
-        let chunk_bytes = chunk_bytes_in(message.packet_bytes);
-        Self { length: message.length, head_bytes: message.head_bytes, chunk_bytes }
-    }
-
     /// One past the last chunk.
     pub fn end(self) -> Chunk {
         Chunk((self.length - self.head_bytes).div_ceil(self.chunk_bytes) as u32)

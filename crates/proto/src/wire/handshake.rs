@@ -2,13 +2,12 @@
 //!
 //! No answer is longer than the packet that provokes it (rule K7).
 
-use std::net::{IpAddr, SocketAddr};
-
-use zerocopy::network_endian::{U16, U32, U64};
+use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{Terms, kind};
 use crate::crypto::TRAILER_BYTES;
+use crate::units::ServerAddress;
 
 /// The length of a hello and of a reset. A caller pads its other packets to it, since a reset may answer
 /// them.
@@ -22,25 +21,6 @@ pub(crate) struct Preamble {
     pub version: u8,
     /// Chosen by the caller, and never again.
     pub nonce: [u8; 16],
-}
-
-/// The IP address and port that a caller dialled, which is all that names a server (rule S7).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
-#[repr(C)]
-pub(crate) struct ServerAddress {
-    /// An IPv4 address is mapped.
-    ip: [u8; 16],
-    port: U16,
-}
-
-impl From<SocketAddr> for ServerAddress {
-    fn from(address: SocketAddr) -> Self {
-        let ip = match address.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        Self { ip: ip.octets(), port: address.port().into() }
-    }
 }
 
 /// Asks for a session, or whether `previous` still is one. Signed.

@@ -12,14 +12,16 @@ use std::time::Duration;
 use zerocopy::network_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::config::{MAX_HEAD_BYTES, MIN_MTU};
+pub(crate) use crate::VERSION;
 use crate::counters::Counters;
 use crate::crypto::Trailer;
 use crate::path::Path;
 use crate::units::Priority;
 
-/// The wire version. Both ends of a session have the same.
-pub const VERSION: u8 = 1;
+/// The smallest MTU that leaves useful room behind the headers.
+pub(crate) const MIN_MTU: usize = 576;
+/// The most of a message that may ever be sent without a grant.
+pub(crate) const MAX_HEAD_BYTES: usize = 40_000;
 
 pub(crate) const IPV4_AND_UDP_BYTES: usize = 28;
 const IPV6_AND_UDP_BYTES: usize = 48;

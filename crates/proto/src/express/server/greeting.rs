@@ -10,9 +10,10 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::session::Session;
 use super::{REST_AFTER, Server};
+use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
-use crate::express::{Route, Shared};
 use crate::path::Path;
+use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};

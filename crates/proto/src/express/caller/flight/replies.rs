@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Flight, Reply};
-use crate::bulk::Buffer;
 use crate::express::Shared;
 use crate::express::caller::CallResult;
 use crate::express::caller::budget::Earning;
@@ -17,6 +16,7 @@ use crate::express::caller::session::Session;
 use crate::express::head::Incoming;
 use crate::failure::{Failure, Fault, Refusal, Verdict};
 use crate::handoff::{Leg, Order, Report};
+use crate::memory::Buffer;
 use crate::units::Time;
 use crate::wire::Dropped;
 use crate::wire::frame::{Echo, Piece, Says, Stamp};

@@ -61,7 +61,7 @@ impl Buffer for Vec<u8> {
 
 /// Asks the processor to fetch the chunk that lies two past `chunk`. A long message is in no cache, and the hardware
 /// does not see by itself that it is read as a stream, because of all the work between one packet's copy and the next.
-pub(super) fn fetch_ahead(chunk: &[u8]) {
+pub(crate) fn fetch_ahead(chunk: &[u8]) {
     const CACHE_LINE_BYTES: usize = 64;
     for at in (2 * chunk.len()..3 * chunk.len()).step_by(CACHE_LINE_BYTES) {
         prefetch_index::prefetch_index(chunk, at);

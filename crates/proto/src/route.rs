@@ -1,6 +1,6 @@
 //! Which of an endpoint's partitions a packet belongs to (rule W8).
 //!
-//! An endpoint may be several [`Express`](super::Express) machines, each of which only calls or only serves. Byte 2 of
+//! An endpoint may be several [`Express`](crate::Express) machines, each of which only calls or only serves. Byte 2 of
 //! every express packet is its session's *route*, which the caller chooses. The route is under the packet's tag, and
 //! no address goes into it, so a session stays in its partition whichever port its packets come from.
 
@@ -9,7 +9,7 @@ use crate::wire::kind;
 
 /// The low four bits name the caller's partition. The high four are random, and choose the server's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Route(pub(super) u8);
+pub struct Route(pub(crate) u8);
 
 /// Which half of an endpoint takes a packet, and by what route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ impl Route {
     /// The first byte of every other packet for a server.
     pub const FROM_CALLER: u8 = kind::FROM_CALLER;
 
-    pub(super) fn new(caller_partition: u8, random: u8) -> Self {
+    pub(crate) fn new(caller_partition: u8, random: u8) -> Self {
         Self(random << Self::BITS | caller_partition)
     }
 
@@ -38,7 +38,7 @@ impl Route {
     }
 
     /// The name of the session that has this route and the server's `serial` number. It is never zero.
-    pub(super) fn name(self, serial: u64) -> SessionId {
+    pub(crate) fn name(self, serial: u64) -> SessionId {
         let mut name = (serial | 1 << 63).to_be_bytes();
         name[1] = self.0;
         SessionId(u64::from_be_bytes(name))
