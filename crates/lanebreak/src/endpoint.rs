@@ -31,6 +31,7 @@ pub struct Endpoint {
     inner: Arc<Inner>,
     timeout: Duration,
     fails_fast: bool,
+    is_urgent: bool,
 }
 
 struct Inner {
@@ -58,7 +59,7 @@ impl Endpoint {
     ) -> Result<Self, BindError> {
         let lanes = Lanes::start(address, settings, keys, routes)?;
         let inner = Inner { names: Names::new(lanes.clone()), lanes };
-        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT, fails_fast: false })
+        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT, fails_fast: false, is_urgent: false })
     }
 
     /// The address that peers call.
@@ -82,6 +83,13 @@ impl Endpoint {
     #[must_use]
     pub fn fail_fast(&self) -> Self {
         Self { fails_fast: true, ..self.clone() }
+    }
+
+    /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
+    /// Only for heartbeats: much traffic that passed the congestion window would keep an overload going.
+    #[must_use]
+    pub fn urgent(&self) -> Self {
+        Self { is_urgent: true, ..self.clone() }
     }
 
     /// The peers that have answered nothing for two seconds of trying, in order. One answer clears a peer.
@@ -253,6 +261,7 @@ impl Endpoint {
             one_way: false,
             backup: None,
             fail_fast: self.fails_fast,
+            urgent: self.is_urgent,
             into: None,
         }
     }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{fmt, io};
 
-use lanebreak_proto::{ConfigError, Failure, Outcome};
+use lanebreak_proto::{ConfigError, Failure, Fault, Outcome, Status};
 
 use crate::KEY_FILE_VARIABLE;
 
@@ -24,6 +24,11 @@ impl CallError {
     /// Whether the handler ran. Only after [`Outcome::NotExecuted`] is it always safe to call again.
     pub fn outcome(&self) -> Outcome {
         self.failure.outcome()
+    }
+
+    /// The handler's own error, if that is why the call failed.
+    pub fn status(&self) -> Option<&Status> {
+        if let Failure::Executed(Fault::Handler(status)) = &self.failure { Some(status) } else { None }
     }
 }
 
@@ -56,7 +61,7 @@ impl fmt::Debug for NoQuorum {
     }
 }
 
-/// A handler's own error. The caller gets its first 1,024 bytes of text, as [`Fault::Handler`](crate::Fault).
+/// A handler's own error. The caller gets a [`Status`]: this one if it is one, or else its text with no code.
 pub type HandlerError = Box<dyn std::error::Error + Send + Sync>;
 
 /// An endpoint that could not be made.

@@ -60,7 +60,7 @@ pub use bytes::Bytes;
 pub use lanebreak_proto::Tuning;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
-    ParseKeyError, Path, Refusal,
+    ParseKeyError, Path, Refusal, Status,
 };
 
 pub use self::arrivals::Arrivals;

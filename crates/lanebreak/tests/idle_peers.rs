@@ -33,6 +33,7 @@ impl Node {
             one_way: false,
             backup: None,
             fail_fast: false,
+            urgent: false,
             into: None,
         };
         self.0.call(Time(0), call, ());

@@ -1,5 +1,6 @@
 //! How a call can fail. Every failure says what is known about whether the handler ran.
 
+use std::error::Error;
 use std::time::Duration;
 
 use crate::MAX_MESSAGE_BYTES;
@@ -77,7 +78,7 @@ pub enum Refusal {
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum Fault {
     #[error("the handler failed: {0}")]
-    Handler(String),
+    Handler(Status),
     #[error("the handler panicked or gave no answer")]
     Panicked,
     #[error("it was stopped by cancellation or its deadline")]
@@ -149,11 +150,50 @@ impl From<Verdict> for Failure {
     }
 }
 
-/// The most of a handler's error that travels.
-pub(crate) const MAX_ERROR_BYTES: usize = 1_024;
+/// A handler's own error, as its caller gets it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}{}", if *code == 0 { String::new() } else { format!(" (code {code})") })]
+pub struct Status {
+    /// For programs to act on. Its meaning is the service's own: gRPC's and HTTP's numbers both fit. 0 is no code.
+    pub code: u16,
+    /// For people. Its first 1,024 bytes travel.
+    pub message: String,
+}
 
-impl Fault {
-    pub(crate) fn handler(text: &[u8]) -> Self {
-        Self::Handler(String::from_utf8_lossy(&text[..text.len().min(MAX_ERROR_BYTES)]).into_owned())
+impl Status {
+    const MAX_MESSAGE_BYTES: usize = 1_024;
+
+    /// An error with a code, for a handler to return.
+    pub fn new(code: u16, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    /// As it travels (rule M4).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.code
+            .to_be_bytes()
+            .into_iter()
+            .chain(self.message.bytes().take(Self::MAX_MESSAGE_BYTES))
+            .collect()
+    }
+
+    /// Any bytes make a status.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (code, text) = bytes.split_first_chunk().unwrap_or((&[0; 2], &[]));
+        let text = &text[..text.len().min(Self::MAX_MESSAGE_BYTES)];
+        Self::new(u16::from_be_bytes(*code), String::from_utf8_lossy(text))
+    }
+}
+
+impl From<&str> for Status {
+    fn from(message: &str) -> Self {
+        Self::new(0, message)
+    }
+}
+
+impl From<Box<dyn Error + Send + Sync>> for Status {
+    /// The error itself if it is a status, and otherwise its text with no code.
+    fn from(error: Box<dyn Error + Send + Sync>) -> Self {
+        error.downcast().map_or_else(|error| Self::new(0, error.to_string()), |status| *status)
     }
 }

@@ -44,7 +44,7 @@ pub use config::{Config, ConfigError, Tuning};
 pub use counters::Counters;
 pub use crypto::{Key, Keys, ParseKeyError};
 pub use express::{Answer, CallHandle, Event, Express, NewCall, Read, Request, RequestId, Sends, Sink};
-pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Verdict};
+pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Status, Verdict};
 pub use handoff::{ToBulk, ToExpress};
 pub use memory::{Buffer, Heap, Memory};
 pub use path::Path;

@@ -226,7 +226,9 @@ impl<'a> Link<'a> {
                 Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
                 | Failure::Executed(Fault::Interrupted | Fault::ResponseTooLarge)
                 | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
-                Failure::Executed(Fault::Handler(text)) => self.objection(Objection::parse(text))?,
+                Failure::Executed(Fault::Handler(status)) => {
+                    self.objection(Objection::parse(&status.message))?
+                }
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
                     if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
                         return Ok(Reply::Later(PAUSE));

@@ -66,6 +66,7 @@ impl Peer {
             one_way: false,
             backup: None,
             fail_fast: false,
+            urgent: false,
             into: None,
         };
         self.express.call(now, call, (request.clone(), due));

@@ -91,7 +91,7 @@ pub struct Responder {
 impl Responder {
     /// Gives the response, or the handler's error.
     pub fn respond(mut self, reply: Reply) {
-        self.answer(reply.map_or_else(|error| Answer::Error(error.to_string()), Answer::Response));
+        self.answer(reply.map_or_else(|error| Answer::Error(error.into()), Answer::Response));
     }
 
     /// Whether the caller has cancelled or given up.

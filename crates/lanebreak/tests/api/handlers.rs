@@ -1,7 +1,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use lanebreak::{Doubt, Failure, Fault, Method, Refusal};
+use lanebreak::{Doubt, Failure, Fault, Method, Refusal, Status};
 
 use crate::*;
 
@@ -144,4 +144,17 @@ fn a_request_whose_time_ran_out_in_the_socket_is_not_started() {
     drop((release, blocking));
     client.call(server.address(), "echo", "").wait().unwrap();
     assert!(has_run.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_handlers_status_arrives_with_its_code_and_the_start_of_its_message() {
+    let client = bind(builder());
+    for handler in every_kind(|body| Err(Status::new(404, "x".repeat(body.len())).into())) {
+        let server = bind(builder().handle("find", handler));
+        for length in [0, 5, 2_000] {
+            let error = client.call(server.address(), "find", payload(length)).await.unwrap_err();
+            assert_eq!(error.status(), Some(&Status::new(404, "x".repeat(length.min(1_024)))));
+            assert!(error.to_string().ends_with("(code 404)"), "{error}");
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::failure::{Failure, Verdict};
+use crate::failure::{Failure, Status, Verdict};
 use crate::memory::Buffer;
 use crate::units::{Method, Seq, SessionId, Time};
 
@@ -19,6 +19,8 @@ pub struct NewCall {
     pub backup: Option<SocketAddr>,
     /// End at once if the server is suspect, rather than wait for it to return.
     pub fail_fast: bool,
+    /// Pass the congestion window and its backlog, as a ping does (rule R6).
+    pub urgent: bool,
     /// The handler to run.
     pub method: Method,
     /// The start of the request, if that lies apart from the rest.
@@ -72,7 +74,7 @@ pub enum Answer {
     /// The handler's response.
     Response(Bytes),
     /// The handler's own error.
-    Error(String),
+    Error(Status),
     /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.
     Verdict(Verdict),
 }

@@ -129,6 +129,7 @@ impl Network {
             one_way: false,
             backup: None,
             fail_fast: false,
+            urgent: false,
             into: None,
         }
     }

@@ -156,3 +156,15 @@ fn a_ping_passes_the_backlog() {
     network.run(MS);
     assert!(network.has_ended(ping) && !network.has_ended(call));
 }
+
+/// Rule R6.
+#[test]
+fn an_urgent_call_passes_the_backlog() {
+    let mut network = warm(3);
+    network.hosts[1].frozen = true;
+    step(&mut network, [1; 3_000]);
+    let [call, urgent] = [false, true]
+        .map(|urgent| network.start(0, NewCall { urgent, ..network.new_call(2, ECHO, payload(9)) }).0);
+    network.run(MS);
+    assert!(network.has_ended(urgent) && !network.has_ended(call));
+}

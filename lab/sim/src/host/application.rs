@@ -88,6 +88,7 @@ impl Application {
                 one_way: false,
                 backup: script.workload.trace[row].backup.map(address_of),
                 fail_fast: script.options.fail_fast,
+                urgent: false,
                 into: None,
             };
             (call, Some(row))
@@ -119,7 +120,7 @@ pub(super) fn has_handler(method: Method, context: &Context) -> bool {
 
 pub(super) fn answer(row: usize, context: &Context) -> Answer {
     match context.script.quirk(row) {
-        Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail")),
+        Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail").as_str().into()),
         _ => Answer::Response(context.recorder.response(row)),
     }
 }

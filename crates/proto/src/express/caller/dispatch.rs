@@ -9,7 +9,7 @@ use super::backlog::StepId;
 use super::flight::Flight;
 use super::peers::{Overdue, PeerKey};
 use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
-use crate::express::{NewCall, Shared};
+use crate::express::Shared;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Method, Seq, Time};
 use crate::wire::frame::Says;
@@ -45,11 +45,12 @@ impl<T> Caller<T> {
     }
 
     /// Whether a call's peer is clear of the bottleneck that the window is for. One that was clear before the
-    /// congestion began is tried with one call at a time. A ping always passes, or a dead peer would hide behind
-    /// the backlog.
+    /// congestion began is tried with one call at a time. A ping or other urgent call always passes, or the backlog
+    /// would hide a dead peer, and make a live one seem dead.
     fn may_bypass(&self, call: CallHandle) -> bool {
         let Call { peer, ref stage, .. } = self.calls[call];
-        if matches!(stage, Stage::Unsent(Unsent { request: Some(NewCall { method: Method::PING, .. }), .. }))
+        if let Stage::Unsent(Unsent { request: Some(request), .. }) = stage
+            && (request.urgent || request.method == Method::PING)
         {
             return true;
         }

@@ -105,7 +105,7 @@ impl Attack<'_> {
         let (victim, back) = (&mut network.hosts[0].express, input.below(4));
         let answer = match input.below(4) {
             0 => Answer::Response(Bytes::from_static(&ZEROS[..input.pick(&LENGTHS)])),
-            1 => Answer::Error("no".repeat(1_000)),
+            1 => Answer::Error(crate::Status::new(7, "no".repeat(1_000))),
             2 => Answer::Verdict(Verdict::Interrupted),
             _ => {
                 let call = self.victims_calls.iter().rev().nth(back);

@@ -14,7 +14,7 @@ use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::Rto;
 use crate::express::caller::session::Session;
 use crate::express::head::Incoming;
-use crate::failure::{Failure, Fault, Refusal, Verdict};
+use crate::failure::{Failure, Fault, Refusal, Status, Verdict};
 use crate::handoff::{Leg, Order, Report};
 use crate::memory::Buffer;
 use crate::units::Time;
@@ -181,5 +181,5 @@ fn fill(mut buffer: Box<dyn Buffer>, message: &[u8]) -> Bytes {
 
 /// A whole response is the handler's error if that `failed`.
 fn conclude(response: Bytes, failed: bool) -> CallResult {
-    if failed { Err(Failure::Executed(Fault::handler(&response))) } else { Ok(response) }
+    if failed { Err(Failure::Executed(Fault::Handler(Status::from_bytes(&response)))) } else { Ok(response) }
 }

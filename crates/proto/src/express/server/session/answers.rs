@@ -5,7 +5,7 @@ use crate::MAX_MESSAGE_BYTES;
 use crate::express::Answer;
 use crate::express::head::Outgoing;
 use crate::express::server::served::{Served, Stage};
-use crate::failure::{MAX_ERROR_BYTES, Verdict};
+use crate::failure::Verdict;
 use crate::handoff::Leg;
 use crate::units::Seq;
 use crate::wire::frame::{Gap, Piece, Says};
@@ -24,8 +24,8 @@ impl Session {
                 return Some(Answer::Response(response));
             }
             (Answer::Response(response), Stage::Running { .. }) => (response, false),
-            (Answer::Error(text), Stage::Running { .. }) => {
-                (turn.shared.pool.copy(&text.as_bytes()[..text.len().min(MAX_ERROR_BYTES)]), true)
+            (Answer::Error(status), Stage::Running { .. }) => {
+                (turn.shared.pool.copy(&status.to_bytes()), true)
             }
             (answer, _) => return Some(answer),
         };
