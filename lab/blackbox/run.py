@@ -12,7 +12,7 @@ from cluster import CLI, CLIENTS, LAYERS, NATIVE, NATIVE_LAYERS, PYTHON, ROOT, C
 
 
 def prepare(layers):
-    subprocess.run("cargo build --release -p lanebreak-blackbox -p lanebreak-cli".split(), cwd=ROOT, check=True)
+    subprocess.run("cargo build --release -p lanebreak-blackbox -p lanebreak-lab".split(), cwd=ROOT, check=True)
     if set(layers) - set(NATIVE_LAYERS):
         subprocess.run([sys.executable, "-m", "venv", ROOT / "target/audit-venv"], check=True)
         subprocess.run([PYTHON, "-m", "pip", "install", "--quiet", ROOT, "grpcio"], check=True)

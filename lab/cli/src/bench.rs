@@ -9,8 +9,6 @@ use anyhow::Context;
 use lanebreak::{Key, Keys};
 use lanebreak_bench::{Measure, Remote, Stage};
 
-use crate::keys;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Be the far end, at this address, until stopped
@@ -45,7 +43,7 @@ impl Arguments {
             return serve_parent();
         }
         if let Some(address) = self.listen {
-            let stage = Stage::start(address, keys::from_environment()?)?;
+            let stage = Stage::start(address, lanebreak_cli::keys_from_environment()?)?;
             println!("listening on {}", stage.address());
             loop {
                 std::thread::park();
@@ -58,7 +56,7 @@ impl Arguments {
                 (
                     Remote::connect(
                         address.with_context(|| format!("cannot resolve {peer}"))?,
-                        keys::from_environment()?,
+                        lanebreak_cli::keys_from_environment()?,
                     )?,
                     None,
                 )

@@ -1,6 +1,6 @@
 //! `lanebreak proxy`: real processes between stock gRPC clients and servers.
 
-#[path = "../../../lanebreak/tests/common/address.rs"]
+#[path = "../../../../crates/lanebreak/tests/common/address.rs"]
 mod address;
 mod faults;
 mod history;

@@ -1,6 +1,6 @@
 //! The commands that an operator uses, as real processes.
 
-#[path = "../../../lanebreak/tests/common/address.rs"]
+#[path = "../../../../crates/lanebreak/tests/common/address.rs"]
 mod address;
 mod copying;
 mod doctor;

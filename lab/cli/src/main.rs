@@ -1,4 +1,4 @@
-//! The subcommands that measure and test Lanebreak. A build without the feature `lab` has none of them.
+//! The whole `lanebreak` command: the subcommands that measure and test, and then the operators'.
 
 mod bench;
 mod check;
@@ -21,7 +21,7 @@ use lanebreak_runner::Interrupted;
 use lanebreak_workload::FileError;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+enum Command {
     /// Run a scenario on real processes and a software rack, check the promises, and report
     Lab(run::Arguments),
     /// Run a scenario in virtual time, check the promises, and report
@@ -44,10 +44,16 @@ pub enum Command {
     Figures(figures::Arguments),
     #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
     Child(child::Arguments),
+    #[command(flatten)]
+    Operate(lanebreak_cli::Command),
+}
+
+fn main() -> ExitCode {
+    lanebreak_cli::start::<Command>().run()
 }
 
 impl Command {
-    pub fn run(self) -> ExitCode {
+    fn run(self) -> ExitCode {
         let result = match self {
             Self::Lab(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),
@@ -60,8 +66,9 @@ impl Command {
             Self::Bench(arguments) => arguments.run(),
             Self::Figures(arguments) => arguments.run(),
             Self::Child(arguments) => arguments.run(),
+            Self::Operate(command) => return command.run(),
         };
-        result.unwrap_or_else(|error| crate::fail(&error, exit_code(&error)))
+        result.unwrap_or_else(|error| lanebreak_cli::fail(&error, exit_code(&error)))
     }
 }
 

@@ -1,0 +1,103 @@
+//! The `lanebreak` command. Each subcommand is one file, with its `Arguments` and a `run`.
+//!
+//! This is a library only so that the lab can add its subcommands. Its interface may change in any release.
+
+mod cache;
+mod cp;
+mod doctor;
+mod keys;
+mod network;
+mod ping;
+mod proxy;
+mod serve;
+mod service;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::FmtSpan;
+use tracing_subscriber::prelude::*;
+
+pub use self::keys::from_environment as keys_from_environment;
+
+/// The subcommands that operators use.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Serve an in-memory cache of large values, which LMCache can use
+    Cache(cache::Arguments),
+    /// Print a new cluster key. Put it in a file on every host, and name that in LANEBREAK_KEY_FILE
+    Keygen(keys::Arguments),
+    /// Copy a file to or from a served folder. Run it again to resume
+    Cp(cp::Arguments),
+    /// Serve a folder for `cp`
+    Serve(serve::Arguments),
+    /// Time calls to any running endpoint
+    Ping(ping::Arguments),
+    /// Examine the path to any running endpoint, and say what to change
+    Doctor(doctor::Arguments),
+    /// Carry gRPC over Lanebreak, with a sidecar beside the client and another beside the server
+    #[command(subcommand)]
+    Proxy(proxy::Arguments),
+}
+
+impl Command {
+    /// Runs the subcommand, and reports any error.
+    pub fn run(self) -> ExitCode {
+        let result = match self {
+            Self::Cache(arguments) => arguments.run(),
+            Self::Keygen(arguments) => arguments.run(),
+            Self::Cp(arguments) => arguments.run(),
+            Self::Serve(arguments) => arguments.run(),
+            Self::Doctor(arguments) => arguments.run(),
+            Self::Ping(arguments) => arguments.run(),
+            Self::Proxy(arguments) => arguments.run(),
+        };
+        result.unwrap_or_else(|error| fail(&error, ExitCode::FAILURE))
+    }
+}
+
+/// Sets the process up, and reads one of the subcommands `C` from its command line.
+pub fn start<C: clap::Subcommand>() -> C {
+    /// An RPC transport in which short calls do not notice an incast, and the tools that show it.
+    #[derive(Parser)]
+    #[command(name = "lanebreak", version)]
+    struct CommandLine<C: clap::Subcommand> {
+        #[command(subcommand)]
+        command: C,
+    }
+    exit_quietly_on_a_broken_pipe();
+    log_if_asked();
+    CommandLine::parse().command
+}
+
+/// Reports `error`, and returns `code`.
+pub fn fail(error: &anyhow::Error, code: ExitCode) -> ExitCode {
+    eprintln!("lanebreak: {error:#}");
+    code
+}
+
+/// Printing panics once its reader has gone, as in `lanebreak bench | head`. Letting SIGPIPE end the process instead
+/// would also end a proxy whose client hangs up.
+fn exit_quietly_on_a_broken_pipe() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let message = panic.payload().downcast_ref::<String>().map_or("", String::as_str);
+        if message.starts_with("failed printing to") && message.contains("Broken pipe") {
+            // As a shell reports a death by SIGPIPE.
+            std::process::exit(141);
+        }
+        report(panic);
+    }));
+}
+
+/// `LANEBREAK_LOG=lanebreak=debug` prints each call and handler as it ends.
+fn log_if_asked() {
+    if let Some(filter) = std::env::var("LANEBREAK_LOG").ok().and_then(|text| text.parse::<Targets>().ok()) {
+        let printer = tracing_subscriber::fmt::layer()
+            .with_ansi(false)
+            .with_span_events(FmtSpan::CLOSE)
+            .with_writer(std::io::stderr);
+        tracing_subscriber::registry().with(printer).with(filter).init();
+    }
+}
