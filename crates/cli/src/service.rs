@@ -1,4 +1,4 @@
-//! What every long-running command does: offer metrics, reload its keys on SIGHUP, and drain on SIGTERM.
+//! What every long-running command does: offer metrics, print warnings, reload its keys at once on SIGHUP, and drain on SIGTERM.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use lanebreak::{Builder, Endpoint, Metrics};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tiny_http::{Header, Response, Server};
+use tracing::Level;
 
 use crate::keys;
 use crate::network::NetworkArguments;
@@ -53,6 +54,7 @@ impl ServiceArguments {
             eprintln!("metrics at http://{}/metrics", serve_metrics(address, endpoint.metrics())?);
         }
         eprintln!("listening on {address}");
+        print_warnings(endpoint);
         for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
             self.reload_keys(endpoint);
         }
@@ -70,6 +72,18 @@ impl ServiceArguments {
             Some(Err(error)) => eprintln!("keeping the old keys: {error}"),
             None => eprintln!("no keys to reload"),
         }
+    }
+}
+
+/// From now on, so that whoever started the command reads its address first. `LANEBREAK_LOG` has its own printer.
+fn print_warnings(endpoint: &Endpoint) {
+    let printer =
+        tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(std::io::stderr);
+    if printer.log_internal_errors(false).try_init().is_ok() {
+        endpoint
+            .fallbacks()
+            .iter()
+            .for_each(|fallback| tracing::warn!(target: "lanebreak", "falling back to {fallback}"));
     }
 }
 

@@ -1,12 +1,13 @@
 //! An endpoint's settings. The defaults suit a service that shares its host with other work.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Tuning, partitions_for};
 
 use crate::diagnosis::Watch;
+use crate::key_file::KeyFile;
 use crate::serve::Routes;
 use crate::{BindError, Endpoint, Handler};
 
@@ -67,11 +68,16 @@ pub(crate) struct Settings {
     pub watch: Arc<Watch>,
 }
 
+enum KeySource {
+    Given(Keys),
+    File(PathBuf),
+}
+
 /// Makes an [`Endpoint`].
 #[must_use = "nothing happens until `bind`"]
 pub struct Builder {
     settings: Settings,
-    keys: Option<Keys>,
+    keys: Option<KeySource>,
     mtu: Option<usize>,
     link_gbps: Option<f64>,
     routes: Routes,
@@ -110,7 +116,14 @@ impl Builder {
 
     /// Uses this key or these keys, instead of the file that `LANEBREAK_KEY_FILE` names.
     pub fn keys(mut self, keys: impl Into<Keys>) -> Self {
-        self.keys = Some(keys.into());
+        self.keys = Some(KeySource::Given(keys.into()));
+        self
+    }
+
+    /// Uses the keys in this file, instead of the one that `LANEBREAK_KEY_FILE` names. The endpoint follows a change to
+    /// either within a second, and keeps its keys while the file is unusable.
+    pub fn key_file(mut self, path: impl Into<PathBuf>) -> Self {
+        self.keys = Some(KeySource::File(path.into()));
         self
     }
 
@@ -222,12 +235,20 @@ impl Builder {
         config.link = self.link_gbps.or(reported_gbps).map(Rate::from_gbps);
         config.mtu = self.mtu.unwrap_or(link.mtu);
         config.validate()?;
-        let keys = match self.keys {
-            Some(keys) => keys,
-            None => read_keys(std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?)?,
-        };
+        if !lanebreak_udp::can_sort() {
+            self.settings.bulk_threads = 1;
+        }
         crate::diagnosis::add_routes(&mut self.routes, &self.settings);
-        Endpoint::start(address, self.settings, &keys, &self.routes)
+        let start = |keys: &Keys| Endpoint::start(address, self.settings, keys, &self.routes);
+        let from_environment = || Some(KeySource::File(std::env::var_os(KEY_FILE_VARIABLE)?.into()));
+        match self.keys.or_else(from_environment).ok_or(BindError::NoKey)? {
+            KeySource::Given(keys) => start(&keys),
+            KeySource::File(path) => {
+                let file = KeyFile::read(&path);
+                let endpoint = start(&file.keys()?)?;
+                file.follow(endpoint.lanes()).map(|()| endpoint).map_err(BindError::Threads)
+            }
+        }
     }
 
     fn check(&self) -> Result<(), BindError> {
@@ -246,11 +267,4 @@ impl Builder {
         };
         Err(BindError::Setting(complaint))
     }
-}
-
-/// Reads a file of keys, one on each line. Calls use the first; callers may use any.
-pub fn read_keys(path: impl AsRef<Path>) -> Result<Keys, BindError> {
-    let unusable = |reason: String| BindError::KeyFile { path: path.as_ref().into(), reason };
-    let text = std::fs::read_to_string(&path).map_err(|error| unusable(error.to_string()))?;
-    text.parse().map_err(|error: lanebreak_proto::ParseKeyError| unusable(error.to_string()))
 }

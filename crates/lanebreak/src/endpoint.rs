@@ -18,8 +18,8 @@ use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Handler, Metrics, Peer, Reader, Stats, Step, Target, ToPeer, hedged,
-    spans,
+    BindError, Builder, Call, CallError, Fallback, Handler, Metrics, Peer, Reader, Stats, Step, Target,
+    ToPeer, hedged, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -70,6 +70,11 @@ impl Endpoint {
     /// The link's rate, if it was given or the interface reports one.
     pub fn link_gbps(&self) -> Option<f64> {
         self.inner.lanes.settings.config.link.map(|rate| rate.gbps())
+    }
+
+    /// What the kernel or a sandbox has refused the endpoint. Each is also a `tracing` warning, once in a process.
+    pub fn fallbacks(&self) -> Vec<Fallback> {
+        self.inner.lanes.fallbacks().into_iter().collect()
     }
 
     /// The same endpoint, with calls that give up sooner than [`MAX_TIMEOUT`].
@@ -209,10 +214,9 @@ impl Endpoint {
     }
 
     /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the
-    /// next: add the new key, make it the first, remove the old.
+    /// next: add the new key, make it the first, remove the old. A [key file](Builder::key_file) needs no such call.
     pub fn set_keys(&self, keys: impl Into<Keys>) {
-        let keys = keys.into();
-        self.inner.lanes.partitions().for_each(|each| each.submit(Command::SetKeys(Box::new(keys.clone()))));
+        self.inner.lanes.set_keys(&keys.into());
     }
 
     /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
@@ -239,6 +243,10 @@ impl Endpoint {
     /// Its metrics, for Prometheus. Latencies are measured from the first time that this is called.
     pub fn metrics(&self) -> Metrics {
         Metrics::start(self.inner.lanes.clone())
+    }
+
+    pub(crate) fn lanes(&self) -> &Arc<Lanes> {
+        &self.inner.lanes
     }
 
     pub(crate) fn settings(&self) -> &Settings {

@@ -1,5 +1,6 @@
 //! All that an endpoint's threads and the application's share: the two lanes, the clock and the workers.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -8,13 +9,13 @@ use lanebreak_proto::{Keys, ToExpress};
 use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
-use crate::express::{ExpressLane, Port};
+use crate::express::{Command, ExpressLane, Port};
 use crate::names::unresolved;
 use crate::serve::{Ledger, Queue, Routes};
 use crate::slot::Ending;
 use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
-use crate::{BindError, Handler, Stats};
+use crate::{BindError, Fallback, Handler, Stats};
 
 /// How many free ports to try for one that has room around it, and then for one that has at least the next free.
 const BIND_TRIES: usize = 64;
@@ -72,6 +73,7 @@ impl Lanes {
         way_back.get_or_init(|| Arc::downgrade(&lanes));
         lanes.express.threads.start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;
         routes.handlers().for_each(|handler| lanes.read_for(handler));
+        lanes.fallbacks().into_iter().for_each(Fallback::warn);
         Ok(lanes)
     }
 
@@ -103,6 +105,14 @@ impl Lanes {
         let mut sum = self.express_stats();
         sum += &self.bulk.stats();
         sum
+    }
+
+    pub fn fallbacks(&self) -> BTreeSet<Fallback> {
+        self.express.fallbacks().chain(self.bulk.fallbacks()).collect()
+    }
+
+    pub fn set_keys(self: &Arc<Self>, keys: &Keys) {
+        self.partitions().for_each(|each| each.submit(Command::SetKeys(Box::new(keys.clone()))));
     }
 
     pub fn is_closed(&self) -> bool {

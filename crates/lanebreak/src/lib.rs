@@ -31,6 +31,7 @@ mod endpoint;
 mod error;
 mod express;
 mod hedged;
+mod key_file;
 mod lanes;
 mod link;
 mod memory;
@@ -62,14 +63,16 @@ pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
     ParseKeyError, Path, Refusal, Status,
 };
+pub use lanebreak_udp::Fallback;
 
 pub use self::arrivals::Arrivals;
-pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role, read_keys};
+pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
 pub use self::express::Reader;
 pub use self::hedged::{Hedged, Target};
+pub use self::key_file::read_keys;
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
 pub use self::quorum::Quorum;

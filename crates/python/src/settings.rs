@@ -1,6 +1,7 @@
 //! An endpoint's settings, from keyword arguments. `lanebreak.Settings` documents them.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use lanebreak::{Builder, Key, Keys, Lane, Polling};
 use pyo3::prelude::*;
@@ -10,8 +11,9 @@ use crate::transfer::Path;
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Settings {
-    /// `None` for those that the environment names.
+    /// `None` for those of a file.
     keys: Option<Keys>,
+    key_file: Option<PathBuf>,
     polling: Polling,
     mtu: Option<usize>,
     link_gbps: Option<f64>,
@@ -41,10 +43,9 @@ impl Settings {
         handler_queue: Option<usize>,
         aliases: Vec<String>,
     ) -> PyResult<Self> {
-        let keys = match (key, key_file, without_keys) {
-            (None, None, false) => None,
+        let keys = match (key, &key_file, without_keys) {
+            (None, _, false) => None,
             (Some(text), None, false) => Some(parse_keys(text)?),
-            (None, Some(path), false) => Some(lanebreak::read_keys(path.0).map_err(error::setup)?),
             (None, None, true) => Some(Keys::none()),
             _ => return Err(error::setup("give only one of key, key_file and without_keys")),
         };
@@ -58,7 +59,8 @@ impl Settings {
             alias.parse().map_err(|_| error::setup(format!("the alias {alias:?} is no IP:PORT")))
         };
         let aliases = aliases.iter().map(parse).collect::<PyResult<_>>()?;
-        Ok(Self { keys, polling, mtu, link_gbps, dscp, memory_bytes, handler_queue, aliases })
+        let key_file = key_file.map(|path| path.0);
+        Ok(Self { keys, key_file, polling, mtu, link_gbps, dscp, memory_bytes, handler_queue, aliases })
     }
 }
 
@@ -69,6 +71,7 @@ impl Settings {
         }
         let mut builder = lanebreak::Endpoint::builder().polling(Lane::Express, self.polling);
         builder = given(builder, self.keys.clone(), Builder::keys);
+        builder = given(builder, self.key_file.clone(), Builder::key_file);
         builder = given(builder, self.mtu, Builder::mtu);
         builder = given(builder, self.link_gbps, Builder::link_gbps);
         builder = given(builder, self.dscp, Builder::dscp);

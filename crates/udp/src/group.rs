@@ -14,7 +14,7 @@ use libc::{
 };
 
 use crate::sys::check;
-use crate::{Options, Socket};
+use crate::{Fallback, Options, Socket};
 
 /// 2^32 over the golden ratio: multiplying by it spreads neighbouring addresses and ports.
 const SPREAD: u32 = 0x9e37_79b1;
@@ -29,6 +29,14 @@ pub fn shard_of(peer: SocketAddr, n: usize) -> usize {
     };
     let hash = low_word.wrapping_mul(SPREAD).wrapping_add(peer.port().into()).wrapping_mul(SPREAD);
     (hash >> 16) as usize % n
+}
+
+/// Whether the kernel lets this thread sort a port's datagrams among sockets. A sandbox may not.
+pub fn can_sort() -> bool {
+    let allows = |socket: socket2::Socket| {
+        socket.set_reuse_port(true).and_then(|()| steer(&socket, &mut [op(BPF_RET | libc::BPF_A, 0)])).is_ok()
+    };
+    socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok().is_none_or(allows)
 }
 
 /// Sorts datagrams among some sockets of a group, by one byte of their payload.
@@ -82,8 +90,16 @@ impl Socket {
     ///
     /// A datagram goes where the first rule that matches it says, and to socket 0 if it is too short for that rule.
     /// What GRO has joined to another datagram goes with the first.
+    ///
+    /// Unless the kernel [`can_sort`], all are the same socket, and a datagram goes to whichever is read first.
     pub fn bind_sorted(address: SocketAddr, options: &Options, rules: &[Sorting]) -> io::Result<Vec<Self>> {
         let n = rules.iter().map(|rule| rule.sockets.end).max().unwrap_or(1);
+        if !can_sort() {
+            let only = Self::claim_port(address, options)?;
+            only.fallbacks.add_if(true, Fallback::NoSorting);
+            let others: io::Result<Vec<_>> = (1..n).map(|_| only.duplicate()).collect();
+            return Ok([only].into_iter().chain(others?).collect());
+        }
         Self::bind_steered(address, options, n, rules.iter().flat_map(Sorting::program).collect())
     }
 
@@ -103,7 +119,7 @@ impl Socket {
                 group.push(Self::claim_port(address, &shared)?);
             }
             program.push(op(BPF_RET | libc::BPF_A, 0));
-            group[0].steer(&mut program)?;
+            steer(&group[0].inner, &mut program)?;
             // What came before the steering may be at the wrong socket, which would never hear from that peer again.
             group.iter().for_each(Self::discard_waiting);
         }
@@ -120,30 +136,31 @@ impl Socket {
     /// Makes the `n` IPv4 sockets that share this one's port divide its traffic by source and destination address.
     /// Left alone, the kernel ignores the destination when it picks among sockets on a wildcard.
     pub fn steer_by_both_ends(&self, n: usize) -> io::Result<()> {
-        self.steer(&mut [
-            op(BPF_LD | BPF_W | BPF_ABS, ip_header(12)),
-            op(BPF_MISC | BPF_TAX, 0),
-            op(BPF_LD | BPF_W | BPF_ABS, ip_header(16)),
-            op(BPF_ALU | BPF_ADD | BPF_X, 0),
-            op(BPF_ALU | BPF_MUL, SPREAD),
-            // The top bits, scaled to `n`: any run of neighbouring addresses is then divided almost evenly.
-            op(BPF_ALU | BPF_RSH, 16),
-            op(BPF_ALU | BPF_MUL, n as u32),
-            op(BPF_ALU | BPF_RSH, 16),
-            op(BPF_RET | libc::BPF_A, 0),
-        ])
+        steer(
+            &self.inner,
+            &mut [
+                op(BPF_LD | BPF_W | BPF_ABS, ip_header(12)),
+                op(BPF_MISC | BPF_TAX, 0),
+                op(BPF_LD | BPF_W | BPF_ABS, ip_header(16)),
+                op(BPF_ALU | BPF_ADD | BPF_X, 0),
+                op(BPF_ALU | BPF_MUL, SPREAD),
+                // The top bits, scaled to `n`: any run of neighbouring addresses is then divided almost evenly.
+                op(BPF_ALU | BPF_RSH, 16),
+                op(BPF_ALU | BPF_MUL, n as u32),
+                op(BPF_ALU | BPF_RSH, 16),
+                op(BPF_RET | libc::BPF_A, 0),
+            ],
+        )
     }
+}
 
-    fn steer(&self, program: &mut [sock_filter]) -> io::Result<()> {
-        let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
-        let (fd, length) = (self.inner.as_raw_fd(), size_of_val(&program) as _);
-        let value = (&raw const program).cast();
-        // SAFETY: `value` and `length` describe `program`, whose instructions the kernel copies.
-        check(unsafe {
-            libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, value, length)
-        })
+fn steer(socket: &socket2::Socket, program: &mut [sock_filter]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    let (fd, length) = (socket.as_raw_fd(), size_of_val(&program) as _);
+    let value = (&raw const program).cast();
+    // SAFETY: `value` and `length` describe `program`, whose instructions the kernel copies.
+    check(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, value, length) })
         .map(drop)
-    }
 }
 
 /// [`shard_of`] in classic BPF, left in A. IPv6 extension headers are not followed.

@@ -7,6 +7,7 @@
 
 mod ancillary;
 mod ecn;
+mod fallback;
 mod group;
 mod link;
 mod pages;
@@ -18,7 +19,8 @@ mod sys;
 mod wait;
 
 pub use ecn::Ecn;
-pub use group::{Sorting, shard_of};
+pub use fallback::Fallback;
+pub use group::{Sorting, can_sort, shard_of};
 pub use link::{Link, link_of, link_toward, links_of_wildcard};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use receive::{Batch, Inbox};

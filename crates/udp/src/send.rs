@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use crate::ancillary::Ancillary;
 use crate::sys::{RawAddress, check, message_header};
-use crate::{Ecn, Socket};
+use crate::{Ecn, Fallback, Socket};
 
 /// The most bytes that one system call sends: the largest UDP payload over IPv4.
 pub const MAX_BATCH_BYTES: usize = 65_507;
@@ -66,6 +66,8 @@ impl Socket {
                     .chunks(envelope.segment_bytes)
                     .try_for_each(|packet| self.send_once(envelope, packet))?;
                 self.gso.store(false, Ordering::Relaxed);
+                self.fallbacks.add_if(true, Fallback::NoOffloads);
+                Fallback::NoOffloads.warn();
                 Ok(())
             }
             result => result,

@@ -5,9 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP, c_int};
+use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, SOL_UDP};
 use socket2::{Domain, Type};
 
+use crate::Fallback;
+use crate::fallback::Fallbacks;
 use crate::sys::{check, set_option};
 
 /// The most packets in one batch that every kernel with GSO accepts.
@@ -53,6 +55,7 @@ pub struct Socket {
     local: SocketAddr,
     /// The address to send from where an envelope names none.
     pub(crate) default_source: Option<IpAddr>,
+    pub(crate) fallbacks: Fallbacks,
 }
 
 impl Socket {
@@ -98,24 +101,38 @@ impl Socket {
 
     fn open(address: SocketAddr, options: &Options, reuse_address: bool) -> io::Result<Self> {
         let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        inner.set_recv_buffer_size(options.receive_buffer_bytes)?;
-        inner.set_send_buffer_size(options.send_buffer_bytes)?;
-        inner.set_reuse_port(options.share_port)?;
-        inner.set_reuse_address(reuse_address)?;
-        configure_ip(&inner, address, options)?;
-        let gso = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
-        if options.offloads {
-            // Without GRO, packets arrive as batches of one.
-            let _ = set_option(&inner, SOL_UDP, libc::UDP_GRO, 1);
+        if options.share_port {
+            inner.set_reuse_port(true)?;
         }
+        if reuse_address {
+            inner.set_reuse_address(true)?;
+        }
+        let fallbacks = configure(&inner, address, options);
+        let gso = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
+        // Without GRO, packets arrive as batches of one.
+        let gro = options.offloads && set_option(&inner, SOL_UDP, libc::UDP_GRO, 1).is_ok();
+        fallbacks.add_if(options.offloads && !(gso && gro), Fallback::NoOffloads);
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        Ok(Self { inner, gso: gso.into(), local, default_source: None })
+        Ok(Self { inner, gso: gso.into(), local, default_source: None, fallbacks })
+    }
+
+    /// Another descriptor for the same socket.
+    pub(crate) fn duplicate(&self) -> io::Result<Self> {
+        let (inner, gso) = (self.inner.try_clone()?, self.gso.load(Ordering::Relaxed).into());
+        Ok(Self { inner, gso, fallbacks: Fallbacks::default(), ..*self })
     }
 
     /// Has the kernel note when each batch arrives, for [`Batch::arrived`](crate::Batch::arrived).
     pub fn stamp_arrivals(&self) -> io::Result<()> {
-        set_option(&self.inner, SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
+        let stamps = set_option(&self.inner, SOL_SOCKET, libc::SO_TIMESTAMPNS, 1);
+        self.fallbacks.add_if(stamps.is_err(), Fallback::NoArrivalTimes);
+        stamps
+    }
+
+    /// What the socket has asked for and lacks.
+    pub fn fallbacks(&self) -> impl Iterator<Item = Fallback> + use<> {
+        self.fallbacks.iter()
     }
 
     /// Frees the socket's port now, though others may still hold the socket. Its descriptor stays valid, and from then on
@@ -163,15 +180,29 @@ impl AsFd for Socket {
 }
 
 /// The IPv4 options are set on every socket, since an IPv6 one obeys them for its IPv4 traffic.
-fn configure_ip(socket: &socket2::Socket, address: SocketAddr, options: &Options) -> io::Result<()> {
-    let local_addresses = c_int::from(options.local_addresses);
-    set_option(socket, IPPROTO_IP, libc::IP_RECVTOS, 1)?;
-    set_option(socket, IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
-    if address.is_ipv4() {
-        return set_option(socket, IPPROTO_IP, libc::IP_PKTINFO, local_addresses);
+fn configure(socket: &socket2::Socket, address: SocketAddr, options: &Options) -> Fallbacks {
+    let fallbacks = Fallbacks::default();
+    let ask = |level, name, value, fallback| {
+        fallbacks.add_if(set_option(socket, level, name, value).is_err(), fallback)
+    };
+    // The kernel gives less than is asked without an error, and reports twice what it gave.
+    let _ = socket.set_recv_buffer_size(options.receive_buffer_bytes);
+    let _ = socket.set_send_buffer_size(options.send_buffer_bytes);
+    let is_short = |doubled: io::Result<usize>, asked| doubled.unwrap_or(0) / 2 < asked;
+    fallbacks
+        .add_if(is_short(socket.recv_buffer_size(), options.receive_buffer_bytes), Fallback::SmallBuffers);
+    fallbacks.add_if(is_short(socket.send_buffer_size(), options.send_buffer_bytes), Fallback::SmallBuffers);
+    ask(IPPROTO_IP, libc::IP_RECVTOS, 1, Fallback::NoEcn);
+    ask(IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE, Fallback::MayFragment);
+    if address.is_ipv6() {
+        ask(IPPROTO_IPV6, libc::IPV6_V6ONLY, 0, Fallback::MayLackIpv4);
+        ask(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 1, Fallback::NoEcn);
+        ask(IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE, Fallback::MayFragment);
     }
-    socket.set_only_v6(false)?;
-    set_option(socket, IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 1)?;
-    set_option(socket, IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE)?;
-    set_option(socket, IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, local_addresses)
+    match (options.local_addresses, address) {
+        (true, SocketAddr::V4(_)) => ask(IPPROTO_IP, libc::IP_PKTINFO, 1, Fallback::NoLocalAddresses),
+        (true, SocketAddr::V6(_)) => ask(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1, Fallback::NoLocalAddresses),
+        (false, _) => {}
+    }
+    fallbacks
 }

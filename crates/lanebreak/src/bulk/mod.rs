@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
-use lanebreak_udp::{Options, Socket, Sorting};
+use lanebreak_udp::{Fallback, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
 use self::thread::Thread;
@@ -83,9 +83,10 @@ impl BulkPort {
             shift: 0,
             sockets,
         });
-        let bound = Socket::bind_sorted(address, &options, &rules).and_then(|mut sockets| {
+        let bound = Socket::bind_sorted(address, &options, &rules).map(|mut sockets| {
             let control = sockets.remove(threads);
-            sockets.iter().try_for_each(Socket::stamp_arrivals).map(|()| Self { sockets, control })
+            sockets.iter().for_each(|socket| _ = socket.stamp_arrivals());
+            Self { sockets, control }
         });
         bound.map_err(|reason| BindError::Socket { address, reason })
     }
@@ -153,6 +154,14 @@ impl BulkLane {
     /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
     pub fn count_express_sent(&self, wire_bytes: usize) {
         self.shared.express_wire_bytes.fetch_add(wire_bytes, Relaxed);
+    }
+
+    pub fn fallbacks(&self) -> impl Iterator<Item = Fallback> {
+        self.shared
+            .shards
+            .iter()
+            .filter_map(|shard| shard.socket.upgrade())
+            .flat_map(|socket| socket.fallbacks())
     }
 
     /// What the lane has done so far.

@@ -68,7 +68,11 @@ impl ExpressLane {
     pub fn partitions_for(settings: &Settings) -> usize {
         let polls = settings.express_polling != Polling::Briefly;
         let threads = if polls { settings.express_threads } else { settings.cores };
-        driver::express_partitions(threads)
+        if lanebreak_udp::can_sort() { driver::express_partitions(threads) } else { 1 }
+    }
+
+    pub fn fallbacks(&self) -> impl Iterator<Item = lanebreak_udp::Fallback> {
+        self.partitions.iter().flat_map(|partition| partition.port.socket.fallbacks())
     }
 
     /// `ports` are those of [`Port::bind_all`].

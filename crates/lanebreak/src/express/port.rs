@@ -52,9 +52,11 @@ impl Port {
             by_route(None, 0, 0),
         ];
         let open = |socket: Socket| {
-            socket.stamp_arrivals().map(|()| Self { socket, emptied_at: 0.into(), read_at: 0.into() })
+            // A refusal is among the socket's fallbacks.
+            let _ = socket.stamp_arrivals();
+            Self { socket, emptied_at: 0.into(), read_at: 0.into() }
         };
-        Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect()
+        Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
     }
 
     /// When the socket was last read.

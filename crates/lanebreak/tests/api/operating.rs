@@ -129,6 +129,42 @@ fn keys_rotate_under_load_with_no_failed_call() {
 }
 
 #[test]
+fn endpoints_follow_their_key_file_through_a_rotation_with_no_failed_call() {
+    let (executions, mut load, folder) =
+        (Executions::default(), Load::default(), tempfile::tempdir().unwrap());
+    let (path, old, new) = (folder.path().join("keys"), Key::generate(), Key::generate());
+    let write =
+        |keys: &[&Key]| std::fs::write(&path, String::from_iter(keys.iter().map(|key| key.to_hex() + "\n")));
+    write(&[&old]).unwrap();
+    let hosts = [(); 2].map(|()| recording_server(builder().key_file(&path), &executions));
+    load.add(&hosts[0], hosts[1].address());
+    load.add(&hosts[1], hosts[0].address());
+    let holder_of = |key: &Key| bind(builder().keys(key.clone()));
+    let reaches =
+        |from: &Endpoint, to: &Endpoint| from.ping(to.address(), "").wait().map_err(|error| error.failure);
+
+    write(&[&old, &new]).unwrap();
+    eventually("the new key is accepted", || {
+        hosts.iter().all(|host| reaches(&holder_of(&new), host).is_ok())
+    });
+    write(&[&new, &old]).unwrap();
+    eventually("the new key is used", || hosts.iter().all(|host| reaches(host, &holder_of(&new)).is_ok()));
+    // While the calls under the old key end, the file is unusable.
+    std::fs::write(&path, "half a ke").unwrap();
+    thread::sleep(lanebreak::MAX_TIMEOUT);
+    write(&[&new]).unwrap();
+    let refused = Err(Failure::NotExecuted(Refusal::KeyMismatch));
+    eventually("the old key is refused", || {
+        hosts.iter().all(|host| reaches(&holder_of(&old), host) == refused)
+    });
+
+    let (record, ran) = (load.stop(), executions.lock().unwrap().clone());
+    for (number, failure) in record {
+        assert_eq!((failure, ran.get(&number)), (None, Some(&1)));
+    }
+}
+
+#[test]
 fn a_peer_of_another_wire_version_is_named_in_the_error() {
     let (peer, client) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), bind(builder()));
     let call = client.call(peer.local_addr().unwrap(), "echo", "");

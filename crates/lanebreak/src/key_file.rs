@@ -1,0 +1,81 @@
+//! The file of cluster keys, which an endpoint follows for as long as it is open.
+//!
+//! The file is read again every half second. Unlike inotify, that also sees a change on a network file system or behind
+//! a swapped symlink, as in a Kubernetes secret. A file that is unusable, or still being written, changes nothing.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use lanebreak_proto::{Keys, ParseKeyError};
+
+use crate::BindError;
+use crate::lanes::Lanes;
+
+const READ_EVERY: Duration = Duration::from_millis(500);
+/// A new text counts once it is still the same after this long. The first lines of a file are a valid file too.
+const SETTLE_FOR: Duration = Duration::from_millis(100);
+
+/// Reads a file of keys, one on each line. Calls use the first; callers may use any.
+pub fn read_keys(path: impl AsRef<Path>) -> Result<Keys, BindError> {
+    KeyFile::read(path.as_ref()).keys()
+}
+
+/// The file as it was at one time.
+#[derive(PartialEq)]
+pub(crate) struct KeyFile {
+    path: PathBuf,
+    text: Result<String, String>,
+}
+
+impl KeyFile {
+    pub fn read(path: &Path) -> Self {
+        // The process may change its directory later.
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+        Self { text: fs::read_to_string(&path).map_err(|error| error.to_string()), path }
+    }
+
+    pub fn keys(&self) -> Result<Keys, BindError> {
+        let keys =
+            self.text.clone().and_then(|text| text.parse().map_err(|error: ParseKeyError| error.to_string()));
+        keys.map_err(|reason| BindError::KeyFile { path: self.path.clone(), reason })
+    }
+
+    /// Gives `lanes` each new set of keys, from a thread of its own: a read may hang. A pipe cannot be read twice.
+    pub fn follow(self, lanes: &Arc<Lanes>) -> io::Result<()> {
+        if !self.path.is_file() {
+            return Ok(());
+        }
+        let lanes = Arc::downgrade(lanes);
+        thread::Builder::new().name("lb-keys".into()).spawn(move || self.run(&lanes)).map(drop)
+    }
+
+    fn run(mut self, lanes: &Weak<Lanes>) {
+        let open_lanes = || lanes.upgrade().filter(|lanes| !lanes.is_closed());
+        lanes
+            .upgrade()
+            .map(|lanes| lanes.settings.on_thread_start.clone())
+            .inspect(|hook| hook(crate::Role::Worker));
+        while open_lanes().is_some() {
+            thread::sleep(READ_EVERY);
+            let Some((changed, lanes)) = self.change().zip(open_lanes()) else { continue };
+            match changed.keys() {
+                Ok(keys) => {
+                    lanes.set_keys(&keys);
+                    tracing::info!(endpoint = %lanes.address, "the key file has changed, and its keys are in use");
+                }
+                Err(error) => tracing::warn!(endpoint = %lanes.address, "keeping the old keys: {error}"),
+            }
+            self = changed;
+        }
+    }
+
+    /// The file, if it has changed and then stayed the same.
+    fn change(&self) -> Option<Self> {
+        Some(Self::read(&self.path)).filter(|changed| changed != self).filter(|changed| {
+            thread::sleep(SETTLE_FOR);
+            Self::read(&self.path) == *changed
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Endpoints in a sandbox that refuses socket options, as gVisor and strict seccomp profiles do.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use lanebreak::{Builder, Bytes, Endpoint, Fallback, Handler, Key};
+use libc::{IPPROTO_IP, SOL_SOCKET, SOL_UDP, c_int};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
+
+fn builder() -> Builder {
+    Endpoint::builder()
+        .keys(Key::from([7; 32]))
+        .handle("echo", Handler::inline(|request| Ok(request.into_body())))
+}
+
+/// Binds from a thread in which `setsockopt` fails for `option`, or for all. The endpoint's threads inherit that.
+fn bind_without(option: Option<(c_int, c_int)>, address: &'static str) -> Endpoint {
+    let is = |argument, value| {
+        SeccompCondition::new(argument, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64).unwrap()
+    };
+    let rule = option.map(|(level, name)| SeccompRule::new(vec![is(1, level), is(2, name)]).unwrap());
+    let (rules, refuse) =
+        ([(libc::SYS_setsockopt, Vec::from_iter(rule))], SeccompAction::Errno(libc::EPERM as u32));
+    let architecture = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, refuse, architecture).unwrap();
+    let confined = std::thread::spawn(move || {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        builder().bind(address).unwrap()
+    });
+    confined.join().unwrap()
+}
+
+fn echo_short_and_long(client: &Endpoint, server: &Endpoint) {
+    let requests =
+        [0, 100, 8_000, 300_000].map(|length| Bytes::from_iter((0..length).map(|i: u32| (i % 251) as u8)));
+    let responses = client.step(requests.iter().map(|request| (server.address(), "echo", request.clone())));
+    assert!(responses.wait().into_iter().map(Result::unwrap).eq(requests));
+}
+
+#[derive(Clone, Default)]
+struct Log(Arc<Mutex<Vec<u8>>>);
+
+impl io::Write for Log {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().unwrap().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// One test, since a warning is given once in a process.
+#[test]
+fn an_endpoint_does_without_any_option_that_is_refused_and_says_so_once() {
+    let log = Log::default();
+    let writer = log.clone();
+    tracing_subscriber::fmt().with_ansi(false).with_writer(move || writer.clone()).init();
+    let free = builder().bind("127.0.0.1:0").unwrap();
+    let options = [
+        (SOL_SOCKET, libc::SO_RCVBUF, Fallback::SmallBuffers),
+        (SOL_SOCKET, libc::SO_SNDBUF, Fallback::SmallBuffers),
+        (SOL_UDP, libc::UDP_SEGMENT, Fallback::NoOffloads),
+        (SOL_UDP, libc::UDP_GRO, Fallback::NoOffloads),
+        (SOL_SOCKET, libc::SO_REUSEPORT, Fallback::NoSorting),
+        (SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, Fallback::NoSorting),
+        (IPPROTO_IP, libc::IP_RECVTOS, Fallback::NoEcn),
+        (SOL_SOCKET, libc::SO_TIMESTAMPNS, Fallback::NoArrivalTimes),
+        (IPPROTO_IP, libc::IP_MTU_DISCOVER, Fallback::MayFragment),
+    ];
+    // On a host whose sockets are large unasked, nothing is lost by not asking.
+    let is_large = |setting| {
+        let bytes = std::fs::read_to_string(format!("/proc/sys/net/core/{setting}_default"));
+        bytes.map_or(true, |bytes| bytes.trim().parse::<usize>().unwrap() >= 8 << 20)
+    };
+    let skipped = if is_large("rmem") || is_large("wmem") { 2 } else { 0 };
+    for (level, name, fallback) in options.into_iter().skip(skipped) {
+        let confined = bind_without(Some((level, name)), "127.0.0.1:0");
+        let mut expected = [free.fallbacks(), vec![fallback]].concat();
+        expected.sort();
+        expected.dedup();
+        assert_eq!(confined.fallbacks(), expected);
+        echo_short_and_long(&confined, &free);
+        echo_short_and_long(&free, &confined);
+    }
+
+    let [client, server] = ["0.0.0.0:0", "127.0.0.1:0"].map(|address| bind_without(None, address));
+    echo_short_and_long(&client, &server);
+    assert!(client.fallbacks().contains(&Fallback::NoLocalAddresses));
+    let log = String::from_utf8(log.0.lock().unwrap().clone()).unwrap();
+    for fallback in client.fallbacks() {
+        assert_eq!(log.matches(&format!("WARN lanebreak: falling back to {fallback}")).count(), 1, "{log}");
+    }
+}
