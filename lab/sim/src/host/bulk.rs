@@ -54,7 +54,8 @@ pub(super) struct BulkThread {
     control: VecDeque<Batch>,
     /// Reaches the link once its cost has been spent. The flag is set for data.
     leaving: Option<(Batch, bool)>,
-    /// The batches of data in the host's queue: when each will have left, and its size.
+    /// The batches of data in the host's queue: when each will have left, and its size. In order of leaving, since a
+    /// batch of a higher priority passes the others.
     unsent: VecDeque<(u64, usize)>,
     is_full: bool,
 }
@@ -71,7 +72,10 @@ impl BulkThread {
     pub fn run(&mut self, lane: &mut BulkLane, context: &mut Context) -> Option<u64> {
         if let Some((batch, is_data)) = self.leaving.take() {
             let gone_ns = context.network.send(&batch, context.agenda);
-            self.unsent.extend(is_data.then(|| (gone_ns, batch.wire_bytes())));
+            if is_data {
+                let place = self.unsent.partition_point(|&(other_ns, _)| other_ns <= gone_ns);
+                self.unsent.insert(place, (gone_ns, batch.wire_bytes()));
+            }
         }
         if let Some(later_ns) = context.delay(&mut self.thread.schedule) {
             return Some(later_ns);
