@@ -105,7 +105,6 @@ fn steps_and_shards_get_round_a_path_that_is_cut_or_loses_a_tenth() {
 }
 
 #[test]
-#[ignore = "missed by a wave now and then: one pace for all flows holds a receiver to one path's rate (journal/many-paths.md)"]
 fn shards_get_three_quarters_of_what_an_uplinks_sound_paths_carry() {
     for name in ["uplink-path-cut", "uplink-path-loss"] {
         let (calls, at_ns) = play(name);
