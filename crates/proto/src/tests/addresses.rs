@@ -71,6 +71,17 @@ fn a_refusal_from_another_member_does_not_end_a_call_whose_server_is_late() {
     assert_eq!(Vec::from_iter(network.executed.iter().map(|(host, _)| *host)), [1]);
 }
 
+/// Rule S6. A transfer resumes after silence, but not after a wrong address.
+#[test]
+fn a_refusal_that_is_no_longer_repeated_does_not_word_the_error_for_a_silent_server() {
+    let mut network = Network::new(3);
+    redirect(&mut network, address(1), 2);
+    let call = network.call(0, 1, ECHO, payload(10));
+    network.run(1_000 * MS);
+    network.script = Box::new(|_| vec![]);
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+}
+
 #[test]
 fn a_hello_cannot_be_readdressed_without_the_key() {
     let mut network = Network::new(3);

@@ -43,6 +43,8 @@ pub(super) struct Greeting {
     pub due: Time,
     /// What to tell calls whose time runs out meanwhile.
     pub trouble: Refusal,
+    /// How many hellos had been sent when a hint last gave that reason.
+    hinted_after: u32,
     nonce: Nonce,
     key: KeyId,
     previous: Option<SessionId>,
@@ -84,6 +86,7 @@ impl<T> Caller<T> {
                 self.peers[key].greeting = Some(Box::new(Greeting {
                     due: Time::NEVER,
                     trouble: Refusal::Unreachable,
+                    hinted_after: 0,
                     nonce: self.last_nonce,
                     key: cluster_key,
                     previous,
@@ -157,6 +160,10 @@ impl<T> Caller<T> {
         let _ =
             shared.outbox.push_handshake(None, (*address, steering.current()), &[hello.as_bytes(), &trailer]);
         shared.counters.hellos_sent += 1;
+        if greeting.hellos >= greeting.hinted_after + HELLOS_TO_DISPROVE {
+            // Whoever gave the hint has fallen silent too.
+            greeting.trouble = Refusal::Unreachable;
+        }
         (greeting.sent_at, greeting.hellos, greeting.is_overdue) = (now, greeting.hellos + 1, false);
         if takes_slot {
             self.window.take(&mut greeting.slot);
@@ -253,6 +260,7 @@ impl<T> Caller<T> {
         let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
         let peer = *self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
         let greeting = self.peers[peer].greeting.as_mut().ok_or(Dropped::Stray)?;
+        greeting.hinted_after = greeting.hellos;
         greeting.trouble = match (reject.kind, reject.version) {
             (kind::MISDIRECTED, _) => Refusal::UnknownAddress,
             (_, VERSION) => Refusal::KeyMismatch,
