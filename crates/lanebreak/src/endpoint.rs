@@ -310,3 +310,7 @@ impl fmt::Debug for Endpoint {
         f.debug_struct("Endpoint").field("address", &self.address()).finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+#[path = "endpoint_tests.rs"]
+mod tests;

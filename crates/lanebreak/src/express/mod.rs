@@ -160,6 +160,13 @@ impl Lanes {
         sum
     }
 
+    /// Has so many calling partitions take new calls. Those that join are told which peers are suspect.
+    pub fn use_callers(self: &Arc<Self>, count: usize) {
+        if self.express.callers_in_use.swap(count, Relaxed) < count {
+            self.partition(0).post(Command::RepeatSuspects);
+        }
+    }
+
     /// The calling partitions that take new calls.
     fn callers_in_use(self: &Arc<Self>) -> impl Iterator<Item = Partition> {
         self.partitions().take(self.express.callers_in_use.load(Relaxed))

@@ -13,9 +13,9 @@ use lanebreak_proto::Time;
 use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY};
 use lanebreak_udp::Inbox;
 
+use super::Partition;
 use super::presence::{ATTENDED, VISITED, WANTED};
 use super::scaling::ThreadLoad;
-use super::{Command, Partition};
 use crate::Polling;
 use crate::lanes::Lanes;
 
@@ -163,9 +163,8 @@ impl OwnThread {
         let busy_ns = || lane.partitions[..lane.each].iter().map(|caller| caller.busy_ns.load(Relaxed)).sum();
         if self.number == 0
             && let Some(in_use) = self.caller_load.balance(now, lane.each, busy_ns)
-            && lane.callers_in_use.swap(in_use, Relaxed) < in_use
         {
-            self.posts[0].partition.post(Command::RepeatSuspects);
+            self.lanes.use_callers(in_use);
         }
     }
 }

@@ -356,7 +356,7 @@ impl Partition {
         seen
     }
 
-    pub(super) fn suspects(&self) -> Vec<SocketAddr> {
+    pub fn suspects(&self) -> Vec<SocketAddr> {
         self.inspect(|state| state.map(State::suspects).unwrap_or_default())
     }
 
