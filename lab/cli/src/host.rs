@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Open the sessions before time zero
     #[arg(long)]
     warm: bool,
+    /// Make every call one that ends at once if its peer is suspect
+    #[arg(long)]
+    fail_fast: bool,
 }
 
 fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
@@ -47,6 +50,7 @@ fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        self.transport.check_fail_fast(self.fail_fast)?;
         let wanted = self.transport.environment();
         if wanted.iter().any(|(name, _)| env::var_os(name).is_none()) {
             // The C library reads these once, as a program starts.
@@ -62,6 +66,7 @@ impl Arguments {
             hosts: self.hosts.into(),
             seed: self.scenario.seed,
             warm: self.warm,
+            fail_fast: self.fail_fast,
             secret: first_key()?.into(),
         };
         self.transport.dispatch((solo, self.scenario.load()?))?;

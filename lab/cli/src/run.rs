@@ -44,8 +44,7 @@ enum RackName {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         ensure!(!self.pcap || self.rack == RackName::Process, "--pcap needs --rack process");
-        let is_ours = matches!(self.transport, TransportName::Lanebreak | TransportName::Classic);
-        ensure!(is_ours || !self.scenario.fail_fast, "--fail-fast needs --transport lanebreak or classic");
+        self.transport.check_fail_fast(self.scenario.fail_fast)?;
         let machine = Machine::claim()?;
         let workload = self.scenario.load(machine.scale())?;
         let dir = self.scenario.make_out_dir()?;

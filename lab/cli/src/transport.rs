@@ -35,6 +35,13 @@ pub enum TransportName {
 }
 
 impl TransportName {
+    /// The other transports have no suspects.
+    pub fn check_fail_fast(self, is_asked: bool) -> anyhow::Result<()> {
+        let is_ours = matches!(self, Self::Lanebreak | Self::Classic);
+        anyhow::ensure!(is_ours || !is_asked, "--fail-fast needs --transport lanebreak or classic");
+        Ok(())
+    }
+
     pub fn dispatch<W: WithTransport>(self, work: W) -> W::Output {
         match self {
             Self::Lanebreak => work.run::<Lanebreak>(),

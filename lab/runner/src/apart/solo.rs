@@ -39,6 +39,8 @@ pub struct Solo {
     pub seed: u64,
     /// Open the sessions before time zero.
     pub warm: bool,
+    /// End each call at once if its peer is suspect.
+    pub fail_fast: bool,
     /// The same for all hosts.
     pub secret: [u8; 32],
 }
@@ -105,7 +107,7 @@ impl Solo {
             incarnation,
             transport: self.transport.clone(),
             warm: self.warm && clock.now_ns() == 0,
-            fail_fast: false,
+            fail_fast: self.fail_fast,
             network: Network::Real(self.addresses.clone()),
             secret: self.secret,
             tuned: (self.hosts == Hosts::Tuned).then(|| Tuned {
