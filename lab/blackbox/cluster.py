@@ -19,7 +19,8 @@ NATIVE, CLI = ROOT / "target/release/lanebreak-blackbox", ROOT / "target/release
 PYTHON, CLIENTS = ROOT / "target/audit-venv/bin/python", ROOT / "lab/blackbox/clients"
 STATED_LAYER = "stated-overload"  # The host that is flooded states its link's rate.
 TUNED_LAYERS = ["tuned", "tuned-overload", "tuned-surge", "tuned-rolling", "tuned-named"]
-NATIVE_LAYERS = ["rust", "overload", STATED_LAYER, *TUNED_LAYERS]
+PATHS_LAYER = "paths"  # Half of the hosts never have their first path, and that excuses nothing.
+NATIVE_LAYERS = ["rust", PATHS_LAYER, "overload", STATED_LAYER, *TUNED_LAYERS]
 HOSTS = dict.fromkeys(NATIVE_LAYERS, 6) | {"python": 4, "grpc": 3, "cache": 3}
 LAYERS = list(HOSTS)
 OUTAGES = ["kill", "kill", "pause", "pause", "drain", "cut", "mute", "deafen", "hold"]
@@ -54,6 +55,8 @@ class Cluster:
         threading.Thread(target=self.watch_scheduler, daemon=True).start()
         self.relay = self.spawn(BYSTANDER, NATIVE, "relay")
         for host in self.hosts:
+            if self.layer == PATHS_LAYER and host % 2:
+                self.tell(self.relay, json.dumps([host, "cut first path", 1]))
             self.start(host)
         self.start_clients()
         if self.layer.endswith("overload"):
@@ -93,7 +96,7 @@ class Cluster:
         return process
 
     def start(self, host):
-        listen = ["--listen", self.address(host), "--alias", self.address(host, 17402)]
+        listen = ["--listen", self.address(host), "--alias", self.address(host, 17420)]
         command = {
             "python": [PYTHON, CLIENTS / "python_host.py"],
             "grpc": [CLI, "proxy", "out", *listen, "--upstream", self.address(host, 17410)],
@@ -104,7 +107,7 @@ class Cluster:
     def start_clients(self):
         if self.layer == "grpc":
             for host in self.hosts:
-                addresses = ["--listen", self.address(host, 17411), "--peer", self.address(host, 17402)]
+                addresses = ["--listen", self.address(host, 17411), "--peer", self.address(host, 17420)]
                 self.spawn(BYSTANDER, CLI, "proxy", "in", *addresses)
             self.spawn(BYSTANDER, PYTHON, CLIENTS / "grpc_ends.py", "serve")
         if not self.own_hosts:

@@ -25,7 +25,7 @@ def digest(*messages):
     return " ".join(f"{len(message)}:{zlib.crc32(message):x}" for message in messages)
 
 
-def address(host, port=17402):
+def address(host, port=17420):
     return f"{os.environ['AUDIT_NETWORK'][:-1]}{host + 1}:{port}"
 
 

@@ -15,8 +15,9 @@ mod watch;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;
 
-/// A host listens on this port and the next, and is reached through the relay two ports higher.
+/// A host listens on this port and the next, and is reached through the relay at a port beyond all of its own.
 const PORT: u16 = 17_400;
+const RELAYED_PORT: u16 = 17_420;
 
 fn main() -> anyhow::Result<()> {
     match std::env::args().nth(1).as_deref() {
@@ -38,5 +39,5 @@ fn real_address(host: u8) -> SocketAddr {
 }
 
 fn relayed_address(host: u8) -> SocketAddr {
-    (real_address(host).ip(), PORT + 2).into()
+    (real_address(host).ip(), RELAYED_PORT).into()
 }

@@ -1,7 +1,8 @@
 //! Carries every packet between hosts, and mistreats those of the hosts that it is told to.
 //!
-//! Each endpoint gets an alias of two ports. What arrives at B's alias from A leaves A's alias for B. The relay also
-//! watches DATA packets go by, which tells how long a message stood still without asking the library.
+//! Each endpoint gets an alias with as many ports as it has itself. What arrives at B's alias from A leaves A's alias
+//! for B, by the same path. The relay also watches DATA packets go by, which tells how long a message stood still
+//! without asking the library.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{SocketAddr, UdpSocket};
@@ -19,6 +20,7 @@ use crate::{gauge, real_address, relayed_address, setting, stranger};
 const HELLO: u8 = 0x01;
 /// The top three bits of this byte of a hello are its path.
 const HELLO_PATH_AT: usize = 22;
+const PATHS: u16 = 8;
 pub const DATA: u8 = 0x12;
 pub const BUFFER_BYTES: usize = 4 << 20;
 
@@ -31,7 +33,8 @@ static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
 struct Alias {
     host: u8,
     real: SocketAddr,
-    lanes: [UdpSocket; 2],
+    /// The two lanes' ports, and then those that they send from on each other path.
+    ports: Vec<UdpSocket>,
     arriving: Mutex<HashMap<[u8; 8], Message>>,
 }
 
@@ -48,6 +51,7 @@ struct Packet {
     from: &'static Alias,
     to: &'static Alias,
     lane: u16,
+    path: u16,
     bytes: Vec<u8>,
 }
 
@@ -78,7 +82,7 @@ pub fn run() -> anyhow::Result<()> {
 fn note_capacity() -> std::io::Result<()> {
     let [source, sink] = [0, 1].map(|nth| alias(real_address(setting::<u8>("HOSTS") + nth)));
     let (from, to) = (at_lane(source.real, 1), at_lane(sink.real, 1));
-    let rate = gauge::packets_per_second(from, sink.lanes[1].local_addr()?, to)?;
+    let rate = gauge::packets_per_second(from, sink.ports[1].local_addr()?, to)?;
     note("capacity", json!({ "packets_per_s": rate }));
     Ok(())
 }
@@ -95,29 +99,30 @@ fn alias(real: SocketAddr) -> &'static Alias {
     }
     let number = aliases.len() as u8;
     let host = aliases.iter().find(|alias| alias.real.ip() == real.ip()).map_or(number, |alias| alias.host);
-    let lanes = [0, 1].map(|lane| {
-        let socket = UdpSocket::bind(at_lane(relayed_address(number), lane)).unwrap();
+    let ports = Vec::from_iter((0..2 * PATHS).map(|offset| {
+        let socket = UdpSocket::bind(at_lane(relayed_address(number), offset)).unwrap();
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES).unwrap();
         socket
-    });
-    let alias = &*Box::leak(Box::new(Alias { host, real, lanes, arriving: Mutex::default() }));
+    }));
+    let alias = &*Box::leak(Box::new(Alias { host, real, ports, arriving: Mutex::default() }));
     aliases.push(alias);
     (0..2).for_each(|lane| _ = thread::spawn(move || carry(alias, lane)));
     alias
 }
 
-/// The endpoint that sent `packet` from its own port, or from that of another path. An alias has no such ports. Only
-/// a hello needs them, since it is answered by its source port, and so a hello by another path is dropped.
-fn sender(source: SocketAddr, packet: &[u8]) -> Option<&'static Alias> {
+/// The endpoint that sent `packet`, and by which path. The first that the relay sees of an endpoint is a hello.
+fn sender(source: SocketAddr, packet: &[u8]) -> Option<(&'static Alias, u16)> {
+    let listener = |path: u16| Some(SocketAddr::new(source.ip(), source.port().checked_sub(2 * path)?));
     if packet.first() == Some(&HELLO) {
-        return (packet.get(HELLO_PATH_AT)? >> 5 == 0).then(|| alias(source));
+        let path = u16::from(packet.get(HELLO_PATH_AT)? >> 5);
+        count(if path == 0 { "hellos" } else { "hellos by another path" });
+        return Some((alias(listener(path)?), path));
     }
-    let listens_at = |port| {
-        let real = SocketAddr::new(source.ip(), port);
-        ALIASES.lock().unwrap().iter().copied().find(|alias| alias.real == real)
-    };
-    let known = (0..8).find_map(|path| listens_at(source.port().checked_sub(2 * path)?));
-    Some(known.unwrap_or_else(|| alias(source)))
+    let known = (0..PATHS).find_map(|path| {
+        let real = listener(path)?;
+        Some((*ALIASES.lock().unwrap().iter().find(|alias| alias.real == real)?, path))
+    });
+    Some(known.unwrap_or_else(|| (alias(source), 0)))
 }
 
 fn carry(to: &'static Alias, lane: u16) {
@@ -125,17 +130,17 @@ fn carry(to: &'static Alias, lane: u16) {
     let mut buffer = [0; 65_536];
     let is_overheard = is_tuned();
     loop {
-        let (length, source) = to.lanes[usize::from(lane)].recv_from(&mut buffer).unwrap();
-        let Some(from) = sender((source.ip(), source.port() - lane).into(), &buffer[..length]) else {
+        let (length, source) = to.ports[usize::from(lane)].recv_from(&mut buffer).unwrap();
+        let Some((from, path)) = sender((source.ip(), source.port() - lane).into(), &buffer[..length]) else {
             continue;
         };
         if lane == 1 && buffer[0] == DATA {
             to.watch(from.host, &buffer[..length]);
         }
         if is_overheard && let Some(bytes) = stranger::overhear(&buffer[..length], to.real, &mut rng) {
-            Packet { from: to, to: from, lane, bytes }.send();
+            Packet { from: to, to: from, lane, path, bytes }.send();
         }
-        Packet { from, to, lane, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
+        Packet { from, to, lane, path, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);
     }
 }
 
@@ -171,7 +176,7 @@ impl Packet {
                 continue;
             }
             let place = rng.usize(..self.bytes.len());
-            if !["cut", "mute", "deafen"].contains(&action.as_str()) {
+            if !["cut", "cut first path", "mute", "deafen"].contains(&action.as_str()) {
                 count(action);
             }
             match action.as_str() {
@@ -200,6 +205,7 @@ impl Packet {
     fn send(&self) {
         let is_cut = WEATHER.read().unwrap().iter().any(|(host, action, _)| match action.as_str() {
             "cut" => self.involves(*host),
+            "cut first path" => self.path == 0 && self.involves(*host),
             "mute" => *host == self.from.host,
             "deafen" => *host == self.to.host,
             _ => false,
@@ -207,7 +213,8 @@ impl Packet {
         if is_cut {
             return count("stopped by a cut");
         }
-        _ = self.from.lanes[usize::from(self.lane)].send_to(&self.bytes, at_lane(self.to.real, self.lane));
+        let port = &self.from.ports[usize::from(2 * self.path + self.lane)];
+        _ = port.send_to(&self.bytes, at_lane(self.to.real, self.lane));
     }
 }
 
