@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::SystemTime;
 
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
@@ -25,6 +26,8 @@ pub(crate) struct Watch {
 /// Any path's port but the first's may be a neighbour's as well, so those count only if the peer never used the first.
 #[derive(Default)]
 struct ByPath {
+    /// What arrived before this and is only read now may come from an earlier endpoint at the peer's address.
+    since: Option<SystemTime>,
     first: Sighting,
     others: Sighting,
 }
@@ -56,6 +59,7 @@ impl Watch {
             && let port_offset = fingerprint(batch.from, lane).wrapping_sub(watched)
             && let Some(path) = Path::all().find(|path| 2 * path.index() as u64 == port_offset)
             && let Ok(mut seen) = self.sightings[lane as usize].try_lock()
+            && batch.arrived.is_none_or(|arrived| Some(arrived) >= seen.since)
         {
             let sighting = if path == Path::FIRST { &mut seen.first } else { &mut seen.others };
             sighting.paths |= 1 << path.index();
@@ -64,7 +68,8 @@ impl Watch {
     }
 
     fn take(&self) -> [Sighting; 2] {
-        let take = |mut seen: MutexGuard<'_, ByPath>| std::mem::take(&mut *seen).best();
+        let afresh = || ByPath { since: Some(SystemTime::now()), ..ByPath::default() };
+        let take = |mut seen: MutexGuard<'_, ByPath>| std::mem::replace(&mut *seen, afresh()).best();
         self.sightings
             .each_ref()
             .map(|sighting| take(sighting.lock().unwrap_or_else(PoisonError::into_inner)))
