@@ -121,7 +121,8 @@ fn keys_spread_evenly_and_only_a_removed_servers_keys_move() {
 
 #[tokio::test]
 async fn a_dead_server_costs_only_its_own_keys_and_is_not_waited_for_twice() {
-    let (live, dead, keys) = (server("127.0.0.1:0", 10 * MB), server("127.0.0.1:0", 10 * MB), keys(40));
+    let [live, dead] = [(); 2].map(|()| server(&address::own_address().to_string(), 10 * MB));
+    let keys = keys(40);
     let client = client(&[&live, &dead]);
     store(&client, &keys, 50_000).await;
     dead.close();

@@ -146,7 +146,10 @@ impl Talk for Witness {
         let execution = self.begin(&metadata);
         let note = execution.check(note).await;
         execution.end(Ending::Finished);
-        assert!(!metadata.contains_key("panic"), "the caller asked for this panic");
+        if metadata.contains_key("panic") {
+            // Without the hook, which can block the runtime for seconds to print a backtrace.
+            std::panic::resume_unwind(Box::new("the caller asked for this panic"));
+        }
         metadata.insert("caller", caller.parse().unwrap());
         if metadata.contains_key("fail") {
             let details = note.payload.into();

@@ -82,7 +82,7 @@ fn waiting_for_a_result_that_was_taken_panics_rather_than_hangs() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
     let ways_to_wait: [fn(lanebreak::Call); 3] = [
         |call| _ = call.wait(),
-        |call| _ = tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(call),
+        |call| _ = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap().block_on(call),
         |call| _ = lanebreak::Step::from_iter([call]).wait(),
     ];
     for wait in ways_to_wait {

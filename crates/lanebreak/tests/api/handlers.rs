@@ -75,7 +75,7 @@ async fn cancelling_a_call_drops_its_task_and_says_that_it_ran() {
 #[test]
 fn a_full_queue_refuses_and_a_request_that_outwaits_its_caller_never_starts() {
     // Nothing drives this runtime, so its tasks wait.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (ran, has_run) = mpsc::channel();
     let handler = runtime.block_on(async {
         Handler::tokio(move |_| std::future::ready(ran.send(()).map(|()| Bytes::new()).map_err(Into::into)))

@@ -194,8 +194,7 @@ fn attack(server: SocketAddr, habits: &Habits, mut dice: Rng) -> usize {
 
 fn withstand(name: &str, habits: &Habits, dice: Rng) {
     let _alone = alone();
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_time().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let (server, honest) =
         (server(&runtime), Endpoint::builder().without_keys().bind("127.0.0.1:0").unwrap());
     let (target, long, before) = (server.address(), payload(200_000), heap_bytes());

@@ -9,5 +9,7 @@ mod serve;
 #[allow(dead_code, reason = "the other tests use the rest")]
 #[path = "../operating/support.rs"]
 mod support;
+#[path = "../common/transfer_wire.rs"]
+mod transfer_wire;
 
 const MIB: usize = 1 << 20;

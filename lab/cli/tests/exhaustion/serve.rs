@@ -6,21 +6,9 @@ use lanebreak_transfer::EndpointExt;
 use crate::MIB;
 use crate::hog::{Hog, Trial, zeros};
 use crate::support::Site;
+use crate::transfer_wire::{METHOD, Verb, header};
 
-const METHOD: &str = "lanebreak.transfer";
 const PIECE_BYTES: usize = 2 * MIB;
-
-#[derive(Clone, Copy)]
-enum Verb {
-    Find,
-    Read,
-    HashObject,
-    Begin,
-    Write,
-    HashDraft,
-    Commit,
-    Claim,
-}
 
 #[test]
 fn no_member_exhausts_a_served_folder() {
@@ -55,11 +43,6 @@ fn push_and_pull(site: &Site, server: SocketAddr, goes_on: &dyn Fn() -> bool) {
         assert!(client.pull(server, "other").wait().unwrap() == object);
         client.ping(server, "").wait().unwrap();
     }
-}
-
-fn header(verb: Verb, ticket: &[u8], end: usize, name: &str) -> Vec<u8> {
-    let (end, name_bytes) = ((end as u64).to_le_bytes(), (name.len() as u16).to_le_bytes());
-    [&[verb as u8], ticket, &[0; 8], &end, &name_bytes, name.as_bytes()].concat()
 }
 
 fn long_names(hog: &mut Hog) {

@@ -13,4 +13,6 @@ mod rack;
 mod relay;
 mod service;
 mod support;
+#[path = "../common/transfer_wire.rs"]
+mod transfer_wire;
 mod wireshark;

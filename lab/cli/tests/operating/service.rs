@@ -11,6 +11,7 @@ use lanebreak_transfer::EndpointExt;
 use rustix::process::Signal;
 
 use crate::support::*;
+use crate::transfer_wire::{METHOD, Verb, header};
 
 #[test]
 fn sigterm_lets_a_call_that_has_begun_finish_and_refuses_the_next() {
@@ -18,12 +19,14 @@ fn sigterm_lets_a_call_that_has_begun_finish_and_refuses_the_next() {
     // The response takes 0.8 s to leave.
     let (mut server, peer) = site.serve("127.0.0.1:0", "--link-gbps 0.02");
     let client = site.builder().bind("127.0.0.1:0").unwrap();
-    let begun = client.ping(peer, vec![7; 2_000_000]);
+    let sent = site.write_random("served/file", 2_000_000);
+    let offer = client.call(peer, METHOD, header(Verb::Find, &[0; 8], 0, "file")).wait().unwrap();
+    let begun = client.call(peer, METHOD, header(Verb::Read, &offer[..8], sent.len(), "file"));
     eventually("the response is on its way", || client.stats().counters.bulk_bytes_received > 0);
     server.signal(Signal::TERM);
     let refusal = std::iter::repeat_with(|| client.ping(peer, "").wait()).find_map(Result::err).unwrap();
     assert_eq!(refusal.failure, Failure::NotExecuted(Refusal::Draining));
-    assert!(begun.wait().unwrap() == vec![7; 2_000_000]);
+    assert!(begun.wait().unwrap() == sent);
     assert!(server.wait().success());
 }
 
