@@ -35,7 +35,7 @@ fn value(key: &str, length: usize) -> Vec<u8> {
 }
 
 async fn store(client: &Client, keys: &[String], length: usize) {
-    let stored = client.set(keys.iter().map(|key| (key, value(key, length).into()))).await;
+    let stored = client.set(keys.iter().map(|key| (key, value(key, length)))).await;
     assert_eq!(stored, vec![Ok(()); keys.len()]);
 }
 
@@ -99,7 +99,7 @@ async fn a_value_that_is_being_replaced_is_seen_only_whole() {
     let (writer, reader) = (client(&[&server]), client(&[&server]));
     for round in 0..60 {
         let lengths = [MB, 2 * MB];
-        let write = writer.set([("key", vec![round; lengths[usize::from(round / 2 % 2)]].into())]);
+        let write = writer.set([("key", vec![round; lengths[usize::from(round / 2 % 2)]])]);
         let (written, read) =
             tokio::join!(write, reader.get(lengths.map(|length| ("key", vec![0xff; length]))));
         assert_eq!(written, [Ok(())]);

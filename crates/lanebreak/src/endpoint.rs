@@ -18,8 +18,8 @@ use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Fallback, Handler, Metrics, Peer, Reader, Stats, Step, Target,
-    ToPeer, hedged, spans,
+    BindError, Builder, Call, CallError, Fallback, Handler, Metrics, Payload, Peer, Reader, Room, Stats,
+    Step, Target, ToPeer, hedged, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -103,9 +103,9 @@ impl Endpoint {
     }
 
     /// Starts a call to `peer`, given as an address or as `"HOST:PORT"`. Await it, or [`wait`](Call::wait).
-    /// A call to [`peer.or(backup)`](ToPeer::or) is hedged.
+    /// A call to [`peer.or(backup)`](ToPeer::or) is hedged. A [`Payload`] gathers a request from many buffers.
     #[must_use = "dropping a call cancels it"]
-    pub fn call(&self, peer: impl Target, method: impl Into<Method>, request: impl Into<Bytes>) -> Call {
+    pub fn call(&self, peer: impl Target, method: impl Into<Method>, request: impl Into<Payload>) -> Call {
         let call = self.new_call(method.into(), request.into());
         self.submit_to(&peer, call)
     }
@@ -120,19 +120,18 @@ impl Endpoint {
         preface: &[u8],
         body: impl Into<Bytes>,
     ) -> Call {
-        let call = NewCall { preface: preface.into(), ..self.new_call(method.into(), body.into()) };
-        self.submit_to(&peer, call)
+        self.call(peer, method, Payload::from_iter([Bytes::copy_from_slice(preface), body.into()]))
     }
 
     /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with
     /// the response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let
-    /// go of it.
+    /// go of it. A [`Scatter`](crate::Scatter) spreads the response over many buffers.
     #[must_use = "dropping a call cancels it"]
-    pub fn call_into<B: AsMut<[u8]> + Send + 'static>(
+    pub fn call_into<B: Room>(
         &self,
         peer: impl ToPeer,
         method: impl Into<Method>,
-        request: impl Into<Bytes>,
+        request: impl Into<Payload>,
         buffer: B,
     ) -> Call<(B, usize)> {
         let mut call = self.new_call(method.into(), request.into());
@@ -143,7 +142,7 @@ impl Endpoint {
 
     /// Starts all of `calls` at once. The step ends when the last of them has.
     #[must_use = "dropping a step cancels its calls"]
-    pub fn step<P: Target, M: Into<Method>, B: Into<Bytes>>(
+    pub fn step<P: Target, M: Into<Method>, B: Into<Payload>>(
         &self,
         calls: impl IntoIterator<Item = (P, M, B)>,
     ) -> Step {
@@ -178,7 +177,12 @@ impl Endpoint {
 
     /// Sends a one-way message. It is delivered at most once, whether or not anyone waits for the result,
     /// which tells that the handler has started.
-    pub fn send(&self, peer: impl ToPeer, method: impl Into<Method>, message: impl Into<Bytes>) -> Call<()> {
+    pub fn send(
+        &self,
+        peer: impl ToPeer,
+        method: impl Into<Method>,
+        message: impl Into<Payload>,
+    ) -> Call<()> {
         let call = NewCall { one_way: true, ..self.new_call(method.into(), message.into()) };
         self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |_, _| ()).detached()
     }
@@ -254,15 +258,14 @@ impl Endpoint {
     }
 
     /// A call whose peer is yet to be filled in.
-    fn new_call(&self, method: Method, body: Bytes) -> NewCall {
+    fn new_call(&self, method: Method, body: Payload) -> NewCall {
         self.call_at(self.inner.lanes.clock.now(), method, body)
     }
 
-    fn call_at(&self, issued: Time, method: Method, body: Bytes) -> NewCall {
+    fn call_at(&self, issued: Time, method: Method, body: Payload) -> NewCall {
         NewCall {
             peer: self.address(),
             method,
-            preface: Box::default(),
             body,
             issued,
             timeout: self.timeout,

@@ -61,7 +61,7 @@ pub use bytes::Bytes;
 pub use lanebreak_proto::Tuning;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
-    ParseKeyError, Path, Refusal, Status,
+    ParseKeyError, Path, Payload, Refusal, Status,
 };
 pub use lanebreak_udp::Fallback;
 
@@ -73,6 +73,7 @@ pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
 pub use self::express::Reader;
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;
+pub use self::memory::{Room, Scatter};
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
 pub use self::quorum::Quorum;

@@ -9,7 +9,7 @@ use crate::{Bytes, CallError, Peer, Request};
 /// A child of the caller's own span. It lasts until the result is taken, or the call dropped.
 #[inline]
 pub(crate) fn call(peer: Peer<'_>, call: &NewCall) -> Span {
-    debug_span!(target: "lanebreak", "call", %peer, method = call.method.0, bytes = call.request_bytes(), error = Empty)
+    debug_span!(target: "lanebreak", "call", %peer, method = call.method.0, bytes = call.body.len(), error = Empty)
 }
 
 #[inline]

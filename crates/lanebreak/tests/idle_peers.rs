@@ -26,8 +26,7 @@ impl Node {
         let call = NewCall {
             peer: peer.1,
             method: Method(1),
-            preface: Box::default(),
-            body,
+            body: body.into(),
             issued: Time(0),
             timeout,
             one_way: false,
@@ -43,7 +42,7 @@ impl Node {
     fn speak_to(&mut self, peer: &mut Self, buffer: &mut [u8; MAX_BATCH_BYTES]) {
         while let Some(event) = self.0.poll_event() {
             if let Event::Request(request) = event {
-                self.0.answer(Time(0), request.id, Answer::Response(request.body));
+                self.0.answer(Time(0), request.id, Answer::Response(request.body.into()));
             }
         }
         while let Some(transmit) = self.0.poll_transmit(buffer) {

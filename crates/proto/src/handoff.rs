@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::crypto::Secret;
 use crate::memory::Buffer;
-use crate::parts::Parts;
+use crate::payload::Payload;
 use crate::route::{Destination, Route};
 use crate::units::Time;
 pub(crate) use crate::units::{Leg, MessageId};
@@ -80,7 +80,7 @@ pub(crate) struct LongMessage {
 
 #[derive(Debug)]
 pub(crate) enum Order {
-    Send(Box<LongMessage>, Parts),
+    Send(Box<LongMessage>, Payload),
     Receive {
         message: Box<LongMessage>,
         head: Bytes,
@@ -91,7 +91,7 @@ pub(crate) enum Order {
     /// From the scheduler, with a hint of when to try again.
     Refuse(PeersMessage, Duration),
     /// Freeing a large buffer takes milliseconds, which the express lane does not have.
-    Discard(Bytes),
+    Discard(Payload),
 }
 
 #[derive(Debug)]

@@ -26,8 +26,8 @@ mod express;
 mod failure;
 mod handoff;
 mod memory;
-mod parts;
 mod path;
+mod payload;
 mod ranges;
 mod route;
 mod rtt;
@@ -48,6 +48,7 @@ pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Status, Verdict};
 pub use handoff::{ToBulk, ToExpress};
 pub use memory::{Buffer, Heap, Memory};
 pub use path::Path;
+pub use payload::{Payload, Seams};
 pub use route::{Destination, Route};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};

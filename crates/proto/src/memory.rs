@@ -5,13 +5,25 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::payload::Payload;
+
 /// Room for one message. Until it is finished it may hold anything, forged bytes included.
 pub trait Buffer: Send {
     /// The longest message that fits.
     fn capacity(&self) -> usize;
 
-    /// Some of the room, to write into.
+    /// Some of the room, to write into. If `range` is not contiguous in memory, only its first run, which is not empty.
     fn window(&mut self, range: Range<usize>) -> &mut [u8];
+
+    /// Copies `bytes` in, from `offset` on.
+    fn write(&mut self, mut offset: usize, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let run = self.window(offset..offset + bytes.len());
+            assert!(!run.is_empty(), "a write stays within its buffer");
+            run.copy_from_slice(&bytes[..run.len()]);
+            (offset, bytes) = (offset + run.len(), &bytes[run.len()..]);
+        }
+    }
 
     /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
     fn finish(self: Box<Self>, length: usize) -> Bytes;
@@ -29,7 +41,7 @@ pub trait Memory: Send {
     fn allocate(&mut self, bytes: usize) -> Box<dyn Buffer>;
 
     /// Takes a message that the protocol has done with, which may be slow to free.
-    fn release(&mut self, message: Bytes) {
+    fn release(&mut self, message: Payload) {
         drop(message);
     }
 }

@@ -7,9 +7,9 @@ most once, and delivers its messages whole or not at all. `lanebreak.errors` has
 from . import _exit, errors  # noqa: F401
 from ._asyncio import AsyncEndpoint, AsyncHandler
 from ._blocking import Endpoint, Handler
-from ._buffers import Buffer
+from ._buffers import Buffer, Buffers, Message
 from ._common import Method, Target
-from ._native import Request, Shelf, generate_key
+from ._native import Lent, Pages, Request, Shelf, generate_key
 from ._settings import Settings
 from ._transfer import Progress, TransferOptions
 from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, TransferError
@@ -18,15 +18,19 @@ __all__ = [
     "AsyncEndpoint",
     "AsyncHandler",
     "Buffer",
+    "Buffers",
     "CallError",
     "Endpoint",
     "Error",
     "Executed",
     "Handler",
+    "Lent",
+    "Message",
     "Method",
     "NoQuorum",
     "NotExecuted",
     "OutcomeUnknown",
+    "Pages",
     "Progress",
     "Request",
     "Settings",

@@ -9,7 +9,7 @@ from functools import partial
 from typing import Self, TypeAlias, TypeVar, Unpack
 
 from . import _native
-from ._buffers import Buffer
+from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Target, report
 from ._native import Request
 from ._reactor import Reactor, finish
@@ -18,7 +18,7 @@ from ._transfer import Follower, Path, TransferOptions
 from .errors import CallError, SetupError
 
 T = TypeVar("T")
-AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Buffer | None] | Buffer | None"]
+AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Message | None] | Message | None"]
 
 # After this many requests, the loop's other work gets a turn.
 _REQUESTS_PER_TURN = 64
@@ -47,7 +47,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self,
         peer: Target,
         method: Method,
-        request: Buffer = b"",
+        request: Message = b"",
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -58,8 +58,8 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self,
         peer: str,
         method: Method,
-        request: Buffer,
-        into: Buffer,
+        request: Message,
+        into: Buffers,
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -68,7 +68,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     async def step(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -77,7 +77,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     def arrivals(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -86,7 +86,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     async def quorum(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         needed: int,
         *,
         timeout: float | None = None,
@@ -96,7 +96,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 
     async def step_into(
         self,
-        calls: Iterable[tuple[str, Method, Buffer, Buffer]],
+        calls: Iterable[tuple[str, Method, Message, Buffers]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -107,7 +107,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self,
         peer: str,
         method: Method,
-        message: Buffer,
+        message: Message,
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -202,7 +202,7 @@ class _Server:
                 report(error, responder)
         self._reactor.bell.ring(self._token)
 
-    def _answer_later(self, task: "asyncio.Future[Buffer | None]", responder: _native.Responder) -> None:
+    def _answer_later(self, task: "asyncio.Future[Message | None]", responder: _native.Responder) -> None:
         def answer(_: object) -> None:
             self._reactor.forget(token)
             try:

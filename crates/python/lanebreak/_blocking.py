@@ -7,14 +7,14 @@ from functools import partial
 from typing import Self, TypeAlias, Unpack
 
 from . import _native
-from ._buffers import Buffer
+from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Target, report
 from ._native import Request
 from ._settings import Settings
 from ._transfer import Follower, Path, TransferOptions
 from .errors import CallError, SetupError
 
-Handler: TypeAlias = Callable[[Request], "Buffer | None"]
+Handler: TypeAlias = Callable[[Request], "Message | None"]
 
 
 class Endpoint(BaseEndpoint[Handler]):
@@ -44,7 +44,7 @@ class Endpoint(BaseEndpoint[Handler]):
         self,
         peer: Target,
         method: Method,
-        request: Buffer = b"",
+        request: Message = b"",
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -56,8 +56,8 @@ class Endpoint(BaseEndpoint[Handler]):
         self,
         peer: str,
         method: Method,
-        request: Buffer,
-        into: Buffer,
+        request: Message,
+        into: Buffers,
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -67,7 +67,7 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def step(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -77,7 +77,7 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def arrivals(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -87,7 +87,7 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def quorum(
         self,
-        calls: Iterable[tuple[Target, Method, Buffer]],
+        calls: Iterable[tuple[Target, Method, Message]],
         needed: int,
         *,
         timeout: float | None = None,
@@ -98,7 +98,7 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def step_into(
         self,
-        calls: Iterable[tuple[str, Method, Buffer, Buffer]],
+        calls: Iterable[tuple[str, Method, Message, Buffers]],
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,
@@ -110,7 +110,7 @@ class Endpoint(BaseEndpoint[Handler]):
         self,
         peer: str,
         method: Method,
-        message: Buffer,
+        message: Message,
         *,
         timeout: float | None = None,
         fail_fast: bool | None = None,

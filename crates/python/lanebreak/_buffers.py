@@ -1,10 +1,13 @@
 """What counts as a buffer: anything contiguous that has the buffer protocol, and PyTorch's CPU tensors."""
 
 import sys
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer as Exporter
+
+    from ._native import Lent, Pages
 
 
 class Array(Protocol):
@@ -14,6 +17,9 @@ class Array(Protocol):
 
 
 Buffer: TypeAlias = "Exporter | Array"
+Buffers: TypeAlias = "Buffer | Pages | Sequence[Buffer | Pages]"
+"""One message's memory, end to end. The sequence must be a list or a tuple."""
+Message: TypeAlias = "Buffers | Lent"
 
 
 def adapt(given: Any, writable: bool, refusal: Exception) -> Any:

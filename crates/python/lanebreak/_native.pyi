@@ -1,10 +1,10 @@
 """The types of the extension in `../src`, which documents it."""
 
 import os
-from collections.abc import Sequence
-from typing import Generic, Self, TypeAlias, TypeVar, final
+from collections.abc import Callable, Iterable, Sequence
+from typing import Generic, Self, SupportsIndex, TypeAlias, TypeVar, final
 
-from ._buffers import Buffer
+from ._buffers import Buffer, Buffers, Message
 from .errors import CallError
 
 __all__ = [
@@ -14,7 +14,9 @@ __all__ = [
     "Endpoint",
     "Gauge",
     "Inbox",
+    "Lent",
     "Operation",
+    "Pages",
     "Reader",
     "Request",
     "Responder",
@@ -29,7 +31,7 @@ __all__ = [
 _T = TypeVar("_T")
 _Method: TypeAlias = str | int
 _Target: TypeAlias = str | tuple[str, str]
-_Calls: TypeAlias = list[tuple[_Target, _Method, Buffer]]
+_Calls: TypeAlias = list[tuple[_Target, _Method, Message]]
 _Terms: TypeAlias = tuple[float | None, bool | None]
 _Path: TypeAlias = str | os.PathLike[str]
 _Transfer: TypeAlias = tuple[Operation[_T], Gauge]
@@ -60,6 +62,21 @@ class Request:
         """Whether the caller has cancelled, or its time has run out."""
 
 @final
+class Pages:
+    """Some pages of one buffer, in the order of `indices`. Page `i` begins at byte `i * page_bytes`."""
+
+    def __new__(cls, buffer: Buffer, page_bytes: int, indices: Iterable[SupportsIndex]) -> Self: ...
+    @property
+    def nbytes(self) -> int:
+        """The length of these pages together."""
+
+@final
+class Lent:
+    """A message whose memory is wanted back: `on_return` is called, on any thread, once nothing reads it any more."""
+
+    def __new__(cls, message: Buffers, on_return: Callable[[], object]) -> Self: ...
+
+@final
 class Shelf:
     """Objects in memory, by name, for peers to pull and push."""
 
@@ -74,7 +91,7 @@ class Shelf:
 
 @final
 class Responder:
-    def respond(self, response: Buffer | None) -> None: ...
+    def respond(self, response: Message | None) -> None: ...
     def fail(self, reason: str) -> None: ...
     def stop(self) -> None: ...
     def poll_cancelled(self, bell: Bell, token: int) -> bool: ...
@@ -135,18 +152,18 @@ class Endpoint:
     def transfers(self) -> Transfers: ...
     def handle(self, method: _Method, number: int) -> None: ...
     def call(
-        self, peer: _Target, method: _Method, request: Buffer, terms: _Terms
+        self, peer: _Target, method: _Method, request: Message, terms: _Terms
     ) -> Operation[memoryview]: ...
     def call_into(
-        self, peer: str, method: _Method, request: Buffer, into: Buffer, terms: _Terms
+        self, peer: str, method: _Method, request: Message, into: Buffers, terms: _Terms
     ) -> Operation[int]: ...
     def step(self, calls: _Calls, terms: _Terms) -> Operation[list[memoryview | CallError]]: ...
     def arrivals(self, calls: _Calls, terms: _Terms) -> Arrivals: ...
     def quorum(self, calls: _Calls, needed: int, terms: _Terms) -> Operation[dict[int, memoryview]]: ...
     def step_into(
-        self, calls: list[tuple[str, _Method, Buffer, Buffer]], terms: _Terms
+        self, calls: list[tuple[str, _Method, Message, Buffers]], terms: _Terms
     ) -> Operation[list[int | CallError]]: ...
-    def send(self, peer: str, method: _Method, message: Buffer, terms: _Terms) -> Operation[None]: ...
+    def send(self, peer: str, method: _Method, message: Message, terms: _Terms) -> Operation[None]: ...
     def connect(self, peer: str, timeout: float | None) -> Operation[None]: ...
     def drain(self) -> Operation[None]: ...
     def set_keys(self, keys: str) -> None: ...
@@ -176,6 +193,6 @@ class CacheClient:
     def server_of(self, key: str) -> str: ...
     def exists(self, keys: Sequence[str]) -> _Batch: ...
     def delete(self, keys: Sequence[str]) -> _Batch: ...
-    def get(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> _Batch: ...
-    def set(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> _Batch: ...
+    def get(self, keys: Sequence[str], buffers: Sequence[Buffers]) -> _Batch: ...
+    def set(self, keys: Sequence[str], buffers: Sequence[Buffers]) -> _Batch: ...
     def close(self) -> None: ...

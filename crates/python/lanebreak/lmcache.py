@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from typing import TypeAlias, Unpack
 
 from . import _janitor, _native
-from ._buffers import Buffer
+from ._buffers import Buffers
 from ._common import log
 from ._settings import Settings
 
@@ -58,11 +58,11 @@ class Connector:
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         return self._submit(self._client.exists(keys))
 
-    def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> int:
+    def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[Buffers]) -> int:
         """A key is a hit only if its value is exactly as long as its buffer."""
         return self._submit(self._client.get(keys, buffers))
 
-    def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[Buffer]) -> int:
+    def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[Buffers]) -> int:
         """The batch succeeds only if every value was stored."""
         return self._submit(self._client.set(keys, buffers), all_or_failure=True)
 

@@ -49,13 +49,13 @@ impl CacheClient {
 
     fn get(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
         let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
-        let wanted = pair(keys, buffers, |buffer| loans.room(buffer))?;
+        let wanted = pair(keys, buffers, |buffer| loans.scatter(buffer))?;
         Ok(batch(loans, async move { client.get(wanted).await }, |room| room.is_some()))
     }
 
     fn set(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
         let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
-        let values = pair(keys, buffers, |buffer| loans.message(buffer))?;
+        let values = pair(keys, buffers, |buffer| loans.payload(buffer))?;
         Ok(batch(loans, async move { client.set(values).await }, |()| true))
     }
 

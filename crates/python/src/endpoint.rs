@@ -15,7 +15,7 @@ use crate::bell::Reader;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::inbox::{Inbox, Queue};
-use crate::loan::{Loans, Room};
+use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::settings::{Settings, parse_keys};
 use crate::transfer::Transfers;
@@ -97,7 +97,7 @@ impl Endpoint {
 
     fn call(&self, peer: Target, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
-        let call = self.on(terms)?.call(peer.hedged(), method.0, loans.message(&request)?);
+        let call = self.on(terms)?.call(peer.hedged(), method.0, loans.payload(&request)?);
         Ok(one(loans, call, message::view))
     }
 
@@ -110,7 +110,7 @@ impl Endpoint {
         terms: Terms,
     ) -> PyResult<Operation> {
         let mut loans = Loans::default();
-        let (request, room) = (loans.message(&request)?, loans.room(&into)?);
+        let (request, room) = (loans.payload(&request)?, loans.scatter(&into)?);
         let call = self.on(terms)?.call_into(&*peer.0, method.0, request, room);
         Ok(one(loans, async { call.await.map(filled_bytes) }, |py, bytes| bytes.into_py_any(py)))
     }
@@ -139,9 +139,9 @@ impl Endpoint {
     fn step_into(&self, calls: Vec<(Peer, Method, Object, Object)>, terms: Terms) -> PyResult<Operation> {
         let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
         let buffers =
-            calls.iter().map(|(.., request, into)| Ok((loans.message(request)?, loans.room(into)?)));
+            calls.iter().map(|(.., request, into)| Ok((loans.payload(request)?, loans.scatter(into)?)));
         let buffers = buffers.collect::<PyResult<Vec<_>>>()?;
-        buffers.iter().try_for_each(|(request, room)| loans.check_request(request, room))?;
+        buffers.iter().enumerate().try_for_each(|(own, (request, _))| loans.check_request(request, own))?;
         let step: Step<_> = (calls.iter().zip(buffers))
             .map(|((peer, method, ..), (request, room))| {
                 endpoint.call_into(&*peer.0, method.0, request, room)
@@ -153,7 +153,7 @@ impl Endpoint {
 
     fn send(&self, peer: Peer, method: Method, message: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
-        let call = self.on(terms)?.send(&*peer.0, method.0, loans.message(&message)?);
+        let call = self.on(terms)?.send(&*peer.0, method.0, loans.payload(&message)?);
         let call = CancelOnDrop(call);
         Ok(one(loans, async { (&mut { call }.0).await }, nothing))
     }
@@ -205,7 +205,7 @@ impl Endpoint {
         // A mistake in any call must stop the step before the first has left.
         let checked = calls
             .iter()
-            .map(|(peer, method, request)| Ok((peer.hedged(), method.0, loans.message(request)?)));
+            .map(|(peer, method, request)| Ok((peer.hedged(), method.0, loans.payload(request)?)));
         Ok((endpoint.step(checked.collect::<PyResult<Vec<_>>>()?), loans))
     }
 }
@@ -256,7 +256,7 @@ pub fn nothing<T>(py: Python<'_>, _: T) -> PyResult<Py<PyAny>> {
     Ok(py.None())
 }
 
-pub fn filled_bytes((_, bytes): (Room, usize)) -> usize {
+pub fn filled_bytes<B>((_, bytes): (B, usize)) -> usize {
     bytes
 }
 

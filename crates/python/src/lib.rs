@@ -16,6 +16,7 @@ mod inbox;
 mod loan;
 mod message;
 mod operation;
+mod pages;
 mod request;
 mod settings;
 mod transfer;
@@ -34,6 +35,7 @@ mod native {
         inbox::Inbox,
         loan::release_returned_buffer,
         operation::Operation,
+        pages::{Lent, Pages},
         request::{Request, Responder},
         settings::{Settings, generate_key},
         transfer::{Gauge, Shelf, Transfers},

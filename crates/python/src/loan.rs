@@ -15,14 +15,17 @@ use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
 use crossbeam_channel::{Receiver, Sender};
-use lanebreak::Bytes;
+use lanebreak::{Bytes, Payload, Scatter};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTuple};
 use pyo3::{ffi, intern};
+use smallvec::SmallVec;
 
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::lock;
+use crate::pages::{Lent, Pages};
 
 /// Up to this size, which is that of a short message, a copy costs less than a loan.
 pub const COPY_BYTES: usize = 8_192;
@@ -79,52 +82,146 @@ impl Export {
     }
 }
 
+/// What is held until the lanes have let go.
+#[derive(Default)]
+struct Held {
+    exports: Vec<Export>,
+    /// Called once the exports have ended.
+    notices: Vec<Py<PyAny>>,
+}
+
+impl Held {
+    fn end(self, py: Python<'_>) {
+        self.exports.into_iter().for_each(|export| export.end(py));
+        for notice in self.notices {
+            shielded(py, move || {
+                let notice = notice.into_bound(py);
+                notice.call0().map(drop).unwrap_or_else(|error| error.write_unraisable(py, Some(&notice)));
+            });
+        }
+    }
+}
+
 /// The buffers that one operation has lent.
 #[derive(Default)]
 pub struct Loans {
     ledger: Option<Arc<Ledger>>,
-    /// Where each buffer to fill starts and ends. They never overlap, since two lanes may write at once.
-    rooms: BTreeMap<usize, usize>,
+    /// By where each run of memory to fill starts: where it ends, and the number of the response that it is for. They
+    /// never overlap, since two lanes may write at once.
+    rooms: BTreeMap<usize, (usize, usize)>,
+    responses: usize,
 }
 
 struct Ledger {
-    exports: Mutex<Vec<Export>>,
+    held: Mutex<Held>,
     outstanding: AtomicUsize,
     waker: AtomicWaker,
-    janitor: Sender<Export>,
+    janitor: Sender<Held>,
+}
+
+/// Some exports, and the runs of their memory that make up a message, in order.
+#[derive(Default)]
+struct Pieces {
+    exports: SmallVec<[Export; 1]>,
+    runs: SmallVec<[*mut [u8]; 1]>,
+}
+
+impl Pieces {
+    /// Of a buffer, some [`Pages`], or a list or tuple of those.
+    fn of(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
+        let (py, mut pieces) = (object.py(), Self::default());
+        let added = if object.is_instance_of::<PyList>() || object.is_instance_of::<PyTuple>() {
+            shielded(py, || object.try_iter()?.try_for_each(|item| pieces.add(&item?, writable)))
+        } else {
+            pieces.add(object, writable)
+        };
+        match added {
+            Ok(()) => Ok(pieces),
+            Err(error) => {
+                pieces.end(py);
+                Err(error)
+            }
+        }
+    }
+
+    fn one(object: &Bound<'_, PyAny>, writable: bool) -> PyResult<Self> {
+        let export = Export::begin(object, writable)?;
+        Ok(Self { runs: [export.memory()].into(), exports: [export].into() })
+    }
+
+    fn add(&mut self, object: &Bound<'_, PyAny>, writable: bool) -> PyResult<()> {
+        let pages = object.cast_exact::<Pages>().ok().map(Bound::get);
+        let export = Export::begin(pages.map_or(object, |pages| pages.buffer.bind(object.py())), writable)?;
+        let memory = export.memory();
+        self.exports.push(export);
+        match pages {
+            None => self.runs.push(memory),
+            Some(pages) => self.runs.extend(pages.runs_within(memory.len())?.iter().map(|run| {
+                std::ptr::slice_from_raw_parts_mut(memory.cast::<u8>().wrapping_add(run.start), run.len())
+            })),
+        }
+        Ok(())
+    }
+
+    fn end(self, py: Python<'_>) {
+        self.exports.into_iter().for_each(|export| export.end(py));
+    }
 }
 
 impl Loans {
-    /// A buffer to send.
+    /// A message to send: a buffer, some [`Pages`], or a list or tuple of those, perhaps [`Lent`].
+    pub fn payload(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Payload> {
+        let (py, mut object) = (object.py(), object);
+        if let Ok(lent) = object.cast_exact::<Lent>().map(Bound::get) {
+            lock(&self.ledger().held).notices.push(lent.on_return.clone_ref(py));
+            object = lent.message.bind(py);
+        }
+        Ok(self.for_sending(py, Pieces::of(object, false)?))
+    }
+
+    /// One buffer to send.
     pub fn message(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
-        let export = Export::begin(object, false)?;
-        if export.memory().len() > COPY_BYTES {
-            return Ok(Bytes::from_owner(self.lend(export)));
-        }
-        // SAFETY: the memory is exported until the next line.
-        let copy = Bytes::copy_from_slice(unsafe { &*export.memory() });
-        export.end(object.py());
-        Ok(copy)
+        Ok(self.for_sending(object.py(), Pieces::one(object, false)?).joined())
     }
 
-    /// A buffer to fill.
+    /// The memory for a response: a buffer, some [`Pages`], or a list or tuple of those.
+    pub fn scatter(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Scatter<Room>> {
+        Ok(self.for_filling(object.py(), Pieces::of(object, true)?)?.collect())
+    }
+
+    /// One buffer to fill.
     pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
-        let export = Export::begin(object, true)?;
-        let memory = export.memory();
-        if self.rooms_in(memory).next().is_some() {
-            export.end(object.py());
-            return Err(PyValueError::new_err("two buffers to fill overlap: give each its own memory"));
-        }
-        if !memory.is_empty() {
-            self.rooms.insert(memory.addr(), memory.addr() + memory.len());
-        }
-        Ok(Room(self.lend(export)))
+        Ok(self.for_filling(object.py(), Pieces::one(object, true)?)?.next().expect("a buffer is one run"))
     }
 
-    /// Fails if any response but its own would overwrite `request`. Its own begins only once it has arrived.
-    pub fn check_request(&self, request: &[u8], own: &Room) -> PyResult<()> {
-        let is_own = |start| !own.0.memory.is_empty() && start == own.0.memory.addr();
-        if self.rooms_in(request).all(is_own) {
+    fn for_sending(&mut self, py: Python<'_>, pieces: Pieces) -> Payload {
+        let bytes = pieces.runs.iter().map(|run| run.len()).fold(0, usize::saturating_add);
+        if bytes > COPY_BYTES {
+            return self.lend(pieces).map(Bytes::from_owner).collect();
+        }
+        let mut copy = Vec::with_capacity(bytes);
+        // SAFETY: the memory is exported until the line after.
+        pieces.runs.iter().for_each(|&run| copy.extend_from_slice(unsafe { &*run }));
+        pieces.end(py);
+        copy.into()
+    }
+
+    fn for_filling(&mut self, py: Python<'_>, pieces: Pieces) -> PyResult<impl Iterator<Item = Room>> {
+        for run in pieces.runs.clone().into_iter().filter(|run| !run.is_empty()) {
+            if self.responses_in(run).next().is_some() {
+                pieces.end(py);
+                return Err(PyValueError::new_err("two buffers to fill overlap: give each its own memory"));
+            }
+            self.rooms.insert(run.addr(), (run.addr() + run.len(), self.responses));
+        }
+        self.responses += 1;
+        Ok(self.lend(pieces).map(Room))
+    }
+
+    /// Fails if any response but its `own` would overwrite `request`. Its own begins only once it has arrived.
+    /// Responses are numbered from 0, in the order in which their memory was lent.
+    pub fn check_request(&self, request: &Payload, own: usize) -> PyResult<()> {
+        if request.pieces().iter().flat_map(|piece| self.responses_in(&**piece)).all(|number| number == own) {
             return Ok(());
         }
         Err(PyValueError::new_err(
@@ -132,13 +229,11 @@ impl Loans {
         ))
     }
 
-    /// Where each of the buffers to fill that overlap `memory` starts.
-    fn rooms_in(&self, memory: *const [u8]) -> impl Iterator<Item = usize> {
+    /// The number of each response that would be written to `memory`.
+    fn responses_in(&self, memory: *const [u8]) -> impl Iterator<Item = usize> {
         let (start, end) = (memory.addr(), memory.addr() + memory.len());
-        let earlier = self.rooms.range(..end).rev();
-        earlier
-            .take_while(move |&(_, &room_end)| start < room_end.min(end))
-            .map(|(&room_start, _)| room_start)
+        let earlier = self.rooms.range(..end).rev().map(|(_, &room)| room);
+        earlier.take_while(move |&(room_end, _)| start < room_end.min(end)).map(|(_, number)| number)
     }
 
     /// Ready once the lanes have let go of every buffer.
@@ -151,37 +246,43 @@ impl Loans {
     /// Ends the exports now if they have been returned, else leaves that to the janitor.
     pub fn settle(self, py: Python<'_>) {
         if let Some(ledger) = self.ledger.filter(|ledger| ledger.outstanding.load(SeqCst) == 0) {
-            let exports = std::mem::take(&mut *lock(&ledger.exports));
-            exports.into_iter().for_each(|export| export.end(py));
+            let held = std::mem::take(&mut *lock(&ledger.held));
+            held.end(py);
         }
     }
 
-    fn lend(&mut self, export: Export) -> Loan {
-        let ledger = self.ledger.get_or_insert_with(|| {
+    fn lend(&mut self, Pieces { exports, runs }: Pieces) -> impl Iterator<Item = Loan> {
+        let ledger = self.ledger();
+        lock(&ledger.held).exports.extend(exports);
+        runs.into_iter().map(|memory| {
+            ledger.outstanding.fetch_add(1, SeqCst);
+            Loan { memory, ledger: ledger.clone() }
+        })
+    }
+
+    fn ledger(&mut self) -> &Arc<Ledger> {
+        self.ledger.get_or_insert_with(|| {
             Arc::new(Ledger {
-                exports: Mutex::default(),
+                held: Mutex::default(),
                 outstanding: AtomicUsize::new(0),
                 waker: AtomicWaker::new(),
                 janitor: returns().0,
             })
-        });
-        let memory = export.memory();
-        lock(&ledger.exports).push(export);
-        ledger.outstanding.fetch_add(1, SeqCst);
-        Loan { memory, ledger: ledger.clone() }
+        })
     }
 }
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        for export in lock(&self.exports).drain(..) {
+        let held = std::mem::take(&mut *lock(&self.held));
+        if !held.exports.is_empty() || !held.notices.is_empty() {
             // The channel never closes.
-            let _ = self.janitor.send(export);
+            let _ = self.janitor.send(held);
         }
     }
 }
 
-/// One buffer, while the lanes have it. As with a system call, Python code must leave it alone meanwhile.
+/// One run of memory, while the lanes have it. As with a system call, Python code must leave it alone meanwhile.
 struct Loan {
     memory: *mut [u8],
     ledger: Arc<Ledger>,
@@ -216,7 +317,7 @@ impl AsMut<[u8]> for Room {
 }
 
 /// The way to this process's janitor, and what waits for it.
-type Returns = (Sender<Export>, Receiver<Export>);
+type Returns = (Sender<Held>, Receiver<Held>);
 
 fn returns() -> Returns {
     static RETURNS: Mutex<Option<ThisProcess<Returns>>> = Mutex::new(None);
@@ -229,9 +330,9 @@ fn returns() -> Returns {
     ours
 }
 
-/// For the janitor: waits for a buffer that nobody else waits for, and ends its export.
+/// For the janitor: waits for buffers that nobody else waits for, and ends their exports.
 #[pyfunction]
 pub fn release_returned_buffer(py: Python<'_>) {
     let (_, returned) = returns();
-    py.detach(|| returned.recv()).into_iter().for_each(|export| export.end(py));
+    py.detach(|| returned.recv()).into_iter().for_each(|held| held.end(py));
 }

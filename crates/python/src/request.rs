@@ -4,7 +4,6 @@ use std::sync::Mutex;
 use std::task::Context;
 use std::time::Instant;
 
-use lanebreak::{Bytes, HandlerError};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
@@ -57,9 +56,9 @@ impl Responder {
         Self(ThisProcess::new(Mutex::new(Some(responder))))
     }
 
-    fn answer(&self, reply: Result<Bytes, HandlerError>) -> PyResult<()> {
+    fn answer(&self, answer: impl FnOnce(lanebreak::Responder)) -> PyResult<()> {
         if let Some(responder) = lock(self.0.get()?).take() {
-            responder.respond(reply);
+            answer(responder);
         }
         Ok(())
     }
@@ -68,12 +67,12 @@ impl Responder {
 #[pymethods]
 impl Responder {
     fn respond(&self, response: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
-        let response = response.map(|response| Loans::default().message(response)).transpose()?;
-        self.answer(Ok(response.unwrap_or_default()))
+        let response = response.map_or(Ok("".into()), |response| Loans::default().payload(response))?;
+        self.answer(|responder| responder.respond_gathered(response))
     }
 
     fn fail(&self, reason: &str) -> PyResult<()> {
-        self.answer(Err(reason.into()))
+        self.answer(|responder| responder.respond(Err(reason.into())))
     }
 
     /// Says that the handler has stopped without an answer.

@@ -46,7 +46,7 @@ impl Peer {
                     ended(now - due, result.err());
                 }
                 Event::Request(request) => {
-                    self.express.answer(now, request.id, Answer::Response(request.body))
+                    self.express.answer(now, request.id, Answer::Response(request.body.into()))
                 }
                 _ => {}
             }
@@ -59,8 +59,7 @@ impl Peer {
         let call = NewCall {
             peer,
             method: ECHO,
-            preface: Box::default(),
-            body,
+            body: body.into(),
             issued: now,
             timeout,
             one_way: false,

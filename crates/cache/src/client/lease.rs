@@ -1,6 +1,7 @@
 //! A buffer that comes back even from a call that failed, so that the call can be made again.
 
 use futures_channel::oneshot::{self, Receiver, Sender};
+use lanebreak::Room;
 
 pub(super) struct Lease<B>(Option<(B, Sender<B>)>);
 
@@ -12,9 +13,13 @@ impl<B> Lease<B> {
     }
 }
 
-impl<B: AsMut<[u8]>> AsMut<[u8]> for Lease<B> {
-    fn as_mut(&mut self) -> &mut [u8] {
-        self.0.as_mut().map_or(&mut [], |(buffer, _)| buffer.as_mut())
+impl<B: Room> Room for Lease<B> {
+    fn capacity_bytes(&mut self) -> usize {
+        self.0.as_mut().map_or(0, |(buffer, _)| buffer.capacity_bytes())
+    }
+
+    fn run_at(&mut self, offset: usize) -> &mut [u8] {
+        self.0.as_mut().map_or(&mut [], |(buffer, _)| buffer.run_at(offset))
     }
 }
 

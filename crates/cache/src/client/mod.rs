@@ -11,9 +11,8 @@ mod streams;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::join_all;
-use lanebreak::Builder;
+use lanebreak::{Builder, Payload, Room};
 
 use self::remote::{Batch, Remote};
 use self::streams::Streams;
@@ -70,7 +69,7 @@ impl Client {
     }
 
     /// Loads each key's value straight into its buffer, which comes back if there was a value of just that length.
-    pub async fn get<K: AsRef<[u8]>, B: AsMut<[u8]> + Send + 'static>(
+    pub async fn get<K: AsRef<[u8]>, B: Room>(
         &self,
         wanted: impl IntoIterator<Item = (K, B)>,
     ) -> Vec<Result<Option<B>, Error>> {
@@ -78,11 +77,11 @@ impl Client {
     }
 
     /// Stores each value. After an error the key has either its old value or the new one.
-    pub async fn set<K: AsRef<[u8]>>(
+    pub async fn set<K: AsRef<[u8]>, V: Into<Payload>>(
         &self,
-        values: impl IntoIterator<Item = (K, Bytes)>,
+        values: impl IntoIterator<Item = (K, V)>,
     ) -> Vec<Result<(), Error>> {
-        self.spread(values, Remote::set).await
+        self.spread(values.into_iter().map(|(key, value)| (key, value.into())), Remote::set).await
     }
 
     /// Forgets each key, and tells whether it had a value.

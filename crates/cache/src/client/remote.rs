@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method};
+use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Payload, Room};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::health::Health;
@@ -61,10 +61,7 @@ impl Remote {
         self.ask(wire::DELETE, list(&batch), |[found]| Ok(found == 1)).await
     }
 
-    pub async fn get<K: AsRef<[u8]>, B: AsMut<[u8]> + Send + 'static>(
-        &self,
-        batch: Batch<K, B>,
-    ) -> Answers<Option<B>> {
+    pub async fn get<K: AsRef<[u8]>, B: Room>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
         let lengths =
             self.ask(wire::LOOK_UP, list(&batch), |length| u32::from_be_bytes(length) as usize).await?;
         let largest = lengths.iter().copied().max();
@@ -75,7 +72,7 @@ impl Remote {
         Ok(in_window(loads.collect(), largest).await)
     }
 
-    pub async fn set<K: AsRef<[u8]>>(&self, batch: Batch<K, Bytes>) -> Answers<()> {
+    pub async fn set<K: AsRef<[u8]>>(&self, batch: Batch<K, Payload>) -> Answers<()> {
         let tickets =
             self.ask(wire::OFFER, list(&batch), |ticket| Method(u64::from_be_bytes(ticket))).await?;
         let largest = batch.iter().map(|(_, value)| value.len()).max();
@@ -97,7 +94,7 @@ impl Remote {
         Ok(response.as_chunks().0.iter().copied().map(read).collect())
     }
 
-    async fn store(&self, ticket: Method, value: Bytes) -> Result<(), Error> {
+    async fn store(&self, ticket: Method, value: Payload) -> Result<(), Error> {
         if value.is_empty() {
             return Err(Error::EmptyValue);
         }
@@ -106,11 +103,8 @@ impl Remote {
         Ok(())
     }
 
-    async fn load<B>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error>
-    where
-        B: AsMut<[u8]> + Send + 'static,
-    {
-        if length == 0 || length != buffer.as_mut().len() {
+    async fn load<B: Room>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error> {
+        if length == 0 || length != buffer.capacity_bytes() {
             return Ok(None);
         }
         let stream = self.streams.next();

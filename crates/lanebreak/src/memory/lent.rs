@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanebreak_proto::Buffer;
 
+use super::Room;
 use crate::slot::Slot;
 use crate::workers::Workers;
 
@@ -19,9 +20,9 @@ pub(crate) struct Lent<B: Send + 'static> {
     workers: Workers,
 }
 
-impl<B: AsMut<[u8]> + Send> Lent<B> {
+impl<B: Room> Lent<B> {
     pub fn new(mut buffer: B, slot: Arc<Slot>, workers: Workers) -> Self {
-        Self { capacity: buffer.as_mut().len(), buffer: Some(buffer), slot: Some(slot), length: 0, workers }
+        Self { capacity: buffer.capacity_bytes(), buffer: Some(buffer), slot: Some(slot), length: 0, workers }
     }
 
     /// The buffer and the length of the response in it, from the slot of a call that succeeded.
@@ -32,13 +33,15 @@ impl<B: AsMut<[u8]> + Send> Lent<B> {
     }
 }
 
-impl<B: AsMut<[u8]> + Send> Buffer for Lent<B> {
+impl<B: Room> Buffer for Lent<B> {
     fn capacity(&self) -> usize {
         self.capacity
     }
 
     fn window(&mut self, range: Range<usize>) -> &mut [u8] {
-        self.buffer.as_mut().map_or(&mut [], |buffer| &mut buffer.as_mut()[range])
+        let run = self.buffer.as_mut().map_or(&mut [][..], |buffer| buffer.run_at(range.start));
+        let bytes = range.len().min(run.len());
+        &mut run[..bytes]
     }
 
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {

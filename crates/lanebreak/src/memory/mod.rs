@@ -7,16 +7,18 @@
 //! queue behind it for the memory lock. Small pages spread the same cost over the packets that fill them.
 
 mod lent;
+mod room;
 
 use std::ops::{DerefMut, Range};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak_proto::{Buffer, Memory};
+use lanebreak_proto::{Buffer, Memory, Payload};
 use memmap2::MmapMut;
 
 pub(crate) use self::lent::Lent;
+pub use self::room::{Room, Scatter};
 use crate::workers::Workers;
 
 /// A buffer that has not been used for this long goes back to the system.
@@ -113,7 +115,7 @@ impl Memory for Pool {
         Box::new(Pooled { block, length: bytes, home: Arc::downgrade(&self.0) })
     }
 
-    fn release(&mut self, message: Bytes) {
+    fn release(&mut self, message: Payload) {
         if message.len() >= LARGE_BYTES {
             self.0.workers.run(move || drop(message));
         }

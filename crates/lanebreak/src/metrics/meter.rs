@@ -65,7 +65,7 @@ impl Meter {
     #[inline]
     pub fn call_began(&mut self, call: &NewCall, ending: &Ending) {
         if self.latencies.wanted.load(Relaxed) {
-            let bytes = call.request_bytes().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
+            let bytes = call.body.len().max(call.into.as_ref().map_or(0, |buffer| buffer.capacity()));
             self.calls.insert(ending.slot().key(), Begun { at: call.issued, bytes });
         }
     }
@@ -75,7 +75,7 @@ impl Meter {
         if !self.calls.is_empty()
             && let Some(begun) = self.calls.remove(&ending.slot().key())
         {
-            begun.count(&self.latencies.calls, self.clock.now(), result.as_ref().ok());
+            begun.count(&self.latencies.calls, self.clock.now(), result.as_ref().ok().map(Bytes::len));
         }
     }
 
@@ -91,18 +91,18 @@ impl Meter {
         if !self.requests.is_empty()
             && let Some(begun) = self.requests.remove(&id)
         {
-            let response = if let Answer::Response(response) = answer { Some(response) } else { None };
+            let response = if let Answer::Response(response) = answer { Some(response.len()) } else { None };
             begun.count(&self.latencies.handlers, now, response);
         }
     }
 }
 
 impl Begun {
-    fn count(self, table: &Table, now: Time, response: Option<&Bytes>) {
-        let bytes = self.bytes.max(response.map_or(0, Bytes::len));
+    fn count(self, table: &Table, now: Time, response_bytes: Option<usize>) {
+        let bytes = self.bytes.max(response_bytes.unwrap_or(0));
         let size = SIZES.iter().filter(|&&(limit, _)| bytes > limit).count();
         let (histogram, ns) =
-            (&table[size][usize::from(response.is_some())], now.0.saturating_sub(self.at.0));
+            (&table[size][usize::from(response_bytes.is_some())], now.0.saturating_sub(self.at.0));
         let bucket = ns.div_ceil(FIRST_LIMIT_NS).next_power_of_two().ilog2() as usize;
         for (cell, more) in [(&histogram.counts[bucket.min(BUCKETS - 1)], 1), (&histogram.sum_ns, ns)] {
             cell.store(cell.load(Relaxed).wrapping_add(more), Relaxed);

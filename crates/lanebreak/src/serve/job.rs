@@ -76,7 +76,7 @@ impl Job {
         }
         responder.unanswered = Some(Verdict::Panicked);
         if one_way {
-            responder.answer(Answer::Response(Bytes::new()));
+            responder.answer(Answer::Response(Bytes::new().into()));
         }
         Some((request, responder))
     }

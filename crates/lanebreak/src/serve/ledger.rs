@@ -6,14 +6,14 @@
 //! nothing is refused only when nothing is free.
 
 use std::collections::HashMap;
-use std::hash::Hash;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
-use lanebreak_proto::{Answer, Config, Verdict};
+use lanebreak_proto::{Answer, Config, Payload, Verdict};
 
 /// The multiple for starting a request. A lone peer is refused, "not executed", at half of the limit.
 const REQUEST_ALPHA: usize = 1;
@@ -31,7 +31,7 @@ pub(crate) struct Ledger {
     held: AtomicUsize,
     /// The responses that are held, by address and length, so that a shard which goes to many callers counts once.
     /// Letting go of a response does not take this lock, so the bulk lane never holds it.
-    responses: Mutex<HashMap<(usize, usize), Weak<Charge>>>,
+    responses: Mutex<HashMap<(u64, usize), Weak<Charge>>>,
     /// A peer chooses its partitions, and has the same account in all of them.
     accounts: Mutex<HashMap<SocketAddr, Weak<Account>>>,
 }
@@ -120,16 +120,20 @@ impl Charge {
             (true, Answer::Response(response)) => response,
             (_, other) => return other,
         };
+        let identity = (memory_of(&response), response.len());
         let mut responses = ledger.responses.lock().unwrap_or_else(PoisonError::into_inner);
         prune(&mut responses, |charge| charge.strong_count() > 0);
-        let known = responses.entry((response.as_ptr().addr(), response.len())).or_default();
+        let known = responses.entry(identity).or_default();
         let charge = match known.upgrade() {
             Some(charge) => charge,
             None if self.is_below(RESPONSE_ALPHA) => Arc::new(Self::new(&self.account, response.len())),
             None => return Answer::Verdict(Verdict::ResponseRefused),
         };
         *known = Arc::downgrade(&charge);
-        Answer::Response(Bytes::from_owner(Charged { _charge: charge, response }))
+        drop(responses);
+        let mut pieces = response.pieces().iter().cloned();
+        let first = pieces.next().map(|piece| Bytes::from_owner(Charged { _charge: charge, piece }));
+        Answer::Response(first.into_iter().chain(pieces).collect())
     }
 
     /// Whether, but for this charge, its peer holds less than `alpha` times what is free.
@@ -147,15 +151,22 @@ impl Drop for Charge {
     }
 }
 
-/// The charge is dropped first, so that it cannot be found for other memory at the same address.
+/// A hash of where a response's pieces lie.
+fn memory_of(response: &Payload) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    response.pieces().iter().for_each(|piece| piece.as_ptr_range().hash(&mut hasher));
+    hasher.finish()
+}
+
+/// A response's first piece. The charge is dropped first, so that it cannot be found for other memory at the same address.
 struct Charged {
     _charge: Arc<Charge>,
-    response: Bytes,
+    piece: Bytes,
 }
 
 impl AsRef<[u8]> for Charged {
     fn as_ref(&self) -> &[u8] {
-        &self.response
+        &self.piece
     }
 }
 

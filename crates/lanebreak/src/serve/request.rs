@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use lanebreak_proto::{Answer, Method, RequestId, Verdict};
+use lanebreak_proto::{Answer, Method, Payload, RequestId, Verdict};
 
 use super::handler::Reply;
 use super::ledger::Charge;
@@ -91,7 +91,17 @@ pub struct Responder {
 impl Responder {
     /// Gives the response, or the handler's error.
     pub fn respond(mut self, reply: Reply) {
-        self.answer(reply.map_or_else(|error| Answer::Error(error.into()), Answer::Response));
+        self.answer(
+            reply.map_or_else(
+                |error| Answer::Error(error.into()),
+                |response| Answer::Response(response.into()),
+            ),
+        );
+    }
+
+    /// Gives a response that may lie in many buffers. The lanes drop them once they have finished with them.
+    pub fn respond_gathered(mut self, response: Payload) {
+        self.answer(Answer::Response(response));
     }
 
     /// Whether the caller has cancelled or given up.

@@ -11,6 +11,7 @@ mod memory;
 mod observing;
 mod operating;
 mod paths;
+mod pieces;
 mod readers;
 mod steps;
 mod taking_over;

@@ -27,6 +27,8 @@ pub(super) struct Reassembler {
     tags: FxHashMap<PeersMessage, Tag>,
     /// Whole messages whose senders have not been told, each with the path of its last chunk.
     done: VecDeque<(Identity, Path)>,
+    /// Where a chunk is opened if its place is not contiguous.
+    scratch: Vec<u8>,
     pub news: Vec<News>,
 }
 
@@ -49,8 +51,8 @@ enum Storage {
 
 impl Reassembler {
     pub fn new(config: &Config) -> Self {
-        let (messages, tags, done, news) = Default::default();
-        Self { memory_bytes: config.memory_bytes, messages, tags, done, news }
+        let (messages, tags, done, scratch, news) = Default::default();
+        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, news }
     }
 
     /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
@@ -108,7 +110,7 @@ impl Reassembler {
     ) -> Result<(), Dropped> {
         let tag = packet.header.tag();
         let message = self.messages.get_mut(&tag).ok_or(Dropped::Stray)?;
-        message.open(packet, &mut *context.memory)?;
+        message.open(packet, &mut *context.memory, &mut self.scratch)?;
         if now != message.progress_at {
             context.stalls.extend(Stall::worth_telling(message.identity.peer, now - message.progress_at));
             message.progress_at = now;
@@ -160,7 +162,12 @@ impl Reassembler {
 }
 
 impl Message {
-    fn open(&mut self, packet: &Packet<'_>, memory: &mut dyn Memory) -> Result<(), Dropped> {
+    fn open(
+        &mut self,
+        packet: &Packet<'_>,
+        memory: &mut dyn Memory,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Dropped> {
         let (layout, chunk @ Chunk(index)) = (self.identity.layout, packet.header.chunk());
         let (word, bit) = ((index / u64::BITS) as usize, 1 << (index % u64::BITS));
         if chunk >= layout.end() {
@@ -170,10 +177,16 @@ impl Message {
             return Err(Dropped::Replayed);
         }
         // A forgery scribbles only on a chunk that is still missing, and so will be written again.
-        let place =
-            self.storage.window(layout.bytes(chunk), layout.length, memory).ok_or(Dropped::Malformed)?;
+        let range = layout.bytes(chunk);
+        let place = self.storage.window(range.clone(), layout.length, memory).ok_or(Dropped::Malformed)?;
         fetch_ahead(place);
-        packet.open(&self.identity.data, place)?;
+        if place.len() == range.len() {
+            packet.open(&self.identity.data, place)?;
+        } else if let Storage::Buffer(buffer) = &mut self.storage {
+            scratch.resize(range.len(), 0);
+            packet.open(&self.identity.data, scratch)?;
+            buffer.write(range.start, scratch);
+        }
         if word >= self.arrived.len() {
             self.arrived.resize(word + 1, 0);
         }
@@ -210,6 +223,6 @@ impl Storage {
 }
 
 fn starting_with(start: &[u8], mut buffer: Box<dyn Buffer>) -> Box<dyn Buffer> {
-    buffer.window(0..start.len()).copy_from_slice(start);
+    buffer.write(0, start);
     buffer
 }

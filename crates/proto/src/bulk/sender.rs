@@ -20,7 +20,7 @@ use crate::config::Config;
 use crate::crypto::ReplayWindow;
 use crate::handoff::{PeersMessage, Report};
 use crate::memory::fetch_ahead;
-use crate::parts::Parts;
+use crate::payload::Payload;
 use crate::units::{Chunk, Priority, Tag, Time};
 use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
 use crate::wire::{Dropped, Transmit};
@@ -50,7 +50,7 @@ pub(super) struct Sender {
 
 struct Outbound {
     identity: Identity,
-    data: Parts,
+    data: Payload,
     class: Class,
     listed: Option<Rank>,
     /// Oldest first.
@@ -86,7 +86,7 @@ impl Sender {
         }
     }
 
-    pub fn start(&mut self, now: Time, identity: Identity, data: Parts) {
+    pub fn start(&mut self, now: Time, identity: Identity, data: Payload) {
         // Only a member that searched for two messages with one tag finds them. The second is left to expire.
         if self.messages.contains_key(&identity.tag) {
             return;
@@ -109,7 +109,7 @@ impl Sender {
         let Some(mut message) = self.messages.remove(&tag) else { return };
         relist(&mut self.ready, &mut message.listed, None);
         self.tags.remove(&(message.identity.peer, message.identity.id));
-        context.memory.release(message.data.body);
+        context.memory.release(message.data);
         if let Some(report) = report {
             context.report(&message.identity, report);
         }
@@ -284,13 +284,12 @@ impl Outbound {
         let mut bytes = 0;
         for _ in 0..count {
             let Some(chunk) = held.grant.chunks.pop_first() else { break };
-            let body = &self.data.get(layout.bytes(chunk));
-            fetch_ahead(body);
-            bytes += Header::data(*tag, &held.grant, chunk, now - held.since).seal(
-                cipher,
-                body,
-                &mut buffer[bytes..],
-            );
+            let (range, header) =
+                (layout.bytes(chunk), Header::data(*tag, &held.grant, chunk, now - held.since));
+            let run = self.data.run_at(range.start);
+            fetch_ahead(&run[..range.len().min(run.len())]);
+            let gather = |body: &mut [u8]| self.data.read(range.start, body);
+            bytes += header.seal_with(cipher, range.len(), gather, &mut buffer[bytes..]);
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));
         }
         let (priority, segment_bytes) = (held.grant.priority, segment_bytes.min(bytes));

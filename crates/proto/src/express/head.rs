@@ -10,7 +10,7 @@ use super::Shared;
 use super::channel::Channel;
 use super::pool::Pool;
 use crate::handoff::{Leg, Order};
-use crate::parts::Parts;
+use crate::payload::Payload;
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
@@ -37,7 +37,7 @@ impl Outgoing {
     /// Keeps the head of `message`. If there is more, the bulk lane is told to send it.
     pub fn new<T>(
         now: Time,
-        message: Parts,
+        message: Payload,
         (seq, leg): (Seq, Leg),
         deadline: Time,
         channel: &Channel,
@@ -48,9 +48,11 @@ impl Outgoing {
             return Self { data: message.joined(), length, left_at: now };
         }
         // A copy, so that this lane never holds the last reference to something large.
-        let data = shared.pool.copy(&message.get(0..head_bytes));
+        let mut data = shared.pool.take(head_bytes);
+        data.resize(head_bytes, 0);
+        message.read(0, &mut data);
         shared.order(Order::Send(channel.long_message(seq, leg, length, deadline), message));
-        Self { data, length, left_at: now }
+        Self { data: data.freeze(), length, left_at: now }
     }
 
     pub fn bytes(&self) -> usize {

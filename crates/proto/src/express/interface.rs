@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::failure::{Failure, Status, Verdict};
 use crate::memory::Buffer;
+use crate::payload::Payload;
 use crate::units::{Method, Seq, SessionId, Time};
 
 /// A call to start.
@@ -23,10 +24,8 @@ pub struct NewCall {
     pub urgent: bool,
     /// The handler to run.
     pub method: Method,
-    /// The start of the request, if that lies apart from the rest.
-    pub preface: Box<[u8]>,
-    /// The request, or the rest of it.
-    pub body: Bytes,
+    /// The request.
+    pub body: Payload,
     /// When the application made the call.
     pub issued: Time,
     /// Counted from `issued`, and cut to [`MAX_TIMEOUT`](crate::MAX_TIMEOUT).
@@ -35,13 +34,6 @@ pub struct NewCall {
     pub one_way: bool,
     /// Where to put the response, instead of memory of the endpoint's own.
     pub into: Option<Box<dyn Buffer>>,
-}
-
-impl NewCall {
-    /// The length of the whole request.
-    pub fn request_bytes(&self) -> usize {
-        self.preface.len() + self.body.len()
-    }
 }
 
 /// Names a call at its server.
@@ -72,7 +64,7 @@ pub struct Request {
 #[derive(Debug)]
 pub enum Answer {
     /// The handler's response.
-    Response(Bytes),
+    Response(Payload),
     /// The handler's own error.
     Error(Status),
     /// Anything else. Give a "not executed" verdict only if the handler has not started and never will.

@@ -3,8 +3,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use super::Event;
 use super::outbox::Outbox;
 use super::pool::Pool;
@@ -13,6 +11,7 @@ use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::Keys;
 use crate::handoff::{Order, ToBulk};
+use crate::payload::Payload;
 
 pub(super) struct Shared<T> {
     pub config: Config,
@@ -43,7 +42,8 @@ impl<T> Shared<T> {
     }
 
     /// Drops a message. A large one goes to the bulk lane for that, since freeing it can take milliseconds.
-    pub fn discard(&mut self, message: Bytes) {
+    pub fn discard(&mut self, message: impl Into<Payload>) {
+        let message = message.into();
         if message.len() > MAX_BATCH_BYTES {
             self.order(Order::Discard(message));
         }

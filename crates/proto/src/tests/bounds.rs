@@ -80,7 +80,7 @@ fn answers_that_come_long_after_their_requests_were_let_in_stay_within_the_limit
     network.run(MS);
     let (server, response) = (&mut network.hosts[0].express, payload(HEAD_BYTES));
     for (_, request) in &network.executed {
-        server.answer(network.now, request.id, Answer::Response(response.clone()));
+        server.answer(network.now, request.id, Answer::Response(response.clone().into()));
     }
     assert!((15 << 20..17 << 20).contains(&server.held_bytes()), "{}", server.held_bytes());
     network.assert_nothing_is_left();

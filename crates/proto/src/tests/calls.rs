@@ -94,7 +94,7 @@ fn a_slow_answer_that_is_lost_is_fetched_within_round_trips() {
     let mut first = true;
     network.script = Box::new(move |_| if std::mem::take(&mut first) { Vec::new() } else { on_time() });
     let (answered, id) = (network.now, network.executed[0].1.id);
-    network.hosts[1].express.answer(answered, id, Answer::Response(payload(7)));
+    network.hosts[1].express.answer(answered, id, Answer::Response(payload(7).into()));
     assert_eq!(network.finish(call), Ok(payload(7)));
     assert!(network.now - answered < 300 * US);
 }
@@ -200,7 +200,7 @@ fn acks_for_the_calls_around_a_slow_one_leave_it_alone() {
         (0..300).for_each(|_| network.echo(0, 1, 10));
     }
     for (_, request) in network.executed.iter().filter(|(_, request)| request.method == HOLD) {
-        network.hosts[1].express.answer(network.now, request.id, Answer::Response(payload(3)));
+        network.hosts[1].express.answer(network.now, request.id, Answer::Response(payload(3).into()));
     }
     assert!(network.cancelled.is_empty());
     assert!(slow.into_iter().all(|call| network.finish(call) == Ok(payload(3))));

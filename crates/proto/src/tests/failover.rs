@@ -206,7 +206,7 @@ fn a_late_call_is_hedged_after_the_usual_time_and_the_loser_is_cancelled() {
         network.run(100 * US);
         assert_eq!(servers(&network), [1, 2]);
         let [won, lost] = [winner, 1 - winner].map(|nth| network.executed[nth].1.id);
-        network.hosts[1 + winner].express.answer(network.now, won, Answer::Response(payload(3)));
+        network.hosts[1 + winner].express.answer(network.now, won, Answer::Response(payload(3).into()));
         assert_eq!(network.finish(call), Ok(payload(3)));
         network.run(MS);
         assert_eq!(network.cancelled, [lost]);
@@ -223,7 +223,7 @@ fn an_error_from_one_leg_does_not_beat_the_success_of_the_other() {
     let [first, second] = [0, 1].map(|nth| network.executed[nth].1.id);
     network.hosts[2].express.answer(network.now, second, Answer::Error("no".into()));
     network.run(MS);
-    network.hosts[1].express.answer(network.now, first, Answer::Response(payload(3)));
+    network.hosts[1].express.answer(network.now, first, Answer::Response(payload(3).into()));
     assert_eq!(network.finish(call), Ok(payload(3)));
     network.assert_nothing_is_left();
 }

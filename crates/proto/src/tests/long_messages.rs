@@ -156,8 +156,8 @@ fn messages_wait_for_memory_rather_than_fail() {
 fn a_request_in_two_parts_arrives_as_one_wherever_it_is_cut() {
     let mut network = Network::new(2);
     for (length, cut) in [(100, 1), (100, 100), (90_000, 30), (90_000, 5_000), (90_000, 90_000)] {
-        let (preface, body) = (payload(length)[..cut].into(), payload(length).slice(cut..));
-        let (call, _) = network.start(0, NewCall { preface, ..network.new_call(1, ECHO, body) });
+        let body = [payload(length).slice(..cut), payload(length).slice(cut..)].into_iter().collect();
+        let (call, _) = network.start(0, NewCall { body, ..network.new_call(1, ECHO, Bytes::new()) });
         assert_eq!(network.finish(call), Ok(payload(length)));
     }
     network.assert_nothing_is_left();

@@ -77,7 +77,11 @@ fn a_flood_of_replayed_hellos_is_bounded_and_displaces_no_session_in_use() {
     network.run(MS);
     assert_eq!(network.hosts[0].express.counters().sessions_opened, 40_001);
     assert_eq!(network.hosts[0].express.sessions(), 16_384 + 1);
-    network.hosts[0].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    network.hosts[0].express.answer(
+        network.now,
+        network.executed[0].1.id,
+        Answer::Response(payload(3).into()),
+    );
     assert_eq!(network.finish(call), Ok(payload(3)));
     network.assert_nothing_is_left();
 }

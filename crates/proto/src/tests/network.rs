@@ -122,8 +122,7 @@ impl Network {
         NewCall {
             peer: address(to),
             method,
-            preface: Box::default(),
-            body,
+            body: body.into(),
             issued: self.now,
             timeout: MAX_TIMEOUT,
             one_way: false,
@@ -230,9 +229,13 @@ impl Network {
                 Event::Ended(call, result) => assert!(self.results[call].replace((now, result)).is_none()),
                 Event::Request(request) => {
                     match request.method {
-                        ECHO => host.express.answer(now, request.id, Answer::Response(request.body.clone())),
+                        ECHO => host.express.answer(
+                            now,
+                            request.id,
+                            Answer::Response(request.body.clone().into()),
+                        ),
                         HOLD => {}
-                        _ => host.express.answer(now, request.id, Answer::Response(Bytes::new())),
+                        _ => host.express.answer(now, request.id, Answer::Response(Bytes::new().into())),
                     }
                     assert!(self.executed.iter().all(|(_, earlier)| earlier.id != request.id), "ran twice");
                     self.executed.push((index, request));

@@ -119,7 +119,7 @@ fn a_copy_of_an_old_packet_does_not_steer_the_server_back() {
     network.inject(lost.unwrap().clone(), network.now);
     network.run(MS);
     let (id, now) = (network.executed[1].1.id, network.now);
-    network.hosts[1].express.answer(now, id, Answer::Response(payload(1)));
+    network.hosts[1].express.answer(now, id, Answer::Response(payload(1).into()));
     network.run(100 * US);
     assert!(network.has_ended(call));
     network.assert_nothing_is_left();

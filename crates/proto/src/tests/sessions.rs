@@ -115,7 +115,11 @@ fn a_forged_reset_ends_no_call() {
         network.run(MS);
         assert_eq!(network.hosts[0].express.counters().sessions_confirmed, hellos);
     }
-    network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    network.hosts[1].express.answer(
+        network.now,
+        network.executed[0].1.id,
+        Answer::Response(payload(3).into()),
+    );
     assert_eq!(network.finish(call), Ok(payload(3)));
 }
 
@@ -136,7 +140,11 @@ fn a_stranger_that_outruns_a_hello_and_its_welcome_ends_no_call() {
         network.inject(Packet { to: address(0), ..answer }, network.now);
     }
     assert_eq!(network.finish(next), Ok(payload(10)));
-    network.hosts[1].express.answer(network.now, network.executed[0].1.id, Answer::Response(payload(3)));
+    network.hosts[1].express.answer(
+        network.now,
+        network.executed[0].1.id,
+        Answer::Response(payload(3).into()),
+    );
     assert_eq!(network.finish(held), Ok(payload(3)));
 }
 

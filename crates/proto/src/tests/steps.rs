@@ -83,7 +83,7 @@ fn a_handler_that_is_always_slow_costs_two_packets_a_call() {
         let call = network.call(0, 1, HOLD, payload(10));
         network.run(10 * MS);
         let id = network.executed.last().unwrap().1.id;
-        network.hosts[1].express.answer(network.now, id, Answer::Response(payload(3)));
+        network.hosts[1].express.answer(network.now, id, Answer::Response(payload(3).into()));
         assert!(network.finish(call).is_ok());
     }
     assert_eq!(network.sent.len(), 2);

@@ -122,9 +122,20 @@ impl Header {
 
     /// Writes a whole packet at the start of `out`, and returns its length.
     pub fn seal(&self, cipher: &Cipher, body: &[u8], out: &mut [u8]) -> usize {
-        let packet = &mut out[..BARE_BYTES + body.len()];
+        self.seal_with(cipher, body.len(), |place| place.copy_from_slice(body), out)
+    }
+
+    /// Likewise, for a body that `fill` writes in its place.
+    pub fn seal_with(
+        &self,
+        cipher: &Cipher,
+        body_bytes: usize,
+        fill: impl FnOnce(&mut [u8]),
+        out: &mut [u8],
+    ) -> usize {
+        let packet = &mut out[..BARE_BYTES + body_bytes];
         let header_bytes = put(packet, self);
-        put(&mut packet[header_bytes..], body);
+        fill(&mut packet[header_bytes..][..body_bytes]);
         cipher.seal(self.nonce(), packet, header_bytes);
         packet.len()
     }

@@ -77,8 +77,7 @@ impl Application {
             let call = NewCall {
                 peer: address_of(script.workload.trace[row].dst),
                 method: Method(row as u64),
-                preface: Box::default(),
-                body: context.recorder.issue(issued_ns, row),
+                body: context.recorder.issue(issued_ns, row).into(),
                 issued: clock.read(issued_ns),
                 timeout: if let Some(Quirk::Timeout(timeout)) = script.quirk(row) {
                     timeout
@@ -121,7 +120,7 @@ pub(super) fn has_handler(method: Method, context: &Context) -> bool {
 pub(super) fn answer(row: usize, context: &Context) -> Answer {
     match context.script.quirk(row) {
         Some(Quirk::HandlerFails) => Answer::Error(format!("row {row} is meant to fail").as_str().into()),
-        _ => Answer::Response(context.recorder.response(row)),
+        _ => Answer::Response(context.recorder.response(row).into()),
     }
 }
 

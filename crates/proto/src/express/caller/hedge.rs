@@ -79,8 +79,8 @@ impl<T> Hedges<T> {
 /// The second leg of a call, if it has a backup.
 pub(super) fn second_leg(call: &NewCall) -> Option<NewCall> {
     let peer = call.backup.filter(|&backup| backup != call.peer && call.into.is_none())?;
-    let (preface, body, timeout) = (call.preface.clone(), call.body.clone(), call.timeout.min(MAX_TIMEOUT));
-    Some(NewCall { peer, backup: None, preface, body, timeout, into: None, ..*call })
+    let (body, timeout) = (call.body.clone(), call.timeout.min(MAX_TIMEOUT));
+    Some(NewCall { peer, backup: None, body, timeout, into: None, ..*call })
 }
 
 impl<T> Caller<T> {

@@ -206,7 +206,7 @@ impl<T> Caller<T> {
     /// Ends a call that has just been added, if it is not to be sent.
     fn may_start(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) -> bool {
         if let Stage::Unsent(Unsent { request: Some(call), .. }) = &self.calls[handle].stage
-            && call.request_bytes() > MAX_MESSAGE_BYTES
+            && call.body.len() > MAX_MESSAGE_BYTES
         {
             self.end(handle, Err(Failure::NotExecuted(Refusal::TooLarge)), shared);
             return false;

@@ -104,7 +104,7 @@ impl Attack<'_> {
         let Self { network, input, .. } = self;
         let (victim, back) = (&mut network.hosts[0].express, input.below(4));
         let answer = match input.below(4) {
-            0 => Answer::Response(Bytes::from_static(&ZEROS[..input.pick(&LENGTHS)])),
+            0 => Answer::Response(Bytes::from_static(&ZEROS[..input.pick(&LENGTHS)]).into()),
             1 => Answer::Error(crate::Status::new(7, "no".repeat(1_000))),
             2 => Answer::Verdict(Verdict::Interrupted),
             _ => {

@@ -20,7 +20,6 @@ use crate::express::{NewCall, Shared, outbox};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, Order};
 use crate::memory::Buffer;
-use crate::parts::Parts;
 use crate::units::{Method, Seq, SessionId, Time};
 use crate::wire::frame::{Gap, Says, Stamp};
 
@@ -90,8 +89,7 @@ impl Flight {
         shared: &mut Shared<T>,
     ) -> Self {
         let seq = session.number(handle);
-        let parts = Parts { preface: call.preface, body: call.body };
-        let request = Outgoing::new(now, parts, (seq, Leg::Request), deadline, &session.channel, shared);
+        let request = Outgoing::new(now, call.body, (seq, Leg::Request), deadline, &session.channel, shared);
         let flight = Self {
             session: session.channel.id,
             slot: Slot::default(),

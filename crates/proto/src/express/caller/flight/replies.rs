@@ -175,7 +175,7 @@ impl Flight {
 }
 
 fn fill(mut buffer: Box<dyn Buffer>, message: &[u8]) -> Bytes {
-    buffer.window(0..message.len()).copy_from_slice(message);
+    buffer.write(0, message);
     buffer.finish(message.len())
 }
 

@@ -25,19 +25,13 @@ impl Session {
             }
             (Answer::Response(response), Stage::Running { .. }) => (response, false),
             (Answer::Error(status), Stage::Running { .. }) => {
-                (turn.shared.pool.copy(&status.to_bytes()), true)
+                (turn.shared.pool.copy(&status.to_bytes()).into(), true)
             }
             (answer, _) => return Some(answer),
         };
         let deadline = self.calls[at].deadline;
-        let response = Outgoing::new(
-            turn.now,
-            message.into(),
-            (seq, Leg::Response),
-            deadline,
-            &self.channel,
-            turn.shared,
-        );
+        let response =
+            Outgoing::new(turn.now, message, (seq, Leg::Response), deadline, &self.channel, turn.shared);
         let stage = Stage::Responded { sending: response.is_long(), response, failed };
         self.set_stage(at, stage, turn);
         self.send_response(at, None, turn);

@@ -1,0 +1,70 @@
+//! A caller's own memory for a response: one buffer, or many.
+
+use lanebreak_proto::Seams;
+
+/// Memory that a response can be written into: anything that is `AsMut<[u8]>`, or a [`Scatter`] of such buffers.
+pub trait Room: Send + 'static {
+    /// The longest response that fits. It must not change during a call.
+    fn capacity_bytes(&mut self) -> usize;
+
+    /// The memory from `offset`, which is below the capacity, as far as it is contiguous: at least one byte.
+    fn run_at(&mut self, offset: usize) -> &mut [u8];
+}
+
+impl<B: AsMut<[u8]> + Send + 'static> Room for B {
+    fn capacity_bytes(&mut self) -> usize {
+        self.as_mut().len()
+    }
+
+    fn run_at(&mut self, offset: usize) -> &mut [u8] {
+        &mut self.as_mut()[offset..]
+    }
+}
+
+/// Buffers that a response fills one after another, such as the pages of a KV cache. Collect them into this.
+///
+/// ```
+/// use lanebreak::{Endpoint, Handler, Payload, Scatter};
+///
+/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// let echo = Handler::deferred(|request, responder| {
+///     responder.respond_gathered(Payload::from_iter(["you said: ".into(), request.into_body()]))
+/// });
+/// let endpoint = Endpoint::builder().without_keys().handle("echo", echo).bind("127.0.0.1:0")?;
+///
+/// let (request, pages) = (Payload::from_iter(["gat", "her"]), Scatter::from_iter([[0; 8]; 2]));
+/// let (pages, length) = endpoint.call_into(endpoint.address(), "echo", request, pages).wait()?;
+/// assert_eq!((length, pages.into_buffers()), (16, vec![*b"you said", *b": gather"]));
+/// # Ok(()) }
+/// ```
+#[derive(Debug)]
+pub struct Scatter<B> {
+    buffers: Vec<B>,
+    seams: Seams,
+}
+
+impl<B> Scatter<B> {
+    /// The buffers, in the order that they were given.
+    pub fn into_buffers(self) -> Vec<B> {
+        self.buffers
+    }
+}
+
+impl<B: AsMut<[u8]>> FromIterator<B> for Scatter<B> {
+    fn from_iter<I: IntoIterator<Item = B>>(buffers: I) -> Self {
+        let mut buffers = Vec::from_iter(buffers);
+        Self { seams: buffers.iter_mut().map(|buffer| buffer.as_mut().len()).collect(), buffers }
+    }
+}
+
+impl<B: AsMut<[u8]> + Send + 'static> Room for Scatter<B> {
+    fn capacity_bytes(&mut self) -> usize {
+        self.seams.total_bytes()
+    }
+
+    fn run_at(&mut self, offset: usize) -> &mut [u8] {
+        self.seams
+            .find(offset)
+            .map_or(&mut [], |(buffer, within)| &mut self.buffers[buffer].as_mut()[within..])
+    }
+}

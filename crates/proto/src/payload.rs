@@ -1,0 +1,116 @@
+//! A message to send, which may lie in many pieces. The receiver cannot tell where they were joined.
+
+use std::slice;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// A message to send: one buffer, or many that are gathered as they leave, with no copy beforehand.
+///
+/// Whatever converts into [`Bytes`] converts into this, and an iterator of such things collects into it.
+/// Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Payload(Kind);
+
+#[derive(Clone, Debug)]
+enum Kind {
+    One(Bytes),
+    Many(Arc<(Vec<Bytes>, Seams)>),
+}
+
+impl Payload {
+    /// The length of the whole message.
+    pub fn len(&self) -> usize {
+        match &self.0 {
+            Kind::One(bytes) => bytes.len(),
+            Kind::Many(many) => many.1.total_bytes(),
+        }
+    }
+
+    /// Whether the message has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The buffers, in order. There is at least one.
+    pub fn pieces(&self) -> &[Bytes] {
+        match &self.0 {
+            Kind::One(bytes) => slice::from_ref(bytes),
+            Kind::Many(many) => &many.0,
+        }
+    }
+
+    /// The message in one buffer, which is a copy if it was in several.
+    pub fn joined(self) -> Bytes {
+        match self.0 {
+            Kind::One(bytes) => bytes,
+            Kind::Many(many) => many.0.concat().into(),
+        }
+    }
+
+    /// The bytes from `offset` to the end of their piece. Empty only from the message's end on.
+    pub(crate) fn run_at(&self, offset: usize) -> &[u8] {
+        match &self.0 {
+            Kind::One(bytes) => bytes.get(offset..).unwrap_or_default(),
+            Kind::Many(many) => many.1.find(offset).map_or(&[], |(piece, within)| &many.0[piece][within..]),
+        }
+    }
+
+    /// Fills `out` with the bytes from `offset` on, which must exist.
+    pub(crate) fn read(&self, mut offset: usize, mut out: &mut [u8]) {
+        while !out.is_empty() {
+            let run = self.run_at(offset);
+            assert!(!run.is_empty(), "a read stays within its message");
+            let (filled, rest) = out.split_at_mut(run.len().min(out.len()));
+            filled.copy_from_slice(&run[..filled.len()]);
+            (offset, out) = (offset + filled.len(), rest);
+        }
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for Payload {
+    fn from(bytes: T) -> Self {
+        Self(Kind::One(bytes.into()))
+    }
+}
+
+impl<T: Into<Bytes>> FromIterator<T> for Payload {
+    fn from_iter<I: IntoIterator<Item = T>>(pieces: I) -> Self {
+        let mut pieces = pieces.into_iter().map(Into::into).peekable();
+        let first: Bytes = pieces.next().unwrap_or_default();
+        if pieces.peek().is_none() {
+            return first.into();
+        }
+        let pieces: Vec<_> = [first].into_iter().chain(pieces).collect();
+        let seams = pieces.iter().map(Bytes::len).collect();
+        Self(Kind::Many(Arc::new((pieces, seams))))
+    }
+}
+
+/// Where each piece of a message ends. It is collected from their lengths.
+#[derive(Clone, Debug)]
+pub struct Seams(Vec<usize>);
+
+impl Seams {
+    /// The length of all the pieces.
+    pub fn total_bytes(&self) -> usize {
+        self.0.last().copied().unwrap_or(0)
+    }
+
+    /// Which piece holds the byte at `offset`, and where in that piece the byte lies.
+    pub fn find(&self, offset: usize) -> Option<(usize, usize)> {
+        let piece = self.0.partition_point(|&end| end <= offset);
+        let start = piece.checked_sub(1).map_or(0, |before| self.0[before]);
+        (piece < self.0.len()).then_some((piece, offset - start))
+    }
+}
+
+impl FromIterator<usize> for Seams {
+    fn from_iter<I: IntoIterator<Item = usize>>(lengths: I) -> Self {
+        let add = |end: &mut usize, length| {
+            *end = end.saturating_add(length);
+            Some(*end)
+        };
+        Self(lengths.into_iter().scan(0, add).collect())
+    }
+}

@@ -1,0 +1,82 @@
+//! Two ways to describe a message's memory. Neither exports anything: `loan` does, each time that one is used.
+
+use std::ops::Range;
+
+use pyo3::exceptions::{PyIndexError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::{PyTraverseError, PyVisit};
+
+use crate::exit::shielded;
+
+/// Some pages of one buffer, in the order of `indices`. Page `i` begins at byte `i * page_bytes`.
+#[pyclass(frozen, module = "lanebreak")]
+pub struct Pages {
+    pub buffer: Py<PyAny>,
+    page_bytes: usize,
+    /// In bytes. Pages that follow each other in the buffer are one run.
+    runs: Vec<Range<usize>>,
+}
+
+#[pymethods]
+impl Pages {
+    #[new]
+    fn new(buffer: Py<PyAny>, page_bytes: usize, indices: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if page_bytes == 0 {
+            return Err(PyValueError::new_err("page_bytes must be at least 1"));
+        }
+        let mut runs = Vec::<Range<usize>>::new();
+        let mut add = |index: i64| {
+            let end = usize::try_from(index).ok().and_then(|index| (index + 1).checked_mul(page_bytes));
+            let end = end.ok_or_else(|| PyIndexError::new_err(format!("no buffer has a page {index}")))?;
+            match runs.last_mut() {
+                Some(last) if last.end == end - page_bytes => last.end = end,
+                _ => runs.push(end - page_bytes..end),
+            }
+            Ok::<_, PyErr>(())
+        };
+        shielded(indices.py(), || indices.try_iter()?.try_for_each(|index| add(index?.extract()?)))?;
+        Ok(Self { buffer, page_bytes, runs })
+    }
+
+    /// The length of these pages together.
+    #[getter]
+    fn nbytes(&self) -> usize {
+        self.runs.iter().map(Range::len).fold(0, usize::saturating_add)
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.buffer)
+    }
+}
+
+impl Pages {
+    /// The runs, if all of them lie within a buffer of this length.
+    pub fn runs_within(&self, buffer_bytes: usize) -> PyResult<&[Range<usize>]> {
+        let Some(run) = self.runs.iter().find(|run| run.end > buffer_bytes) else { return Ok(&self.runs) };
+        let (page, pages) = (run.end / self.page_bytes - 1, buffer_bytes / self.page_bytes);
+        let size = self.page_bytes;
+        Err(PyIndexError::new_err(format!("there is no page {page}: the buffer has {pages} of {size} bytes")))
+    }
+}
+
+/// A message whose memory is wanted back: `on_return` is called, on any thread, once nothing reads it any more.
+#[pyclass(frozen, module = "lanebreak")]
+pub struct Lent {
+    pub message: Py<PyAny>,
+    pub on_return: Py<PyAny>,
+}
+
+#[pymethods]
+impl Lent {
+    #[new]
+    fn new(message: Py<PyAny>, on_return: Bound<'_, PyAny>) -> PyResult<Self> {
+        if !on_return.is_callable() {
+            return Err(PyTypeError::new_err("on_return is a function that takes no arguments"));
+        }
+        Ok(Self { message, on_return: on_return.unbind() })
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.message).and_then(|()| visit.call(&self.on_return))
+    }
+}
