@@ -29,6 +29,7 @@ fn slow_messages() -> Workload {
 fn a_message_that_takes_long_but_keeps_moving_does_not_stall() {
     for flags in racks() {
         let history = run(&slow_messages(), flags);
+        println!("{flags:?}: {:?}, {:?}", history.calls, history.counters);
         assert_all_ok(&history);
         assert!(history.calls.iter().all(|call| call.ended_ns.unwrap() > 600 * MS));
         assert!(history.counters.longest_stall_ms.unwrap() < 500.0, "{flags:?}");

@@ -32,7 +32,7 @@ fn through_switches(priorities: bool) -> String {
     let fabric =
         Fabric { hosts_per_rack: 1, uplink_bits_per_second: 20_000_000, priorities, ..Fabric::default() };
     let site = Site::new();
-    let racks = Racks::start(&site, fabric);
+    let racks = Racks::start(fabric);
     let plan = &racks.plan;
     let _server = site.builder().alias(plan.peer_address(0, 1)).bind(plan.bind_address(1)).unwrap();
     site.run(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)), 0)

@@ -22,7 +22,7 @@ fn whatever_fails_a_file_is_always_one_whole_version() {
         link_bits_per_second: 300_000_000,
         ..Fabric::default()
     };
-    let racks = Racks::start(&site, fabric);
+    let racks = Racks::start(fabric);
     for fault in [Fault::Loss, Fault::Duplicate, Fault::Reorder, Fault::Corrupt] {
         racks.panels[0].set_fault(0, fault, 1.0);
     }

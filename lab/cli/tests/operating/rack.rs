@@ -7,8 +7,7 @@ use std::thread::JoinHandle;
 
 use lanebreak_switch::model::Fabric;
 use lanebreak_switch::{AddressPlan, Config, Panel, Reservation, run_until};
-
-use crate::support::Site;
+use tempfile::TempDir;
 
 pub struct Racks {
     pub plan: AddressPlan,
@@ -16,14 +15,17 @@ pub struct Racks {
     stop: Arc<AtomicBool>,
     switches: Vec<JoinHandle<()>>,
     _ports: Reservation,
+    folder: TempDir,
 }
 
 impl Racks {
-    pub fn start(site: &Site, fabric: Fabric) -> Self {
+    pub fn start(fabric: Fabric) -> Self {
         let (plan, _ports) = AddressPlan::reserve(fabric).unwrap();
-        let mut racks = Self { plan, panels: Vec::new(), stop: Arc::default(), switches: Vec::new(), _ports };
+        let folder = TempDir::new_in("/dev/shm").unwrap();
+        let mut racks =
+            Self { plan, panels: Vec::new(), stop: Arc::default(), switches: Vec::new(), _ports, folder };
         for rack in 0..fabric.racks {
-            let config = Config::new(racks.plan.clone(), rack, site.path(&format!("panel-{rack}")));
+            let config = Config::new(racks.plan.clone(), rack, racks.folder.path().join(rack.to_string()));
             racks.panels.push(Panel::create(&config.panel, &fabric, rack).unwrap());
             let stop = racks.stop.clone();
             racks.switches.push(std::thread::spawn(move || run_until(&config, |_| {}, &stop).unwrap()));

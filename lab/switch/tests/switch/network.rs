@@ -58,7 +58,7 @@ impl Network {
     }
 
     pub fn start_with((plan, reservation): (AddressPlan, Reservation), adjust: impl Fn(&mut Config)) -> Self {
-        let (fabric, folder) = (*plan.fabric(), TempDir::new().unwrap());
+        let (fabric, folder) = (*plan.fabric(), TempDir::new_in("/dev/shm").unwrap());
         let config = |rack: usize| Config::new(plan.clone(), rack, folder.path().join(rack.to_string()));
         let mut configs: Vec<_> = (0..fabric.racks).map(config).collect();
         configs.iter_mut().for_each(adjust);
