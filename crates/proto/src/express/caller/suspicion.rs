@@ -20,10 +20,7 @@ use crate::units::Time;
 const TICK: Duration = Duration::from_millis(100);
 /// Longer than any call, so a peer that could still have answered one is not suspect.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
-/// So many watched peers are probed at every tick, which tries all of their paths within a second. More share the same
-/// number of probes, so that a dead rack draws no flood.
-const PROBES_PER_TICK: usize = 10;
-/// A peer that returns is then served within a second even if one probe is lost.
+/// The gap between probes doubles up to this. A peer that returns is served within a second even if one is lost.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
 /// As long as an unused session is kept.
 const LAPSE_AFTER: Duration = Duration::from_secs(30);
@@ -43,6 +40,7 @@ pub(super) struct Silence {
     has_timed_out: bool,
     called_at: Time,
     probe_at: Time,
+    probe_gap: Duration,
     is_probe_in_line: bool,
 }
 
@@ -91,6 +89,7 @@ impl<T> Caller<T> {
             has_timed_out: false,
             called_at: now,
             probe_at: now,
+            probe_gap: TICK,
             is_probe_in_line: false,
         });
         silence.has_timed_out = true;
@@ -117,7 +116,6 @@ impl<T> Caller<T> {
     /// Does one tick.
     pub(super) fn review_silence(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) {
         let (address, has_calls) = (self.peers[key].address, self.peers[key].calls > 0);
-        let probe_gap = MAX_PROBE_GAP.min(TICK * self.silences.len().div_ceil(PROBES_PER_TICK) as u32);
         let Some(silence) = self.silences.get_mut(&address) else { return };
         let (was_suspect, has_tried) =
             (silence.is_suspect(), std::mem::take(&mut silence.has_timed_out) || has_calls);
@@ -134,7 +132,8 @@ impl<T> Caller<T> {
         let next = if has_tried || was_suspect { tick + TICK } else { silence.called_at + LAPSE_AFTER };
         self.timers.set(Timer::Silence(key), &mut silence.due, next);
         if silence.is_suspect() && !silence.is_probe_in_line && tick >= silence.probe_at {
-            (silence.probe_at, silence.is_probe_in_line) = (tick + probe_gap, true);
+            (silence.probe_at, silence.is_probe_in_line) = (tick + silence.probe_gap, true);
+            silence.probe_gap = (2 * silence.probe_gap).min(MAX_PROBE_GAP);
             self.peers.push_overdue(key, Time(0), Overdue::Probe);
         }
         if silence.is_suspect() && !was_suspect {
