@@ -33,18 +33,13 @@ struct Pair<T> {
     began: Time,
     /// When to consider the second leg.
     due: Time,
-    second: Second,
+    /// The second leg, until it starts or the application cancels the pair.
+    unstarted: Option<NewCall>,
+    second: Option<CallHandle>,
     /// That of the leg that has ended, while the other goes on.
     failure: Option<Failure>,
     /// Whether its latency says how long calls usually take.
     is_sample: bool,
-}
-
-enum Second {
-    Unstarted(NewCall),
-    Started(CallHandle),
-    /// The application has cancelled the pair.
-    Never,
 }
 
 enum News {
@@ -93,8 +88,9 @@ impl<T> Caller<T> {
             unreachable!("a leg has no backup")
         };
         let (is_away, delay) = (self.is_away(peer), self.hedges.policy.delay().min(second.timeout / 2));
-        let second = Second::Unstarted(second);
-        let mut pair = Pair { token, began: now, due: Time::NEVER, second, failure: None, is_sample: true };
+        let (due, unstarted) = (Time::NEVER, Some(second));
+        let mut pair =
+            Pair { token, began: now, due, unstarted, second: None, failure: None, is_sample: true };
         match is_away {
             true => self.hedges.on_due(first),
             false => self.timers.set(Timer::Hedge(first), &mut pair.due, now + delay),
@@ -105,10 +101,9 @@ impl<T> Caller<T> {
 
     /// Asks that a call stop, or both legs of a pair.
     pub fn cancel(&mut self, now: Time, handle: CallHandle, shared: &mut Shared<T>) {
-        match self.hedges.pairs.get_mut(&handle).map(|pair| &mut pair.second) {
-            Some(&mut Second::Started(second)) => self.cancel_call(now, second, shared),
-            Some(second) => std::mem::replace(second, Second::Never).discard(shared),
-            None => {}
+        if let Some(pair) = self.hedges.pairs.get_mut(&handle) {
+            pair.unstarted.take().into_iter().for_each(|call| shared.discard(call.body));
+            pair.second.into_iter().for_each(|second| self.cancel_call(now, second, shared));
         }
         self.cancel_call(now, handle, shared);
     }
@@ -131,8 +126,7 @@ impl<T> Caller<T> {
         // If the first leg has ended, that news is next.
         let Some(call) = self.calls.get(first) else { return };
         if !self.start_second(now, first, self.is_away(call.peer), shared)
-            && let Some(pair) = self.hedges.pairs.get_mut(&first)
-            && let Second::Unstarted(_) = pair.second
+            && let Some(pair) = self.hedges.pairs.get_mut(&first).filter(|pair| pair.unstarted.is_some())
         {
             let at = now + (now - pair.began).clamp(MIN_RECHECK, MAX_BACKOFF);
             self.timers.set(Timer::Hedge(first), &mut pair.due, at);
@@ -143,19 +137,13 @@ impl<T> Caller<T> {
     fn start_second(&mut self, now: Time, first: CallHandle, is_free: bool, shared: &mut Shared<T>) -> bool {
         let Hedges { pairs, policy, .. } = &mut self.hedges;
         let Some(pair) = pairs.get_mut(&first) else { return false };
-        let Second::Unstarted(call) = &pair.second else { return false };
-        if now >= call.issued + call.timeout - call.timeout / TOO_LATE_PARTS
-            || !is_free && !policy.try_spend()
-        {
-            return false;
-        }
-        let Second::Unstarted(call) = std::mem::replace(&mut pair.second, Second::Never) else {
-            return false;
-        };
+        let has_time = |call: &NewCall| now < call.issued + call.timeout - call.timeout / TOO_LATE_PARTS;
+        let may_start = |call: &mut NewCall| has_time(call) && (is_free || policy.try_spend());
+        let Some(call) = pair.unstarted.take_if(may_start) else { return false };
         (pair.due, pair.is_sample) = (Time::NEVER, !is_free);
         shared.counters.hedges_sent += 1;
         let second = self.add_call(call, Owner::Pair(first));
-        self.hedges.pairs.entry(first).and_modify(|pair| pair.second = Second::Started(second));
+        self.hedges.pairs.entry(first).and_modify(|pair| pair.second = Some(second));
         if self.may_start(now, second, shared) {
             self.start(now, &[second], shared);
         }
@@ -168,7 +156,7 @@ impl<T> Caller<T> {
             return self.end_pair(now, first, Err(combine(earlier, failure)), shared);
         }
         pair.failure = Some(failure.clone());
-        let goes_on = matches!(pair.second, Second::Started(_))
+        let goes_on = pair.second.is_some()
             || calls_for_second(&failure) && self.start_second(now, first, shows_peer_away(&failure), shared);
         if !goes_on {
             self.end_pair(now, first, Err(failure), shared);
@@ -181,19 +169,9 @@ impl<T> Caller<T> {
             self.hedges.policy.sample(now - pair.began);
         }
         shared.events.push_back(Event::Ended(pair.token, result));
-        match pair.second {
-            Second::Started(second) => {
-                [first, second].into_iter().for_each(|leg| self.cancel_call(now, leg, shared))
-            }
-            unstarted => unstarted.discard(shared),
-        }
-    }
-}
-
-impl Second {
-    fn discard<T>(self, shared: &mut Shared<T>) {
-        if let Self::Unstarted(call) = self {
-            shared.discard(call.body);
+        pair.unstarted.into_iter().for_each(|call| shared.discard(call.body));
+        if let Some(second) = pair.second {
+            [first, second].into_iter().for_each(|leg| self.cancel_call(now, leg, shared));
         }
     }
 }
