@@ -1,9 +1,9 @@
 //! The Lanebreak protocol, with no I/O, clock, thread or `unsafe`.
 //!
-//! An endpoint is two state machines that share nothing:
+//! An endpoint is two lanes that share nothing:
 //!
 //! - [`Express`] owns sessions, calls and short messages, and gives every verdict.
-//! - [`Bulk`] moves the long messages that the express lane has announced: grants, pacing, reassembly.
+//! - A [`Scheduler`] and its [`Partition`]s move the long messages that the express lane has announced.
 //!
 //! Inputs are `handle_*`, outputs are `poll_*`, and time is an argument. Whoever drives the lanes carries
 //! [`ToBulk`] and [`ToExpress`] between them, in order. One turn of a lane is:
@@ -39,7 +39,7 @@ mod wire;
 #[cfg_attr(fuzzing, allow(unused, reason = "the fuzzers use only a part of it"))]
 mod tests;
 
-pub use bulk::{Bulk, Egress, News, PARTITION_BYTE, Partition, Scheduler, partition_of, partitions_for};
+pub use bulk::{Egress, News, PARTITION_BYTE, Partition, Scheduler, partition_of, partitions_for};
 pub use config::{Config, ConfigError, Tuning};
 pub use counters::Counters;
 pub use crypto::{Key, Keys, ParseKeyError};

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod bounds;
+mod bulk_lane;
 mod calls;
 #[cfg(test)]
 mod failover;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use super::bulk_lane::Bulk;
 use crate::*;
 
 pub const US: Duration = Duration::from_micros(1);
