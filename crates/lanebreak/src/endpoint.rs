@@ -19,7 +19,7 @@ use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
     BindError, Builder, Call, CallError, Fallback, Handler, Metrics, Payload, Peer, Reader, Room, Stats,
-    Step, Target, ToPeer, hedged, spans,
+    Step, Target, ToPeer, hedged, metadata, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -32,6 +32,7 @@ pub struct Endpoint {
     timeout: Duration,
     fails_fast: bool,
     is_urgent: bool,
+    metadata: Option<Bytes>,
 }
 
 struct Inner {
@@ -59,7 +60,13 @@ impl Endpoint {
     ) -> Result<Self, BindError> {
         let lanes = Lanes::start(address, settings, keys, routes)?;
         let inner = Inner { names: Names::new(lanes.clone()), lanes };
-        Ok(Self { inner: Arc::new(inner), timeout: MAX_TIMEOUT, fails_fast: false, is_urgent: false })
+        Ok(Self {
+            inner: Arc::new(inner),
+            timeout: MAX_TIMEOUT,
+            fails_fast: false,
+            is_urgent: false,
+            metadata: None,
+        })
     }
 
     /// The address that peers call.
@@ -88,6 +95,13 @@ impl Endpoint {
     #[must_use]
     pub fn fail_fast(&self) -> Self {
         Self { fails_fast: true, ..self.clone() }
+    }
+
+    /// The same endpoint, with calls that give their handler this [metadata](crate::Request::metadata), such as a W3C
+    /// `traceparent`. It counts towards a request's length, with up to 75 bytes more. Empty is none, and costs nothing.
+    #[must_use]
+    pub fn with_metadata(&self, metadata: impl Into<Bytes>) -> Self {
+        Self { metadata: Some(metadata.into()).filter(|metadata| !metadata.is_empty()), ..self.clone() }
     }
 
     /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
@@ -263,6 +277,12 @@ impl Endpoint {
     }
 
     fn call_at(&self, issued: Time, method: Method, body: Payload) -> NewCall {
+        let (method, body) = match &self.metadata {
+            Some(metadata) if method != Method::PING => {
+                (metadata::ENVELOPE, metadata::wrap(method, metadata, &body))
+            }
+            _ => (method, body),
+        };
         NewCall {
             peer: self.address(),
             method,

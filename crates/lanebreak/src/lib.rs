@@ -35,6 +35,7 @@ mod key_file;
 mod lanes;
 mod link;
 mod memory;
+mod metadata;
 mod metrics;
 mod names;
 mod peer;
@@ -45,6 +46,8 @@ mod source_ports;
 mod spans;
 mod stats;
 mod step;
+#[cfg(feature = "tower")]
+pub mod tower;
 mod wait;
 mod workers;
 

@@ -17,6 +17,7 @@ use super::ledger::{Accounts, Ledger};
 use super::request::{Cancellation, Request, Responder};
 use crate::express::Partition;
 use crate::lanes::Lanes;
+use crate::metadata::{self, ENVELOPE};
 
 /// The time to try again is about as long as quick handlers take to empty a full queue.
 pub(super) const OVERLOADED: Verdict = Verdict::Overloaded { retry_after: Duration::from_millis(50) };
@@ -74,7 +75,15 @@ impl Dispatcher {
         peer: SocketAddr,
         method: Method,
         bytes: usize,
-    ) -> Result<&Kind, Verdict> {
+    ) -> Result<(), Verdict> {
+        match method {
+            // Its true method is not known yet.
+            ENVELOPE => self.accounts.has_room(peer, bytes).then_some(()).ok_or(OVERLOADED),
+            _ => self.route(lanes, peer, method, bytes).map(drop),
+        }
+    }
+
+    fn route(&self, lanes: &Lanes, peer: SocketAddr, method: Method, bytes: usize) -> Result<&Kind, Verdict> {
         let kind = self.routes.find(method)?;
         let has_place =
             !must_queue(lanes, kind, bytes) || lanes.queue.size().0 < lanes.settings.handler_queue;
@@ -82,9 +91,15 @@ impl Dispatcher {
     }
 
     pub fn accept(&mut self, request: proto::Request, partition: &Partition) -> Result<Accepted, Verdict> {
-        let proto::Request { id, peer, method, body, deadline, one_way } = request;
+        let proto::Request { id, peer, method, mut body, deadline, one_way } = request;
         let (lanes, bytes) = (partition.lanes(), body.len());
-        let kind = self.screen(lanes, peer, method, bytes)?.clone();
+        let (method, metadata) = match method {
+            ENVELOPE => metadata::unwrap(&mut body)
+                .map(|(method, metadata)| (method, Some(metadata)))
+                .ok_or(Verdict::UnknownMethod)?,
+            _ => (method, None),
+        };
+        let kind = self.route(lanes, peer, method, bytes)?.clone();
         let place = must_queue(lanes, &kind, bytes).then(|| Place::take(&lanes.queue, bytes));
         let cancellation = Arc::<Cancellation>::default();
         self.unanswered.insert(id, cancellation.clone());
@@ -96,7 +111,8 @@ impl Dispatcher {
             // A job that is dropped before it starts was in a runtime or a queue that has shut down.
             unanswered: Some(Verdict::Draining),
         };
-        let request = Request { method, peer, body, deadline: lanes.clock.instant(deadline), cancellation };
+        let request =
+            Request { method, peer, body, metadata, deadline: lanes.clock.instant(deadline), cancellation };
         Ok(Accepted {
             job: Job { request, responder, one_way, place },
             kind,

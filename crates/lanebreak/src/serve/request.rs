@@ -40,6 +40,7 @@ pub struct Request {
     pub(super) method: Method,
     pub(super) peer: SocketAddr,
     pub(super) body: Bytes,
+    pub(super) metadata: Option<Box<Bytes>>,
     pub(super) deadline: Instant,
     pub(super) cancellation: Arc<Cancellation>,
 }
@@ -63,6 +64,11 @@ impl Request {
     /// The request's bytes, to keep.
     pub fn into_body(self) -> Bytes {
         self.body
+    }
+
+    /// What the caller sent [beside](crate::Endpoint::with_metadata) the request. Empty if nothing.
+    pub fn metadata(&self) -> &[u8] {
+        self.metadata.as_deref().map_or(&[], |metadata| metadata)
     }
 
     /// When the caller stops waiting.

@@ -8,6 +8,7 @@ mod failover;
 mod handlers;
 mod lifecycle;
 mod memory;
+mod metadata;
 mod observing;
 mod operating;
 mod paths;
