@@ -4,7 +4,6 @@
 //! handler has certainly not run. A status that a handler returns passes through untouched.
 
 use std::fmt::Display;
-use std::time::Duration;
 
 use lanebreak::{CallError, Failure, Refusal};
 use tonic::metadata::MetadataValue;
@@ -29,21 +28,17 @@ pub fn unknown(why: impl Display) -> Status {
     labelled(Code::Unknown, UNKNOWN, format!("outcome unknown: {why}"))
 }
 
-pub fn panicked() -> Status {
-    labelled(Code::Internal, EXECUTED, "executed, but the handler panicked".into())
-}
-
 pub fn deadline_exceeded() -> Status {
     labelled(Code::DeadlineExceeded, UNKNOWN, "the call's deadline has passed".into())
 }
 
 /// For a handler whose requests stop short. Not `CANCELLED`, which tonic shows to a handler as a clean end.
-pub fn aborted(why: impl Display) -> Status {
-    Status::aborted(why.to_string())
+pub fn aborted() -> Status {
+    Status::aborted("the client cancelled the call, ran out of time or has been out of touch for two seconds")
 }
 
-/// For the failure of a stream's first call, the only one whose outcome is that of the stream.
-pub fn of_open(error: &CallError, past_deadline: bool) -> Status {
+/// For the failure of a stream.
+pub fn of(error: &CallError, past_deadline: bool) -> Status {
     let (code, outcome) = match &error.failure {
         Failure::NotExecuted(Refusal::UnknownMethod) => (Code::Unimplemented, NOT_EXECUTED),
         Failure::NotExecuted(_) => (Code::Unavailable, NOT_EXECUTED),
@@ -52,18 +47,10 @@ pub fn of_open(error: &CallError, past_deadline: bool) -> Status {
     };
     let code = if past_deadline { Code::DeadlineExceeded } else { code };
     let mut status = labelled(code, outcome, error.to_string());
-    if let Some(pause) = retry_after(error) {
-        status.metadata_mut().insert(PUSHBACK_KEY, (pause.as_millis() as u64).into());
+    if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
+        status.metadata_mut().insert(PUSHBACK_KEY, (retry_after.as_millis() as u64).into());
     }
     status
-}
-
-/// When an overloaded peer expects to have room.
-pub fn retry_after(error: &CallError) -> Option<Duration> {
-    match error.failure {
-        Failure::NotExecuted(Refusal::Overloaded { retry_after }) => Some(retry_after),
-        _ => None,
-    }
 }
 
 fn labelled(code: Code, outcome: &'static str, message: String) -> Status {

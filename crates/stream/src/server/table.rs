@@ -9,14 +9,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanebreak::{CallError, Failure, Fault};
 use tokio::sync::{self, Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::Work;
-use crate::pipe::{CHUNK_BYTES, Pipe};
-use crate::status;
+use crate::pipe::Pipe;
 use crate::timing::{Deadline, HOLD, Heard, SILENCE};
-use crate::wire::{self, Chunk, StreamId, Turn};
+use crate::wire::{self, CHUNK_BYTES, Chunk, StreamId, Turn};
 
 /// A handler whose requests were cut short runs for this long more, to read that they were.
 const LAST_WORD: Duration = Duration::from_millis(50);
@@ -39,23 +39,23 @@ pub struct Key {
 }
 
 #[derive(Default)]
-pub struct Streams(Mutex<HashMap<Key, Arc<Stream>>>);
+pub struct Table(Mutex<HashMap<Key, Arc<Stream>>>);
 
-impl Streams {
+impl Table {
     /// Keeps `stream`, and runs `work` for as long as it lasts.
     pub fn keep(self: &Arc<Self>, key: Key, stream: Stream, mut work: Work, deadline: Deadline) {
         let stream = Arc::new(stream);
-        self.table().insert(key, stream.clone());
-        let kept = Kept { streams: self.clone(), key, stream, why: "the server is shutting down" };
+        self.streams().insert(key, stream.clone());
+        let kept = Kept { table: self.clone(), key, stream };
         tokio::spawn(async move {
-            let why = tokio::select! {
+            tokio::select! {
                 never = &mut work => match never {},
-                () = kept.stream.closed.notified() => "the client cancelled the call",
-                () = deadline.passes() => "the call's deadline has passed",
-                () = kept.stream.heard.not_for(SILENCE) => "the client has been out of touch for two seconds",
+                () = kept.stream.closed.notified() => {}
+                () = deadline.passes() => {}
+                () = kept.stream.heard.not_for(SILENCE) => {}
             };
             let was_reading = !kept.stream.requests.is_closed();
-            kept.end(why);
+            drop(kept);
             if was_reading {
                 let _ = timeout(LAST_WORD, work).await;
             }
@@ -64,43 +64,36 @@ impl Streams {
 
     /// The stream that a client has just spoken of, in a call that lasts until `answer_by`. So does the stream.
     pub fn find(&self, key: Key, answer_by: Instant) -> Result<Arc<Stream>, Refused> {
-        let stream = self.table().get(&key).cloned().ok_or(Refused::Forgotten)?;
+        let stream = self.streams().get(&key).cloned().ok_or(Refused::Forgotten)?;
         stream.heard.renew(answer_by - SILENCE);
         Ok(stream)
     }
 
     pub fn count(&self) -> usize {
-        self.table().len()
+        self.streams().len()
     }
 
-    fn table(&self) -> MutexGuard<'_, HashMap<Key, Arc<Stream>>> {
+    fn streams(&self) -> MutexGuard<'_, HashMap<Key, Arc<Stream>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// A stream's entry in the table. However its task ends, dropping this ends both directions.
 struct Kept {
-    streams: Arc<Streams>,
+    table: Arc<Table>,
     key: Key,
     stream: Arc<Stream>,
-    why: &'static str,
-}
-
-impl Kept {
-    fn end(mut self, why: &'static str) {
-        self.why = why;
-    }
 }
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        self.streams.table().remove(&self.key);
-        self.stream.requests.write(Chunk::failing(status::aborted(self.why)));
-        self.stream.responses.write(Chunk::failing(status::unknown(self.why)));
+        self.table.streams().remove(&self.key);
+        self.stream.break_off();
     }
 }
 
 pub struct Stream {
+    client: SocketAddr,
     requests: Pipe,
     responses: Pipe,
     next_push: sync::Mutex<Turn>,
@@ -118,9 +111,24 @@ struct Pulled {
 }
 
 impl Stream {
-    pub fn new(requests: Pipe, responses: Pipe, opened: Instant, place: OwnedSemaphorePermit) -> Self {
+    pub fn new(
+        client: SocketAddr,
+        requests: Pipe,
+        responses: Pipe,
+        opened: Instant,
+        place: OwnedSemaphorePermit,
+    ) -> Self {
         let (next_push, pulled, closed) = Default::default();
-        Self { requests, responses, next_push, pulled, heard: Heard::at(opened), closed, _place: place }
+        Self {
+            client,
+            requests,
+            responses,
+            next_push,
+            pulled,
+            heard: Heard::at(opened),
+            closed,
+            _place: place,
+        }
     }
 
     /// Takes a chunk at once, then waits a while for room for another.
@@ -128,7 +136,7 @@ impl Stream {
         let mut next = self.next_push.lock().await;
         let last = chunk.end.is_some();
         if turn == *next {
-            if !chunk.data.is_empty() && !self.requests.has_room() {
+            if !chunk.pieces.is_empty() && !self.requests.has_room() {
                 return Err(Refused::NoRoom);
             }
             self.requests.write(chunk);
@@ -144,7 +152,7 @@ impl Stream {
         let mut pulled = self.pulled.lock().await;
         if turn == pulled.next {
             pulled.last = None;
-            let _ = timeout(HOLD, self.responses.sendable()).await;
+            let _ = timeout(HOLD, self.responses.readable()).await;
             *pulled = Pulled { next: turn.next(), last: Some(self.responses.take(CHUNK_BYTES).encode()) };
         }
         pulled.last.clone().filter(|_| turn.next() == pulled.next).ok_or(Refused::OutOfTurn)
@@ -152,5 +160,24 @@ impl Stream {
 
     pub fn close(&self) {
         self.closed.notify_one();
+    }
+
+    /// Ends whichever directions have not ended.
+    fn break_off(&self) {
+        for pipe in [&self.requests, &self.responses].into_iter().filter(|pipe| !pipe.is_closed()) {
+            pipe.add(
+                [],
+                Some(Err(CallError {
+                    peer: Some(self.client),
+                    failure: Failure::Executed(Fault::Interrupted),
+                })),
+            );
+        }
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.break_off();
     }
 }

@@ -8,7 +8,6 @@ use std::future::pending;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use http::HeaderMap;
 use tokio::time::{Instant, sleep_until};
 
 /// An end that has heard nothing for this long ends the stream: within two seconds of its peer's death.
@@ -20,8 +19,6 @@ pub const HOLD: Duration = Duration::from_millis(300);
 pub const FIRST_HOLD: Duration = Duration::from_millis(950);
 /// A client sends a `Ping` when what either end knows of the other is this old.
 pub const PING_AFTER: Duration = Duration::from_millis(400);
-/// How long headers wait for the first message, so that they can travel together.
-pub const LINGER: Duration = Duration::from_millis(2);
 
 /// When the other end was last heard.
 pub struct Heard(Mutex<Instant>);
@@ -65,12 +62,10 @@ impl Heard {
 
 /// When the caller stops waiting, if ever.
 #[derive(Clone, Copy)]
-pub struct Deadline(Option<Instant>);
+pub struct Deadline(pub Option<Instant>);
 
 impl Deadline {
-    /// From a request's `grpc-timeout`. As in tonic, one that cannot be read is ignored.
-    pub fn of(headers: &HeaderMap, now: Instant) -> Self {
-        let timeout = headers.get("grpc-timeout").and_then(|value| parse_timeout(value.to_str().ok()?));
+    pub fn after(timeout: Option<Duration>, now: Instant) -> Self {
         Self(timeout.and_then(|timeout| now.checked_add(timeout)))
     }
 
@@ -84,20 +79,6 @@ impl Deadline {
             None => pending().await,
         }
     }
-}
-
-fn parse_timeout(text: &str) -> Option<Duration> {
-    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
-    let unit = match unit {
-        "H" => Duration::from_secs(3_600),
-        "M" => Duration::from_secs(60),
-        "S" => Duration::from_secs(1),
-        "m" => Duration::from_millis(1),
-        "u" => Duration::from_micros(1),
-        "n" => Duration::from_nanos(1),
-        _ => return None,
-    };
-    unit.checked_mul(count.parse().ok()?)
 }
 
 #[cfg(test)]

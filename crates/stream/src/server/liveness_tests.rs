@@ -1,26 +1,29 @@
 //! A real client and server, with answers withheld between them.
 
-use futures_util::stream;
-use lanebreak_grpc_testbed::talk_client::TalkClient;
-use lanebreak_grpc_testbed::{Note, Witness};
+use lanebreak::Endpoint;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::*;
-use crate::Channel;
 use crate::timing::PING_AFTER;
+use crate::{Client, channel};
 
 /// A quiet stream whose client hears only the chosen answers, and whose `Close` is lost.
 struct Conversation {
     server: Server,
-    notes: mpsc::Sender<Note>,
+    notes: Sender,
     /// Each call as it reaches the server, with the time that it has left.
     asks: mpsc::UnboundedReceiver<(Ask, Duration)>,
 }
 
 impl Conversation {
     fn answering(is_answered: fn(&Ask) -> bool) -> Self {
-        let server = Server::new(Witness::default().service());
+        let server = Server::new(|mut stream: Exchange| async move {
+            while let Some(note) = stream.requests.recv().await? {
+                stream.responses.send(note).await?;
+            }
+            Ok(())
+        });
         let (serving, (seen, asks)) = (Arc::new(server.clone()), mpsc::unbounded_channel());
         let handler = Handler::tokio(move |call| {
             let (serving, (_, ask)) = (serving.clone(), Ask::decode(call.body().clone()).unwrap());
@@ -32,12 +35,10 @@ impl Conversation {
             }
         });
         let builder = Endpoint::builder().keys(lanebreak::Key::generate());
-        let endpoint = builder.handle(METHOD, handler).bind("127.0.0.1:0").unwrap();
-        let (notes, mut unsent) = mpsc::channel(1);
-        let request = Witness::request(1, stream::poll_fn(move |context| unsent.poll_recv(context)));
+        let endpoint = builder.handle("talk", handler).bind("127.0.0.1:0").unwrap();
+        let (notes, unsent) = channel();
         tokio::spawn(async move {
-            let _answers =
-                TalkClient::new(Channel::new(&endpoint, endpoint.address())).converse(request).await;
+            let _answers = Client::new(&endpoint, endpoint.address(), "talk").open(unsent).await;
             pending::<()>().await
         });
         Self { server, notes, asks }
@@ -56,7 +57,7 @@ async fn a_client_that_cannot_hear_does_not_keep_its_handler_alive_by_sending() 
     let mut talk = Conversation::answering(|ask| matches!(ask, Ask::Open(..)));
     talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
     sleep(DEAF_FOR).await;
-    talk.notes.send(Note::new(1, 0, 10)).await.unwrap();
+    talk.notes.send("a note").await.unwrap();
     talk.until(|ask, _| matches!(ask, Ask::Push(..))).await;
     assert_eq!(talk.server.open_streams(), 1);
 

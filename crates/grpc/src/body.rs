@@ -1,0 +1,142 @@
+//! An HTTP message as one direction of a stream: its head is the first item, its data the others, and its trailers the
+//! trailer.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use http::HeaderMap;
+use http_body::{Body, Frame};
+use lanebreak::CallError;
+use lanebreak_stream::{PIECE_BYTES, Receiver, Sender};
+use tonic::Status;
+use tower::BoxError;
+
+use crate::{status, wire};
+
+/// How long a head waits for the first message, so that they can travel together.
+const LINGER: Duration = Duration::from_millis(2);
+/// The most items that go with a head: what one Lanebreak call can hold of the longest.
+const FIRST_ITEMS: usize = 16;
+
+/// Some of a message.
+#[derive(Default)]
+pub struct Batch {
+    items: Vec<Bytes>,
+    end: Option<Result<HeaderMap, BoxError>>,
+}
+
+impl Batch {
+    /// The head, with a first message and an end that are on their way. So a unary request or response travels in one
+    /// call, and headers that are also trailers are never read apart from the end.
+    pub async fn first<B: Body<Data = Bytes, Error: Into<BoxError>>>(
+        head: Bytes,
+        mut body: Pin<&mut B>,
+    ) -> Self {
+        let mut batch = Self { items: vec![head], end: None };
+        if tokio::time::timeout(LINGER, batch.read(body.as_mut())).await.is_ok()
+            && batch.read_ready(body.as_mut())
+        {
+            tokio::task::yield_now().await;
+            batch.read_ready(body);
+        }
+        batch
+    }
+
+    /// Returns whether the message goes on, or the failure of its body, which leaves the stream open.
+    pub fn send(self, sender: &mut Sender) -> Result<bool, BoxError> {
+        let trailer = self.end.as_ref().and_then(|end| end.as_ref().ok()).map(wire::encode_trailers);
+        sender.write(self.items, trailer);
+        Ok(self.end.transpose()?.is_none())
+    }
+
+    /// Reads what needs no waiting. Returns whether there is room and reason to read more.
+    fn read_ready<B: Body<Data = Bytes, Error: Into<BoxError>>>(&mut self, mut body: Pin<&mut B>) -> bool {
+        while self.end.is_none() && self.items.len() <= FIRST_ITEMS {
+            if self.read(body.as_mut()).now_or_never().is_none() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Reads one frame. Data is cut, so that the other end need not join it.
+    async fn read<B: Body<Data = Bytes, Error: Into<BoxError>>>(&mut self, mut body: Pin<&mut B>) {
+        let frame = if body.is_end_stream() {
+            None
+        } else {
+            poll_fn(|context| body.as_mut().poll_frame(context)).await
+        };
+        self.end = match frame.map(|frame| frame.map(Frame::into_data)) {
+            Some(Ok(Ok(data))) => {
+                self.items.extend(data.chunks(PIECE_BYTES).map(|piece| data.slice_ref(piece)));
+                body.is_end_stream().then(|| Ok(HeaderMap::new()))
+            }
+            Some(Ok(Err(frame))) => frame.into_trailers().ok().map(Ok),
+            Some(Err(error)) => Some(Err(error.into())),
+            None => Some(Ok(HeaderMap::new())),
+        };
+    }
+}
+
+/// Sends what follows the first batch, as fast as there is room, until the message or the stream ends.
+pub async fn send_rest<B>(sender: &mut Sender, mut body: Pin<&mut B>) -> Result<(), BoxError>
+where
+    B: Body<Data = Bytes, Error: Into<BoxError>>,
+{
+    while sender.ready().await.is_ok() {
+        let mut batch = Batch::default();
+        batch.read(body.as_mut()).await;
+        batch.send(sender)?;
+    }
+    Ok(())
+}
+
+/// A message that is arriving.
+pub struct Incoming {
+    items: Receiver,
+    status_of: fn(CallError) -> Status,
+    has_ended: bool,
+}
+
+impl Incoming {
+    pub fn new(items: Receiver, status_of: fn(CallError) -> Status) -> Self {
+        Self { items, status_of, has_ended: false }
+    }
+
+    /// Waits for the head, or for the failure that comes instead.
+    pub async fn head(&mut self) -> Result<Bytes, Status> {
+        let first = poll_fn(|context| Pin::new(&mut *self).poll_frame(context)).await.transpose()?;
+        first.and_then(|frame| frame.into_data().ok()).ok_or_else(|| Status::internal("no headers came"))
+    }
+}
+
+impl Body for Incoming {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        if self.has_ended {
+            return Poll::Ready(None);
+        }
+        let next = ready!(self.items.poll_recv(context));
+        self.has_ended = !matches!(next, Ok(Some(_)));
+        Poll::Ready(match next {
+            Ok(Some(data)) => Some(Ok(Frame::data(data))),
+            Ok(None) => self.items.trailer().filter(|trailer| !trailer.is_empty()).map(|trailer| {
+                wire::decode_end(trailer).map_err(status::unknown).flatten().map(Frame::trailers)
+            }),
+            Err(error) => Some(Err((self.status_of)(error))),
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.has_ended || self.items.trailer().is_some_and(|trailer| trailer.is_empty())
+    }
+}

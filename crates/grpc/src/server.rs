@@ -1,0 +1,120 @@
+//! The server's end: a stream's handler that runs a `tower` service.
+
+use std::error::Error;
+use std::future::pending;
+use std::net::ToSocketAddrs;
+use std::pin::pin;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use http_body::Body;
+use lanebreak::{BindError, Endpoint, Handler, HandlerError};
+use lanebreak_stream::{Exchange, Sender};
+use tonic::Status;
+use tonic::transport::server::TcpConnectInfo;
+use tower::{BoxError, Service, ServiceExt};
+
+use crate::body::{self, Batch, Incoming};
+use crate::{METHOD, status, wire};
+
+/// Serves a generated gRPC service, or several in a `tonic::service::Routes`, or any `tower` service like them.
+///
+/// Clones are the same server. A handler is dropped when its call is cancelled, runs out of time or loses its
+/// client; any task that still reads the requests then gets `ABORTED`.
+#[derive(Clone)]
+pub struct Server(lanebreak_stream::Server);
+
+impl Server {
+    /// A server for `service`, which is cloned for each call.
+    pub fn new<S, B>(service: S) -> Self
+    where
+        S: Service<Request<tonic::body::Body>, Response = Response<B>> + Clone + Send + Sync + 'static,
+        S: Service<Request<tonic::body::Body>, Future: Send, Error: Into<BoxError>>,
+        B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+    {
+        Self(lanebreak_stream::Server::new(move |exchange| handle(service.clone(), exchange)))
+    }
+
+    /// How many calls may be in progress at once: 16,384 by default. More are answered `UNAVAILABLE`.
+    #[must_use]
+    pub fn max_calls(self, calls: u32) -> Self {
+        Self(self.0.max_streams(calls))
+    }
+
+    /// Serves for ever at `address`, on an endpoint of its own with the keys that `LANEBREAK_KEY_FILE` names.
+    pub async fn serve(self, address: impl ToSocketAddrs) -> Result<(), BindError> {
+        self.serve_with_shutdown(address, pending()).await
+    }
+
+    /// Like [`serve`](Self::serve) until `signal`. Then it finishes the calls that it has begun, and returns.
+    pub async fn serve_with_shutdown(
+        self,
+        address: impl ToSocketAddrs,
+        signal: impl Future<Output = ()>,
+    ) -> Result<(), BindError> {
+        let endpoint = Endpoint::builder().handle(METHOD, self.handler()).bind(address)?;
+        signal.await;
+        self.drain().await;
+        endpoint.drain().await;
+        Ok(())
+    }
+
+    /// For an endpoint of your own, to serve as [`METHOD`]. The service runs on the current Tokio runtime.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn handler(&self) -> Handler {
+        self.0.handler()
+    }
+
+    /// Answers new calls `UNAVAILABLE` for good, and returns when those in progress have ended. It comes before
+    /// [`Endpoint::drain`], which would cut streams short.
+    pub async fn drain(&self) {
+        self.0.drain().await
+    }
+
+    /// How many calls the server is keeping between one Lanebreak call and the next.
+    pub fn open_streams(&self) -> usize {
+        self.0.open_streams()
+    }
+}
+
+async fn handle<S, B>(service: S, exchange: Exchange) -> Result<(), HandlerError>
+where
+    S: Service<Request<tonic::body::Body>, Response = Response<B>, Error: Into<BoxError>>,
+    B: Body<Data = Bytes, Error: Into<BoxError>>,
+{
+    let Exchange { peer, requests, mut responses, .. } = exchange;
+    let mut body = Incoming::new(requests, |_| status::aborted());
+    let head = wire::decode_request_head(body.head().await?)?;
+    let mut request = Request::new(tonic::body::Body::new(body));
+    (*request.uri_mut(), *request.headers_mut()) = head;
+    (*request.method_mut(), *request.version_mut()) = (http::Method::POST, http::Version::HTTP_2);
+    // This is where tonic's `Request::remote_addr` looks.
+    request.extensions_mut().insert(TcpConnectInfo { local_addr: None, remote_addr: Some(peer) });
+    if let Err(error) = respond(service, request, &mut responses).await {
+        responses.write([], Some(wire::encode_failure(&status_of(error))));
+    }
+    Ok(())
+}
+
+async fn respond<S, R, B>(service: S, request: R, responses: &mut Sender) -> Result<(), BoxError>
+where
+    S: Service<R, Response = Response<B>, Error: Into<BoxError>>,
+    B: Body<Data = Bytes, Error: Into<BoxError>>,
+{
+    let (response, body) = service.oneshot(request).await.map_err(Into::into)?.into_parts();
+    let (head, mut body) = (wire::encode_response_head(response.status, &response.headers), pin!(body));
+    Batch::first(head, body.as_mut()).await.send(responses)?;
+    body::send_rest(responses, body).await
+}
+
+/// Only a service's own status is believed. tonic's guess for other errors may be one that clients retry.
+fn status_of(error: BoxError) -> Status {
+    let failed = |error: BoxError| {
+        let causes = std::iter::successors(Some(&*error as &dyn Error), |&error| error.source());
+        status::unknown(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    };
+    error.downcast::<Status>().map_or_else(failed, |status| *status)
+}

@@ -1,0 +1,160 @@
+//! The client's end: the first call of a stream, which is the only one whose outcome is that of the stream.
+
+mod driver;
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanebreak::{CallError, Endpoint, Failure, Fault, Method, Outcome, Peer, Refusal, Status, ToPeer};
+use tokio::time::Instant;
+
+use self::driver::Driver;
+use crate::pipe::Pipe;
+use crate::timing::Deadline;
+use crate::wire::{Ask, CHUNK_BYTES, Chunk, Malformed, StreamId};
+use crate::{Receiver, channel};
+
+/// The way to one [`Server`](crate::Server). Clones are cheap.
+///
+/// It has no connection to lose: a server that comes back is simply there again, for new streams.
+#[derive(Clone, Debug)]
+pub struct Client {
+    endpoint: Endpoint,
+    peer: Target,
+    method: Method,
+    timeout: Option<Duration>,
+}
+
+/// A [`Peer`] that can be kept.
+#[derive(Clone, Debug)]
+enum Target {
+    Address(SocketAddr),
+    Name(Arc<str>),
+}
+
+impl ToPeer for Target {
+    fn to_peer(&self) -> Peer<'_> {
+        match self {
+            Self::Address(address) => Peer::Address(*address),
+            Self::Name(name) => Peer::Name(name),
+        }
+    }
+}
+
+impl Client {
+    /// A client of the server that `peer` has under `method`. Any [metadata](Endpoint::with_metadata) of `endpoint` goes
+    /// with each stream.
+    pub fn new(endpoint: &Endpoint, peer: impl ToPeer, method: impl Into<Method>) -> Self {
+        let peer = match peer.to_peer() {
+            Peer::Address(address) => Target::Address(address),
+            Peer::Name(name) => Target::Name(name.into()),
+        };
+        Self { endpoint: endpoint.clone(), peer, method: method.into(), timeout: None }
+    }
+
+    /// Ends each stream this long after it was opened. By default one lasts for as long as both ends live.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
+    }
+
+    /// Calls another server of the same peer.
+    #[must_use]
+    pub fn with_method(self, method: impl Into<Method>) -> Self {
+        Self { method: method.into(), ..self }
+    }
+
+    /// A long call: one request, and the handler's last item, or nothing if it sends none.
+    pub async fn call(&self, request: impl Into<Bytes>) -> Result<Bytes, CallError> {
+        let (mut responses, mut last) = (self.stream(request).await?, Bytes::new());
+        while let Some(item) = responses.recv().await? {
+            last = item;
+        }
+        Ok(last)
+    }
+
+    /// One request, and any number of responses.
+    pub async fn stream(&self, request: impl Into<Bytes>) -> Result<Receiver, CallError> {
+        let (mut sender, requests) = channel();
+        sender.write([request.into()], Some(Bytes::new()));
+        self.open(requests).await
+    }
+
+    /// Items both ways. `requests` come from [`channel`], or from another stream. Those that it has already go with the
+    /// first call.
+    ///
+    /// Only an error from here can be "not executed".
+    pub async fn open(&self, requests: Receiver) -> Result<Receiver, CallError> {
+        let (opened_at, first) = (Instant::now(), requests.pipe.take(CHUNK_BYTES));
+        if first.end.as_ref().is_some_and(Result::is_err) {
+            return Err(CallError { peer: None, failure: Failure::NotExecuted(Refusal::Cancelled) });
+        }
+        let (deadline, unsent) =
+            (Deadline::after(self.timeout, opened_at), first.end.is_none().then_some(requests));
+        let mut stream =
+            Opened { client: self.clone(), id: StreamId(RandomState::new().hash_one(())), ended: false };
+        let (answer, responses) = (stream.open(first).await?, Pipe::default());
+        responses.write(answer);
+        if !stream.ended {
+            Driver::new(stream, opened_at, deadline).spawn(unsent, responses.clone());
+        }
+        Ok(Receiver::new(responses))
+    }
+}
+
+/// A stream that the server may be keeping. Dropping this tells it not to.
+struct Opened {
+    client: Client,
+    id: StreamId,
+    /// The first answer was the last, so the server has kept nothing.
+    ended: bool,
+}
+
+impl Opened {
+    /// Makes the first call, once, and ties the stream to the address that it went to.
+    async fn open(&mut self, first: Chunk) -> Result<Chunk, CallError> {
+        let Client { endpoint, peer, method, timeout } = &mut self.client;
+        let request = Ask::Open(*timeout, first).encode(self.id);
+        let mut call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
+        *endpoint = endpoint.with_metadata("");
+        let answer = (&mut call).await;
+        if let Some(address) = call.peer() {
+            *peer = Target::Address(address);
+        }
+        let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted)?;
+        let chunk = self.decode(answer).map_err(|failure| self.error(failure))?;
+        self.ended = chunk.end.is_some();
+        match chunk.end {
+            Some(Err(error)) if error.outcome() == Outcome::NotExecuted => Err(error),
+            _ => Ok(chunk),
+        }
+    }
+
+    fn decode(&self, answer: Bytes) -> Result<Chunk, Failure> {
+        let Chunk { pieces, end } = Chunk::decode(answer)?;
+        Ok(Chunk { pieces, end: end.map(|end| end.map_err(|error| self.error(error.failure))) })
+    }
+
+    fn error(&self, failure: Failure) -> CallError {
+        let peer = if let Target::Address(address) = self.client.peer { Some(address) } else { None };
+        CallError { peer, failure }
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        if !self.ended {
+            let Client { endpoint, peer, method, .. } = &self.client;
+            endpoint.send(peer, *method, Ask::Close.encode(self.id));
+        }
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(malformed: Malformed) -> Self {
+        Self::Executed(Fault::Handler(Status::new(0, malformed.to_string())))
+    }
+}

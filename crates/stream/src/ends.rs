@@ -1,0 +1,159 @@
+//! What the application holds of one direction of a stream. Here items are cut into pieces, and joined again.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use lanebreak::{CallError, Failure, Fault, MAX_MESSAGE_BYTES};
+
+use crate::pipe::Pipe;
+use crate::wire::{Chunk, Piece};
+
+/// The requests of a stream that is yet to be [opened](crate::Client::open).
+///
+/// Dropping the sender before it has [finished](Sender::finish) cancels the stream, so that requests which were cut short
+/// never look complete.
+pub fn channel() -> (Sender, Receiver) {
+    let pipe = Pipe::default();
+    (Sender { pipe: pipe.clone(), cancels_on_drop: true }, Receiver::new(pipe))
+}
+
+/// Nobody will read more items: the stream has ended. At a client, the responses say how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the stream has ended")]
+pub struct Stopped;
+
+/// Sends items, of up to [`MAX_MESSAGE_BYTES`] each.
+pub struct Sender {
+    pipe: Pipe,
+    cancels_on_drop: bool,
+}
+
+impl Sender {
+    /// A handler's sender. The handler's result ends the pipe.
+    pub(crate) fn of_handler(pipe: Pipe) -> Self {
+        Self { pipe, cancels_on_drop: false }
+    }
+
+    /// Sends an item, once the reader is less than a few megabytes behind.
+    pub async fn send(&mut self, item: impl Into<Bytes>) -> Result<(), Stopped> {
+        self.ready().await.map(|()| self.write([item.into()], None))
+    }
+
+    /// Says that there are no more items.
+    pub fn finish(mut self) {
+        self.write([], Some(Bytes::new()));
+    }
+
+    /// Waits until there is room for a [`write`](Self::write).
+    pub async fn ready(&mut self) -> Result<(), Stopped> {
+        tokio::select! {
+            biased;
+            () = self.pipe.room() => {}
+            () = self.pipe.closed() => {}
+        }
+        if self.pipe.is_closed() { Err(Stopped) } else { Ok(()) }
+    }
+
+    /// Sends several items together, whether or not there is room. With a short `trailer` they are the last.
+    pub fn write(&mut self, items: impl IntoIterator<Item = Bytes>, trailer: Option<Bytes>) {
+        self.pipe.add(items.into_iter().flat_map(Piece::all_of), trailer.map(Ok));
+    }
+
+    /// Ready once nothing more can be sent.
+    pub fn stopped(&self) -> impl Future<Output = ()> + Send + use<> {
+        let pipe = self.pipe.clone();
+        async move { pipe.closed().await }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        if self.cancels_on_drop {
+            self.pipe.write(Chunk::failing(Failure::Executed(Fault::Interrupted)));
+        }
+    }
+}
+
+/// Receives items. It is also a [`Stream`](futures_util::Stream), which ends after an error.
+///
+/// Dropping a client's receiver cancels its stream.
+pub struct Receiver {
+    pub(crate) pipe: Pipe,
+    /// The pieces so far of an item that has several.
+    partial: Vec<u8>,
+    /// An item was too long, so nothing after it is delivered either.
+    has_overflowed: bool,
+    has_yielded_error: bool,
+}
+
+impl Receiver {
+    pub(crate) fn new(pipe: Pipe) -> Self {
+        Self { pipe, partial: Vec::new(), has_overflowed: false, has_yielded_error: false }
+    }
+
+    /// The next item, or `None` if the other end has sent its last. An error comes after every item that arrived before
+    /// it, and then comes again. Dropping the future loses no item.
+    pub async fn recv(&mut self) -> Result<Option<Bytes>, CallError> {
+        poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    /// [`recv`](Self::recv), for a future of your own.
+    pub fn poll_recv(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, CallError>> {
+        while !self.has_overflowed {
+            let Piece { bytes, continues } = match ready!(self.pipe.poll_piece(context)) {
+                Ok(piece) => piece,
+                Err(end) => return Poll::Ready(end.map(|_| None)),
+            };
+            if self.partial.is_empty() && !continues {
+                return Poll::Ready(Ok(Some(bytes)));
+            }
+            self.partial.extend_from_slice(&bytes);
+            self.has_overflowed = self.partial.len() > MAX_MESSAGE_BYTES;
+            if !continues && !self.has_overflowed {
+                return Poll::Ready(Ok(Some(std::mem::take(&mut self.partial).into())));
+            }
+        }
+        self.partial = Vec::new();
+        self.pipe.abandon();
+        Poll::Ready(Err(CallError { peer: None, failure: Failure::Executed(Fault::ResponseTooLarge) }))
+    }
+
+    /// The [trailer](Sender::write), once it has arrived and every item has been received. It may be empty.
+    pub fn trailer(&self) -> Option<Bytes> {
+        self.pipe.end().filter(|&(_, is_next)| is_next && !self.has_overflowed)?.0.ok()
+    }
+}
+
+impl futures_util::Stream for Receiver {
+    type Item = Result<Bytes, CallError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.has_yielded_error {
+            return Poll::Ready(None);
+        }
+        let next = ready!(self.poll_recv(context));
+        self.has_yielded_error = next.is_err();
+        Poll::Ready(next.transpose())
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.pipe.abandon();
+    }
+}
+
+impl fmt::Debug for Sender {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Sender").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Receiver {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Receiver").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,160 @@
+//! One direction of a stream, at one end: a bounded buffer between the application and chunks.
+//!
+//! A writer asks for room before it writes, so a pipe holds at most [`WINDOW_BYTES`] and one write more. That is
+//! all the flow control there is: a full pipe stops its writer, which stops the pipe before it.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Waker};
+
+use tokio::sync::Notify;
+
+use crate::wire::{CHUNK_BYTES, Chunk, End, Piece};
+
+/// Two chunks: one to travel while the other is made or read.
+const WINDOW_BYTES: usize = 2 * CHUNK_BYTES;
+
+/// Clones are the same pipe. It has one reader and one writer at a time.
+#[derive(Clone, Default)]
+pub struct Pipe(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    contents: Mutex<Contents>,
+    closing: Notify,
+}
+
+#[derive(Default)]
+struct Contents {
+    pieces: VecDeque<Piece>,
+    cost: usize,
+    /// It comes after the last of the pieces. Nothing is written after it.
+    end: Option<End>,
+    /// The application has dropped its end, and will read no more.
+    is_abandoned: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+impl Contents {
+    fn is_closed(&self) -> bool {
+        self.end.is_some() || self.is_abandoned
+    }
+
+    /// The next piece, if it costs no more than `most`.
+    fn pop(&mut self, most: usize) -> Option<Piece> {
+        self.cost -= self.pieces.front().map(Piece::cost).filter(|&cost| cost <= most)?;
+        // Not as soon as there is room, or a fast writer would be woken for each piece.
+        if self.cost <= WINDOW_BYTES - CHUNK_BYTES / 2 {
+            wake(&mut self.writer);
+        }
+        self.pieces.pop_front()
+    }
+}
+
+fn wake(waiter: &mut Option<Waker>) {
+    waiter.take().into_iter().for_each(Waker::wake);
+}
+
+fn ready_if(ready: bool, waiter: &mut Option<Waker>, context: &Context) -> Poll<()> {
+    *waiter = (!ready).then(|| context.waker().clone());
+    if ready { Poll::Ready(()) } else { Poll::Pending }
+}
+
+/// The writer's side.
+impl Pipe {
+    pub fn has_room(&self) -> bool {
+        self.contents().cost < WINDOW_BYTES
+    }
+
+    /// Whether anything more would be written in vain.
+    pub fn is_closed(&self) -> bool {
+        self.contents().is_closed()
+    }
+
+    pub async fn closed(&self) {
+        let closing = self.0.closing.notified();
+        if !self.is_closed() {
+            closing.await;
+        }
+    }
+
+    pub async fn room(&self) {
+        poll_fn(|context| {
+            let mut contents = self.contents();
+            ready_if(contents.cost < WINDOW_BYTES, &mut contents.writer, context)
+        })
+        .await
+    }
+
+    /// Does nothing once the pipe has its end.
+    pub fn write(&self, Chunk { pieces, end }: Chunk) {
+        self.add(pieces, end);
+    }
+
+    pub fn add(&self, pieces: impl IntoIterator<Item = Piece>, end: Option<End>) {
+        let mut contents = self.contents();
+        if contents.end.is_some() {
+            return;
+        }
+        for piece in pieces {
+            contents.cost += piece.cost();
+            contents.pieces.push_back(piece);
+        }
+        contents.end = end;
+        let (reader, has_ended) = (contents.reader.take(), contents.end.is_some());
+        drop(contents);
+        reader.into_iter().for_each(Waker::wake);
+        if has_ended {
+            self.0.closing.notify_waiters();
+        }
+    }
+}
+
+/// The reader's side.
+impl Pipe {
+    pub async fn readable(&self) {
+        poll_fn(|context| {
+            let mut contents = self.contents();
+            ready_if(!contents.pieces.is_empty() || contents.end.is_some(), &mut contents.reader, context)
+        })
+        .await
+    }
+
+    /// What there is, up to a cost of `most`.
+    pub fn take(&self, mut most: usize) -> Chunk {
+        let mut contents = self.contents();
+        let pieces =
+            std::iter::from_fn(|| contents.pop(most).inspect(|piece| most -= piece.cost())).collect();
+        Chunk { pieces, end: contents.pieces.is_empty().then(|| contents.end.clone()).flatten() }
+    }
+
+    /// The next piece, or after the last the end.
+    pub fn poll_piece(&self, context: &Context) -> Poll<Result<Piece, End>> {
+        let mut contents = self.contents();
+        match contents.pop(usize::MAX).ok_or_else(|| contents.end.clone()) {
+            Ok(piece) => Poll::Ready(Ok(piece)),
+            Err(Some(end)) => Poll::Ready(Err(end)),
+            Err(None) => {
+                contents.reader = Some(context.waker().clone());
+                Poll::Pending
+            }
+        }
+    }
+
+    /// The end if it has been written, and whether nothing is left before it.
+    pub fn end(&self) -> Option<(End, bool)> {
+        let contents = self.contents();
+        contents.end.clone().map(|end| (end, contents.pieces.is_empty()))
+    }
+
+    pub fn abandon(&self) {
+        self.contents().is_abandoned = true;
+        self.0.closing.notify_waiters();
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.contents.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,233 @@
+//! What travels in the Lanebreak calls of a stream. Integers are big-endian.
+//!
+//! ```text
+//! request  = kind:u8 stream:u64 ( Open: timeout_us:u64 chunk | Push: turn:u64 chunk | Pull: turn:u64 | Ping | Close )
+//! response = to Open and Pull: chunk | to Push: room:u8 | to Ping and Close: nothing
+//! chunk    = ending:u8 detail:piece piece*
+//! piece    = continues:1 length:31 bytes
+//! ```
+//!
+//! An item is a run of pieces, of which all but the last continue. The detail is a trailer or a handler's status.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, TryGetError};
+use lanebreak::{CallError, Doubt, Failure, Fault, Refusal, Status};
+
+const OPEN: u8 = 0;
+const PUSH: u8 = 1;
+const PULL: u8 = 2;
+const PING: u8 = 3;
+const CLOSE: u8 = 4;
+
+const GOES_ON: u8 = 1;
+const FINISHED: u8 = 2;
+const FAILED: u8 = 3;
+const PANICKED: u8 = 4;
+const FULL: u8 = 5;
+const DRAINING: u8 = 6;
+const BROKEN_OFF: u8 = 7;
+
+const CONTINUES: u32 = 1 << 31;
+
+/// The most that the pieces of one Lanebreak call may [cost](Piece::cost).
+pub const CHUNK_BYTES: usize = 1 << 20;
+/// What a piece costs beside its bytes, so that a flood of tiny ones fills a window too.
+const PIECE_OVERHEAD_BYTES: usize = 128;
+/// A longer item travels in pieces, and is copied once to join them.
+pub const PIECE_BYTES: usize = (64 << 10) - PIECE_OVERHEAD_BYTES;
+/// The fixed fields of the longest request.
+const HEADER_BYTES: usize = 22;
+
+/// A server has as many streams as it takes.
+pub const NO_PLACE: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
+
+/// A message that is not in this format.
+#[derive(Debug, thiserror::Error)]
+#[error("one end of this method expects a stream and the other does not, or they run different versions")]
+pub struct Malformed;
+
+impl From<TryGetError> for Malformed {
+    fn from(_: TryGetError) -> Self {
+        Self
+    }
+}
+
+/// Chosen at random by the client, so that no process that follows either end can mistake it for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct StreamId(pub u64);
+
+/// Counts a stream's `Push`es, or its `Pull`s, so that one that is sent again is recognised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Turn(u64);
+
+impl Turn {
+    pub fn next(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+}
+
+/// An item, or a part of one.
+#[derive(Debug, PartialEq)]
+pub struct Piece {
+    pub bytes: Bytes,
+    /// The next piece belongs to the same item.
+    pub continues: bool,
+}
+
+impl Piece {
+    pub fn all_of(item: Bytes) -> impl Iterator<Item = Self> {
+        let mut rest = Some(item);
+        std::iter::from_fn(move || {
+            let mut bytes = rest.take()?;
+            rest = (bytes.len() > PIECE_BYTES).then(|| bytes.split_off(PIECE_BYTES));
+            Some(Self { bytes, continues: rest.is_some() })
+        })
+    }
+
+    /// What it counts for in a window or a chunk.
+    pub fn cost(&self) -> usize {
+        self.bytes.len() + PIECE_OVERHEAD_BYTES
+    }
+
+    fn read(bytes: &mut Bytes) -> Result<Self, Malformed> {
+        let header = bytes.try_get_u32()?;
+        let length =
+            Some((header & !CONTINUES) as usize).filter(|&length| length <= bytes.len()).ok_or(Malformed)?;
+        Ok(Self { bytes: bytes.split_to(length), continues: header & CONTINUES != 0 })
+    }
+}
+
+fn put_piece(out: &mut Vec<u8>, bytes: &[u8], continues: bool) {
+    out.put_u32(bytes.len() as u32 | if continues { CONTINUES } else { 0 });
+    out.put_slice(bytes);
+}
+
+/// How one direction ends: whole, with its trailer, or cut short.
+pub type End = Result<Bytes, CallError>;
+
+/// The next part of one direction of a stream. It may be empty.
+#[derive(Debug, Default, PartialEq)]
+pub struct Chunk {
+    pub pieces: Vec<Piece>,
+    pub end: Option<End>,
+}
+
+/// What a client asks.
+#[derive(Debug, PartialEq)]
+pub enum Ask {
+    /// Start the handler for so long at most, with the first requests. Answered with the first responses.
+    Open(Option<Duration>, Chunk),
+    /// Take more requests. Answered with whether there is room for yet more.
+    Push(Turn, Chunk),
+    /// Give more responses. It also says that the chunk before has arrived.
+    Pull(Turn),
+    /// The client is still there.
+    Ping,
+    /// Forget the stream, and cancel its handler if that still runs.
+    Close,
+}
+
+impl Ask {
+    pub fn encode(&self, stream: StreamId) -> Bytes {
+        let micros = |timeout: Duration| timeout.as_nanos().div_ceil(1_000).try_into().ok();
+        let (kind, number, chunk) = match self {
+            Self::Open(timeout, chunk) => {
+                (OPEN, Some(timeout.and_then(micros).unwrap_or(u64::MAX)), Some(chunk))
+            }
+            Self::Push(turn, chunk) => (PUSH, Some(turn.0), Some(chunk)),
+            Self::Pull(turn) => (PULL, Some(turn.0), None),
+            Self::Ping => (PING, None, None),
+            Self::Close => (CLOSE, None, None),
+        };
+        let mut out = Vec::with_capacity(HEADER_BYTES + chunk.map_or(0, Chunk::body_bytes));
+        out.put_u8(kind);
+        out.put_u64(stream.0);
+        number.into_iter().for_each(|number| out.put_u64(number));
+        chunk.into_iter().for_each(|chunk| chunk.write(&mut out));
+        out.into()
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<(StreamId, Self), Malformed> {
+        let (kind, stream) = (bytes.try_get_u8()?, StreamId(bytes.try_get_u64()?));
+        let ask = match kind {
+            OPEN => {
+                let micros = Some(bytes.try_get_u64()?).filter(|&micros| micros != u64::MAX);
+                Self::Open(micros.map(Duration::from_micros), Chunk::decode(bytes)?)
+            }
+            PUSH => Self::Push(Turn(bytes.try_get_u64()?), Chunk::decode(bytes)?),
+            PULL => Self::Pull(Turn(bytes.try_get_u64()?)),
+            PING => Self::Ping,
+            CLOSE => Self::Close,
+            _ => return Err(Malformed),
+        };
+        Ok((stream, ask))
+    }
+}
+
+impl Chunk {
+    /// Whoever reads it knows the peer.
+    pub fn failing(failure: Failure) -> Self {
+        Self { pieces: Vec::new(), end: Some(Err(CallError { peer: None, failure })) }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut out = Vec::with_capacity(HEADER_BYTES + self.body_bytes());
+        self.write(&mut out);
+        out.into()
+    }
+
+    fn body_bytes(&self) -> usize {
+        let trailer = self.end.iter().flatten().map(Bytes::len);
+        self.pieces.iter().map(|piece| size_of::<u32>() + piece.bytes.len()).chain(trailer).sum()
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let (ending, detail) = match self.end.as_ref().map(|end| end.as_ref().map_err(|error| &error.failure))
+        {
+            None => (GOES_ON, Bytes::new()),
+            Some(Ok(trailer)) => (FINISHED, trailer.clone()),
+            Some(Err(Failure::Executed(Fault::Handler(status)))) => (FAILED, status.to_bytes().into()),
+            Some(Err(Failure::Executed(Fault::Panicked))) => (PANICKED, Bytes::new()),
+            Some(Err(Failure::NotExecuted(Refusal::Overloaded { .. }))) => (FULL, Bytes::new()),
+            Some(Err(Failure::NotExecuted(Refusal::Draining))) => (DRAINING, Bytes::new()),
+            Some(Err(_)) => (BROKEN_OFF, Bytes::new()),
+        };
+        out.put_u8(ending);
+        put_piece(out, &detail, false);
+        self.pieces.iter().for_each(|piece| put_piece(out, &piece.bytes, piece.continues));
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
+        let (ending, detail) = (bytes.try_get_u8()?, Piece::read(&mut bytes)?.bytes);
+        let mut chunk = match ending {
+            GOES_ON => Self::default(),
+            FINISHED => Self { pieces: Vec::new(), end: Some(Ok(detail)) },
+            FAILED => Self::failing(Failure::Executed(Fault::Handler(Status::from_bytes(&detail)))),
+            PANICKED => Self::failing(Failure::Executed(Fault::Panicked)),
+            FULL => Self::failing(Failure::NotExecuted(NO_PLACE)),
+            DRAINING => Self::failing(Failure::NotExecuted(Refusal::Draining)),
+            BROKEN_OFF => Self::failing(Failure::Unknown(Doubt::SessionLost)),
+            _ => return Err(Malformed),
+        };
+        let mut room = CHUNK_BYTES;
+        while !bytes.is_empty() {
+            let piece = Piece::read(&mut bytes)?;
+            room = room.checked_sub(piece.cost()).ok_or(Malformed)?;
+            chunk.pieces.push(piece);
+        }
+        Ok(chunk)
+    }
+}
+
+pub fn encode_room(room: bool) -> Bytes {
+    Bytes::from_static(if room { &[1] } else { &[0] })
+}
+
+pub fn decode_room(mut bytes: Bytes) -> Result<bool, Malformed> {
+    Ok(bytes.try_get_u8()? != 0)
+}
+
+#[cfg(test)]
+#[path = "wire_tests.rs"]
+mod tests;

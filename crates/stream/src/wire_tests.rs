@@ -1,0 +1,54 @@
+use super::*;
+
+fn open() -> Ask {
+    let pieces = ["", "abcd"].into_iter().flat_map(|item| Piece::all_of(item.into())).collect();
+    Ask::Open(Some(Duration::from_secs(60)), Chunk { pieces, end: Some(Ok("trailer".into())) })
+}
+
+#[test]
+fn every_ask_is_read_as_it_was_written() {
+    let (turn, long) = (Turn::default().next(), Piece::all_of(vec![7; 3 * PIECE_BYTES].into()).collect());
+    let push = Ask::Push(turn, Chunk { pieces: long, end: None });
+    for ask in [open(), Ask::Open(None, Chunk::default()), push, Ask::Pull(turn), Ask::Ping, Ask::Close] {
+        assert_eq!(Ask::decode(ask.encode(StreamId(7))).unwrap(), (StreamId(7), ask));
+    }
+}
+
+#[test]
+fn a_failure_keeps_what_is_known_of_its_handler() {
+    for failure in [
+        Failure::Executed(Fault::Handler(Status::new(10, "100% \u{1f6a7}\n"))),
+        Failure::Executed(Fault::Panicked),
+        Failure::NotExecuted(NO_PLACE),
+        Failure::NotExecuted(Refusal::Draining),
+        Failure::Unknown(Doubt::SessionLost),
+    ] {
+        let chunk = Chunk::failing(failure);
+        assert_eq!(Chunk::decode(chunk.encode()).unwrap(), chunk);
+    }
+}
+
+#[test]
+fn a_message_that_is_cut_anywhere_but_between_pieces_is_malformed() {
+    let whole = open().encode(StreamId(7));
+    let readable = (0..whole.len()).filter(|&length| Ask::decode(whole.slice(..length)).is_ok());
+    assert!(readable.eq([whole.len() - 12, whole.len() - 8]));
+}
+
+#[test]
+fn a_chunk_of_more_pieces_than_a_client_would_send_is_malformed() {
+    let empties =
+        |count| Chunk { pieces: (0..count).flat_map(|_| Piece::all_of(Bytes::new())).collect(), end: None };
+    assert!(Chunk::decode(empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES).encode()).is_ok());
+    assert!(Chunk::decode(empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES + 1).encode()).is_err());
+}
+
+#[test]
+fn no_wrong_byte_makes_the_reader_panic() {
+    let whole = open().encode(StreamId(7));
+    for (place, byte) in (0..whole.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+        let mut spoilt = whole.to_vec();
+        spoilt[place] = byte;
+        let _ = Ask::decode(spoilt.into());
+    }
+}
