@@ -1,6 +1,6 @@
 //! Measures what the relay can carry to one host, with plain UDP and none of the library.
 //!
-//! The packets are as large as a flood's, and take the same path through the relay. A window keeps the relay's thread
+//! The packets are as large and as random as a flood's, and take the same path through the relay. A window keeps the relay's thread
 //! busy without overflowing its socket. The sink never waits on its socket, so the relay spends no time on waking it.
 
 use std::io;
@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use fastrand::Rng;
 use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
 
 use crate::relay::{BUFFER_BYTES, DATA};
@@ -29,6 +30,7 @@ pub fn packets_per_second(source: SocketAddr, relay: SocketAddr, sink: SocketAdd
     sink.set_nonblocking(true)?;
     let window = socket_recv_buffer_size(&sink)? / PACKET_CHARGE;
     let mut packet = [&[DATA, 0][..], &TAG].concat();
+    let (header_bytes, mut rng) = (packet.len(), Rng::with_seed(crate::setting("SEED")));
     packet.resize(PACKET_BYTES, 0);
 
     let (arrived, began) = (AtomicUsize::new(0), Instant::now());
@@ -39,6 +41,7 @@ pub fn packets_per_second(source: SocketAddr, relay: SocketAddr, sink: SocketAdd
             while goes_on() {
                 if sent < arrived.load(Relaxed) + window && source.send_to(&packet, relay).is_ok() {
                     sent += 1;
+                    rng.fill(&mut packet[header_bytes..]);
                 } else {
                     thread::sleep(NAP);
                 }
