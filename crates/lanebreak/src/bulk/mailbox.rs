@@ -61,11 +61,15 @@ impl Mailbox {
     }
 
     /// Sleeps until there is mail, the mailbox closes, `socket` has packets, the `full` one has room or `timeout` passes.
-    pub fn sleep(&self, socket: &Socket, full: Option<&Socket>, timeout: Option<Duration>) {
+    /// With no `socket`, neither is watched.
+    pub fn sleep(&self, socket: Option<&Socket>, full: Option<&Socket>, timeout: Option<Duration>) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
         if self.queue.is_empty() && !self.is_closed() {
-            lanebreak_udp::wait(socket, full, &self.doorbell, full.is_some(), timeout);
+            match socket {
+                Some(socket) => lanebreak_udp::wait(socket, full, &self.doorbell, full.is_some(), timeout),
+                None => _ = lanebreak_udp::wait_to_read([], &self.doorbell, timeout),
+            }
         }
         self.asleep.store(false, Relaxed);
     }

@@ -4,6 +4,7 @@
 
 mod courtesy;
 mod mailbox;
+mod moderation;
 mod thread;
 
 use std::net::SocketAddr;
@@ -197,6 +198,11 @@ impl Drop for BulkLane {
 impl Shared {
     fn post(&self, order: ToBulk) {
         self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
+    }
+
+    /// Whether no thread has data waiting in this host.
+    fn is_link_idle(&self) -> bool {
+        self.shards.iter().filter_map(|shard| shard.socket.upgrade()).all(|socket| socket.queued_bytes() == 0)
     }
 
     fn close(&self) {

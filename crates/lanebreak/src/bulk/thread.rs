@@ -13,6 +13,7 @@ use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
 use super::courtesy::Courtesy;
 use super::mailbox::Mail;
+use super::moderation::Moderation;
 use super::{Report, Shared};
 use crate::memory::Pool;
 use crate::source_ports::Traffic;
@@ -38,6 +39,7 @@ pub(super) struct Thread {
     /// When the socket was last known to hold nothing.
     emptied_at: Time,
     trim_at: Option<Time>,
+    moderation: Moderation,
 }
 
 impl Thread {
@@ -61,6 +63,7 @@ impl Thread {
             grants: Vec::new(),
             buffer: Box::new([0; MAX_BATCH_BYTES]),
             blocked: None,
+            moderation: Moderation::default(),
             queue_limit: (0, Path::FIRST),
         }
     }
@@ -110,6 +113,9 @@ impl Thread {
             let since_stamp = batch.arrived.and_then(|stamp| wall_now?.duration_since(stamp).ok());
             let (waited, marked) =
                 (since_stamp.unwrap_or_default().min(now - self.emptied_at), batch.ecn == Ecn::Ce);
+            if (GRANT_BYTES + 1..=batch.segment_bytes).contains(&batch.bytes.len()) {
+                self.moderation.on_lone_chunk(now);
+            }
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 match partition_of(packet, shared.shards.len()) {
                     owner if owner == self.index => partition.handle_packet(now, waited, packet, marked),
@@ -160,10 +166,11 @@ impl Thread {
         if let Some(transmit) = self.blocked {
             let socket = shared.socket_for(Traffic::Data, &transmit, &self.socket);
             let queued_bytes = socket.queued_bytes();
+            let ran_dry = queued_bytes == 0 && shared.is_link_idle();
             if queued_bytes > self.queue_limit.0 / 2 || !send(shared, socket, &transmit, &*self.buffer) {
                 return false;
             }
-            self.partition.handle_room(shared.clock.now(), queued_bytes == 0);
+            self.partition.handle_room(shared.clock.now(), ran_dry);
             self.blocked = None;
         }
         if shared.express_wire_bytes.load(Relaxed) > 0 {
@@ -210,13 +217,16 @@ impl Thread {
             Polling::Briefly => {
                 let keeps_timer = shared.timer.keeper.load(Relaxed) == self.index;
                 let of_scheduler = keeps_timer.then(|| Time(shared.timer.due.load(Relaxed)));
-                let due =
-                    [self.partition.poll_timeout(), of_scheduler, self.trim_at].into_iter().flatten().min();
+                let look_at = self.moderation.look_at(now).filter(|_| self.blocked.is_none());
+                let due = [self.partition.poll_timeout(), of_scheduler, self.trim_at, look_at]
+                    .into_iter()
+                    .flatten()
+                    .min();
                 if due.is_none_or(|due| due > now) && !self.partition.has_news() {
                     let mailbox = &shared.shards[self.index].mailbox;
                     let full =
                         self.blocked.map(|blocked| shared.socket_for(Traffic::Data, &blocked, &self.socket));
-                    mailbox.sleep(&self.socket, full, due.map(|due| due - now));
+                    mailbox.sleep(look_at.is_none().then_some(&self.socket), full, due.map(|due| due - now));
                 }
             }
         }

@@ -2,13 +2,14 @@
 //!
 //! A short call waits in the NIC behind whatever bulk is already there. So where the link's rate is known, bulk is
 //! paced just under it, leaves room for what others send, and goes in small bursts while the express lane is active.
-//! Threads share this without a lock. A race between them costs at most one burst too many in the NIC.
+//! Threads share its clocks without a lock. A race between them costs at most one burst too many in the NIC.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::fairness::{FAIRNESS_BURST, fairness_gap};
+use super::plan::Ledger;
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
@@ -42,6 +43,7 @@ pub struct Egress {
     lateness_ns: AtomicU64,
     /// When the next chunk may leave at a priority that its receiver chose.
     fairness_at: AtomicU64,
+    pub(super) ledger: Ledger,
 }
 
 impl Egress {
@@ -49,8 +51,8 @@ impl Egress {
     pub fn new(config: &Config) -> Self {
         let pace = config.link.map(|link| link.times(PACE));
         let max_yield = MAX_YIELD_BURSTS * pace.map_or(BURST, |pace| BURST.max(pace.time_for(config.mtu)));
-        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at) = Default::default();
-        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at }
+        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, ledger) = Default::default();
+        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, ledger }
     }
 
     /// Learns that the express lane has just put `wire_bytes` on the link.

@@ -152,7 +152,7 @@ impl Partition {
         self.sender.queue_limit.on_full();
     }
 
-    /// Learns that half of it has left, or that all has and the queue `ran_dry`.
+    /// Learns that half of it has left, and whether the link `ran_dry`: nothing of any partition's is waiting.
     pub fn handle_room(&mut self, now: Time, ran_dry: bool) {
         self.sender.handle_room(now, ran_dry);
     }

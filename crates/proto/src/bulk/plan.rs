@@ -5,6 +5,7 @@
 //! only reorders them, which can be undone. Only at the link's known rate is it proof.
 
 use std::collections::{BTreeSet, BinaryHeap};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -114,11 +115,44 @@ pub(super) struct Plan {
     pub retry_after: Duration,
 }
 
+/// A page for each planner of one link, with the jobs that it must carry and when it wrote them. Each of a sender's
+/// threads has a planner, and only together can they prove an overload.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Ledger(Arc<Mutex<Vec<Page>>>);
+type Page = (Time, Vec<Job>);
+
+impl Ledger {
+    fn open(&self) -> MutexGuard<'_, Vec<Page>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn add_page(&self) -> usize {
+        let mut pages = self.open();
+        pages.push(Page::default());
+        pages.len() - 1
+    }
+
+    /// Writes a page, and returns the fewest jobs, of any page, without which the rest fit at the `known` rate. The
+    /// bytes on the pages were all still to be carried when the oldest was written, so the proof starts from then.
+    fn prove(&self, page: usize, now: Time, jobs: Vec<Job>, known: Rate) -> FxHashSet<Tag> {
+        let mut pages = self.open();
+        pages[page] = (now, jobs);
+        let since = pages.iter().filter(|page| !page.1.is_empty()).map(|page| page.0).fold(now, Time::min);
+        let mut all = Vec::from_iter(pages.iter().flat_map(|page| page.1.iter().copied()));
+        all.sort_by_key(|job| (job.due, job.tag));
+        let late = FxHashSet::from_iter(take_late(&mut all, since, known).iter().map(|job| job.tag));
+        pages[page].1.retain(|job| !late.contains(&job.tag));
+        late
+    }
+}
+
 /// Plans for one link, and measures what it carries.
 #[derive(Debug)]
 pub(super) struct Planner {
     /// The most payload that the link can carry, if that is known.
     known: Option<Rate>,
+    ledger: Ledger,
+    page: usize,
     measured: Option<Rate>,
     /// When the present period began and when it ends. `None` while there are no messages.
     period: Option<(Time, Time)>,
@@ -128,8 +162,9 @@ pub(super) struct Planner {
 }
 
 impl Planner {
-    pub fn new(known: Option<Rate>) -> Self {
-        Self { known, measured: None, period: None, carried_bytes: 0, passing_bytes: None }
+    pub fn new(known: Option<Rate>, ledger: Ledger) -> Self {
+        let page = ledger.add_page();
+        Self { known, ledger, page, measured: None, period: None, carried_bytes: 0, passing_bytes: None }
     }
 
     /// When to plan next.
@@ -157,6 +192,7 @@ impl Planner {
         let next = PLAN_EVERY.max(PLAN_EVERY_A_MESSAGE * messages as u32);
         let Some((began, _)) = self.period.take().filter(|_| messages > 0) else {
             (self.measured, self.passing_bytes) = (None, None);
+            self.ledger.open()[self.page].1.clear();
             return Plan::default();
         };
         self.period = Some((now, now + next));
@@ -166,12 +202,9 @@ impl Planner {
         jobs.sort_unstable_by_key(|job| (job.due, job.tag));
         let mut refused: Vec<_> = jobs.extract_if(.., |job| job.due <= now).collect();
         if let Some(known) = self.known {
-            let mut certain = Vec::from_iter(
-                jobs.iter().copied().filter(|job| job.is_heard && now >= job.began + FAIRNESS_AFTER),
-            );
-            refused.extend(take_late(&mut certain, now, known));
-            let tags = FxHashSet::from_iter(refused.iter().map(|job| job.tag));
-            jobs.retain(|job| !tags.contains(&job.tag));
+            let certain = jobs.iter().filter(|job| job.is_heard && now >= job.began + FAIRNESS_AFTER);
+            let late = self.ledger.prove(self.page, now, certain.copied().collect(), known);
+            refused.extend(jobs.extract_if(.., |job| late.contains(&job.tag)));
         }
         let backlog = self.known.unwrap_or(rate).time_for(jobs.iter().map(|job| job.bytes).sum());
         let mut deferred = take_late(&mut jobs, now, rate);

@@ -16,7 +16,7 @@ fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
 }
 
 fn plan(known_gbps: Option<f64>, jobs: Vec<Job>) -> Plan {
-    let mut planner = Planner::new(known_gbps.map(Rate::from_gbps));
+    let mut planner = Planner::new(known_gbps.map(Rate::from_gbps), Ledger::default());
     planner.admit(NOW - PLAN_EVERY, 0);
     planner.on_carried(10_000_000);
     planner.plan(NOW, jobs.len(), jobs)
@@ -52,4 +52,19 @@ fn a_measured_rate_only_defers_what_a_known_one_refuses() {
 fn a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it() {
     let classes = plan(None, vec![job(1, 1, 600), job(2, 500, 700), job(3, 1, 990)]).classes;
     assert_eq!(classes, [(Tag(1), Class::Urgent), (Tag(2), Class::Urgent), (Tag(3), Class::Normal)]);
+}
+
+#[test]
+fn planners_that_share_a_link_refuse_together_the_fewest_that_make_the_rest_fit() {
+    let ledger = Ledger::default();
+    let mut planners = [0; 3].map(|_| Planner::new(Some(Rate::from_gbps(8.0)), ledger.clone()));
+    let mut jobs = [0, 2, 4].map(|tag| vec![job(tag, 200, 900), job(tag + 1, 200, 900)]);
+    for _ in 0..3 {
+        for (planner, jobs) in planners.iter_mut().zip(&mut jobs) {
+            planner.admit(NOW - PLAN_EVERY, 0);
+            let refused = planner.plan(NOW, jobs.len(), jobs.clone()).refused;
+            jobs.retain(|job| !refused.contains(&job.tag));
+        }
+    }
+    assert_eq!(jobs.concat().len(), 4);
 }

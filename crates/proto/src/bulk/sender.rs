@@ -78,7 +78,7 @@ impl Sender {
             ready: BTreeSet::new(),
             starved: VecDeque::new(),
             half_answered: None,
-            planner: Planner::new(config.goodput()),
+            planner: Planner::new(config.goodput(), egress.ledger.clone()),
             egress,
             queue_limit: QueueLimit::new(),
             paced_until: None,
@@ -155,7 +155,6 @@ impl Sender {
         if self.planner.due().is_none_or(|due| now < due) {
             return;
         }
-        self.queue_limit.relax();
         let expired = self.messages.iter().filter(|(_, message)| now >= message.identity.deadline);
         for tag in Vec::from_iter(expired.map(|(&tag, _)| tag)) {
             self.remove(tag, Some(Report::Sent), context);
@@ -209,6 +208,7 @@ impl Sender {
             .or_else(|| self.serve_starved(now, buffer))
             .or_else(|| self.serve_best(now, buffer))?;
         self.egress.on_burst(now - self.catch_up, transmit.wire_bytes());
+        self.queue_limit.on_sent(transmit.bytes);
         self.planner.on_carried(transmit.bytes - transmit.packets() * BARE_BYTES);
         Some(transmit)
     }

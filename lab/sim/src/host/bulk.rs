@@ -27,12 +27,14 @@ pub(super) struct BulkLane {
     pool: Pool,
     /// The thread that had the scheduler last keeps its timer.
     keeper: u8,
+    /// When the last data that any thread has sent will have left the host.
+    idle_ns: u64,
 }
 
 impl BulkLane {
     pub fn new(config: &Config, partitions: usize, pool: Pool) -> Self {
         let (scheduler, egress) = (Scheduler::new(config, partitions), Arc::new(Egress::new(config)));
-        Self { scheduler, egress, refusals: Vec::new(), reports: Vec::new(), pool, keeper: 0 }
+        Self { scheduler, egress, refusals: Vec::new(), reports: Vec::new(), pool, keeper: 0, idle_ns: 0 }
     }
 }
 
@@ -75,6 +77,7 @@ impl BulkThread {
             if is_data {
                 let place = self.unsent.partition_point(|&(other_ns, _)| other_ns <= gone_ns);
                 self.unsent.insert(place, (gone_ns, batch.wire_bytes()));
+                lane.idle_ns = lane.idle_ns.max(gone_ns);
             }
         }
         if let Some(later_ns) = context.delay(&mut self.thread.schedule) {
@@ -140,7 +143,7 @@ impl BulkThread {
 
     /// Sends one batch, or else ends the turn.
     fn send(&mut self, batches: usize, lane: &mut BulkLane, context: &mut Context) -> Option<u64> {
-        let room_ns = self.full_until(context);
+        let room_ns = self.full_until(lane, context);
         self.leaving = self.control.pop_front().map(|batch| (batch, false)).or_else(|| {
             self.next = Next::Send { batches: batches.checked_sub(1)? };
             let data = self.partition.poll_transmit(context.now, context.buffer)?;
@@ -167,12 +170,12 @@ impl BulkThread {
     }
 
     /// When the send buffer will next have room, if it is full. Linux wakes a sender when half of it is free.
-    fn full_until(&mut self, context: &Context) -> Option<u64> {
+    fn full_until(&mut self, lane: &BulkLane, context: &Context) -> Option<u64> {
         let partition = &mut self.partition;
         self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= context.now_ns));
         let mut bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
         if self.is_full && bytes <= partition.queue_limit_bytes() / 2 {
-            partition.handle_room(context.now, bytes == 0);
+            partition.handle_room(context.now, lane.idle_ns <= context.now_ns);
             self.is_full = false;
         } else if !self.is_full && bytes >= partition.queue_limit_bytes() {
             partition.handle_full();

@@ -7,5 +7,6 @@ mod overload;
 mod paths;
 mod recovery;
 mod scenarios;
+mod sender;
 mod stalls;
 mod swarm;

@@ -31,7 +31,7 @@ use self::scoreboard::Answer;
 use super::fairness::FAIRNESS_AFTER;
 use super::identity::Identity;
 use super::news::{Allowance, Arrival, Event, News};
-use super::plan::{Planner, Rank, relist};
+use super::plan::{Ledger, Planner, Rank, relist};
 use super::shaper::Shaper;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -108,7 +108,7 @@ impl Scheduler {
             probes: VecDeque::new(),
             fairness_timers: Timers::default(),
             fairness: Shaper::default(),
-            planner: Planner::new(config.goodput()),
+            planner: Planner::new(config.goodput(), Ledger::default()),
             buffers: Buffers::new(config.memory_bytes),
             refusals: VecDeque::new(),
             counters: Counters::default(),
