@@ -168,10 +168,14 @@ fn endpoints_follow_their_key_file_through_a_rotation_with_no_failed_call() {
 fn a_peer_of_another_wire_version_is_named_in_the_error() {
     let (peer, client) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), bind(builder()));
     let call = client.call(peer.local_addr().unwrap(), "echo", "");
-    let mut hello = [0; 1_500];
-    let (_, from) = peer.recv_from(&mut hello).unwrap();
-    // A rejection is the hello's first 18 bytes, with another kind and the peer's own version.
-    peer.send_to(&[&[3, 200], &hello[2..18]].concat(), from).unwrap();
+    peer.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    thread::spawn(move || {
+        let mut hello = [0; 1_500];
+        while let Ok((_, from)) = peer.recv_from(&mut hello) {
+            // A rejection is the hello's first 18 bytes, with another kind and the peer's own version.
+            peer.send_to(&[&[3, 200], &hello[2..18]].concat(), from).unwrap();
+        }
+    });
     let error = call.wait().unwrap_err();
     assert!(error.to_string().contains("wire version 200"), "{error}");
 }
