@@ -376,12 +376,13 @@ impl Partition {
         let shared = self.shared();
         while shared.jobs.pop().is_some() {}
         let mut held = self.wait_for_lock();
+        // While the lock is held, since whoever takes it next throws the mail away.
+        held.iter_mut().for_each(|state| self.take_mail(state, self.lanes.clock.now()));
         let last = held.as_ref().map_or_else(Stats::clone, State::stats);
         let state = std::mem::replace(&mut *held, Err(last));
         drop(held);
         if let Ok(mut state) = state {
             let (now, mut output, mut more) = (self.lanes.clock.now(), Output::default(), true);
-            self.take_mail(&mut state, now);
             state.close(now);
             while more {
                 more = state.finish_turn(now, Read::Skipped, self, &mut output);
