@@ -1,22 +1,23 @@
 //! An in-memory cache of large values, such as the shards of a language model's KV cache.
 //!
-//! A [`server`] holds values and forgets the least recently used. A [`Client`] spreads keys over many servers.
+//! A [`Server`] holds values and forgets the least recently used. A [`Client`] spreads keys over many servers.
 //! Lookups are short calls and values are long messages, so a lookup does not wait behind other clients' shards.
 //!
 //! ```
 //! use lanebreak::{Bytes, Endpoint, Key};
-//! use lanebreak_cache::Client;
+//! use lanebreak_cache::{Client, Server};
 //!
 //! # #[tokio::main(flavor = "current_thread")]
 //! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let key = Key::generate();
 //! let endpoint = || Endpoint::builder().keys(key.clone());
-//! let server = lanebreak_cache::server(endpoint(), 1 << 30, None).bind("127.0.0.1:0")?;
+//! let server = Server::new(1 << 30).serve(endpoint(), None).bind("127.0.0.1:0")?;
 //!
 //! let client = Client::new(&[server.address().to_string()], Default::default(), endpoint)?;
 //! client.set([("layer-0", Bytes::from(vec![7; 1_000_000]))]).await.remove(0)?;
 //! assert_eq!(client.exists(["layer-0", "layer-1"]).await, [Ok(true), Ok(false)]);
 //! assert_eq!(client.get([("layer-0", vec![0; 1_000_000])]).await, [Ok(Some(vec![7; 1_000_000]))]);
+//! assert_eq!(client.load(["layer-0"]).await, [Ok(Some(vec![7; 1_000_000].into()))]);
 //! # Ok(()) }
 //! ```
 
@@ -25,11 +26,13 @@
 mod client;
 mod error;
 mod server;
+mod stats;
 mod wire;
 
 pub use self::client::{Client, Options};
 pub use self::error::{Error, SetupError};
-pub use self::server::server;
+pub use self::server::Server;
+pub use self::stats::Stats;
 pub use self::wire::MAX_KEY_BYTES;
 
 /// How many lane threads to use when no link sets the limit: a power of two, so that streams fall evenly on them.

@@ -14,6 +14,10 @@ pub const GET: Method = Method::named("cache.get");
 pub const OFFER: Method = Method::named("cache.offer");
 /// Keys in; a byte for each out, 1 if it had a value.
 pub const DELETE: Method = Method::named("cache.delete");
+/// Nothing in, nothing out. Every value is forgotten.
+pub const CLEAR: Method = Method::named("cache.clear");
+/// Nothing in; the fields of [`Stats`](crate::Stats) out, in order, each as a `u64`. Later versions may add more.
+pub const STATS: Method = Method::named("cache.stats");
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1_024;

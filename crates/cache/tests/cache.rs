@@ -6,7 +6,7 @@ mod address;
 use std::time::Duration;
 
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
-use lanebreak_cache::{Client, Error, Options};
+use lanebreak_cache::{Client, Error, Options, Server};
 
 const MB: usize = 1_000_000;
 
@@ -15,7 +15,7 @@ fn builder() -> Builder {
 }
 
 fn server(address: &str, memory_bytes: usize) -> Endpoint {
-    lanebreak_cache::server(builder(), memory_bytes, Some(2)).bind(address).unwrap()
+    Server::new(memory_bytes).serve(builder(), Some(2)).bind(address).unwrap()
 }
 
 fn client_by_name(servers: &[impl AsRef<str>]) -> Client {
@@ -64,7 +64,7 @@ async fn batches_of_any_shape_are_stored_found_loaded_and_deleted() {
 
 #[tokio::test]
 async fn one_client_can_load_a_whole_cache_at_once_though_it_has_one_lane_thread() {
-    let server = lanebreak_cache::server(builder(), 100 * MB, Some(1)).bind("127.0.0.1:0").unwrap();
+    let server = Server::new(100 * MB).serve(builder(), Some(1)).bind("127.0.0.1:0").unwrap();
     let options = Options { patience: Duration::from_secs(1), streams: Some(1) };
     let (client, keys) = (Client::new(&[server.address().to_string()], options, builder).unwrap(), keys(23));
     store(&client, &keys, 4 * MB).await;
@@ -161,4 +161,28 @@ async fn a_wrong_key_size_or_server_gets_an_error_that_says_how_to_mend_it() {
     assert!(matches!(client(&[&other]).exists(["key"]).await[..], [Err(Error::NotACache(_))]));
     let no_port = Client::new(&["cache-1"], Options::default(), builder);
     assert!(no_port.err().unwrap().to_string().contains("HOST:PORT"));
+}
+
+#[tokio::test]
+async fn a_value_loads_without_its_length_and_the_server_counts_what_it_does() {
+    let (server, keys) = (server("127.0.0.1:0", MB), keys(4));
+    let (client, lengths) = (client(&[&server]), [400_000, 1, 300_000, 350_000]);
+    for (key, length) in keys.iter().zip(lengths) {
+        assert_eq!(client.set([(key, value(key, length))]).await, [Ok(())]);
+    }
+    let kept = |index: usize| Ok(Some(value(&keys[index], lengths[index]).into()));
+    assert!(client.load(&keys).await == [Ok(None), kept(1), kept(2), kept(3)]);
+
+    let stats = client.stats().await.remove(0).1.unwrap();
+    assert_eq!((stats.hits, stats.misses, stats.evictions, stats.keys), (3, 1, 1, 3));
+    assert_eq!(
+        (stats.stored_bytes, stats.loaded_bytes, stats.capacity_bytes),
+        (1_050_001, 650_001, 1_000_000)
+    );
+    assert!((650_001..652_000).contains(&stats.occupied_bytes), "{stats:?}");
+
+    client.clear().await.unwrap();
+    assert_eq!(client.exists(&keys).await, vec![Ok(false); 4]);
+    let stats = client.stats().await.remove(0).1.unwrap();
+    assert_eq!((stats.keys, stats.occupied_bytes, stats.evictions), (0, 0, 1));
 }

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
+use lanebreak_cache::Server;
 
 use crate::service::ServiceArguments;
 
@@ -26,8 +27,9 @@ impl Arguments {
         let memory = self.memory;
         anyhow::ensure!(memory >= ByteSize::kib(64), "--memory is only {memory}; give its unit, as in 4GiB");
         let memory_bytes = memory.as_u64().try_into()?;
-        let builder = lanebreak_cache::server(self.service.builder()?, memory_bytes, self.lane_threads);
-        self.service.run(&builder.bind(&self.listen)?)?;
+        let (builder, server) = (self.service.builder()?, Server::new(memory_bytes));
+        let endpoint = server.serve(builder, self.lane_threads).bind(&self.listen)?;
+        self.service.with_metrics(move || server.stats().to_string()).run(&endpoint)?;
         Ok(ExitCode::SUCCESS)
     }
 }

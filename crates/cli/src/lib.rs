@@ -12,6 +12,7 @@ mod proxy;
 mod serve;
 mod service;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -59,6 +60,11 @@ impl Command {
 
 /// Sets the process up, and reads one of the subcommands `C` from its command line.
 pub fn start<C: clap::Subcommand>() -> C {
+    start_with(std::env::args_os())
+}
+
+/// Likewise, from a command `line` that begins with the program's name.
+pub fn start_with<C: clap::Subcommand>(line: impl IntoIterator<Item = OsString>) -> C {
     /// An RPC transport in which short calls do not notice an incast, and the tools that show it.
     #[derive(Parser)]
     #[command(name = "lanebreak", version)]
@@ -68,7 +74,7 @@ pub fn start<C: clap::Subcommand>() -> C {
     }
     exit_quietly_on_a_broken_pipe();
     log_if_asked();
-    CommandLine::parse().command
+    CommandLine::parse_from(line).command
 }
 
 /// Reports `error`, and returns `code`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::anyhow;
-use lanebreak::{Builder, Endpoint, Metrics};
+use lanebreak::{Builder, Endpoint};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tiny_http::{Header, Response, Server};
@@ -24,9 +24,19 @@ pub struct ServiceArguments {
     alias: Vec<SocketAddr>,
     #[command(flatten)]
     network: NetworkArguments,
+    #[arg(skip)]
+    own_metrics: Option<Page>,
 }
 
+/// Writes lines for Prometheus.
+type Page = Arc<dyn Fn() -> String + Send + Sync>;
+
 impl ServiceArguments {
+    /// Adds the service's own lines to the endpoint's metrics.
+    pub fn with_metrics(self, page: impl Fn() -> String + Send + Sync + 'static) -> Self {
+        Self { own_metrics: Some(Arc::new(page)), ..self }
+    }
+
     pub fn builder(&self) -> anyhow::Result<Builder> {
         Ok(self.alias.iter().copied().fold(self.network.builder()?, Builder::alias))
     }
@@ -51,7 +61,9 @@ impl ServiceArguments {
         }
         let mut signals = Signals::new([SIGHUP, SIGTERM, SIGINT])?;
         if let Some(address) = self.metrics {
-            eprintln!("metrics at http://{}/metrics", serve_metrics(address, endpoint.metrics())?);
+            let (own, metrics) = (self.own_metrics.clone(), endpoint.metrics());
+            let page = move || format!("{}{metrics}", own.as_ref().map_or_else(String::new, |page| page()));
+            eprintln!("metrics at http://{}/metrics", serve_metrics(address, Arc::new(page))?);
         }
         eprintln!("listening on {address}");
         print_warnings(endpoint);
@@ -87,7 +99,7 @@ fn print_warnings(endpoint: &Endpoint) {
     }
 }
 
-fn serve_metrics(address: SocketAddr, metrics: Metrics) -> anyhow::Result<tiny_http::ListenAddr> {
+fn serve_metrics(address: SocketAddr, page: Page) -> anyhow::Result<tiny_http::ListenAddr> {
     let server =
         Server::http(address).map_err(|error| anyhow!("cannot serve metrics on {address}: {error}"))?;
     let address = server.server_addr();
@@ -96,7 +108,7 @@ fn serve_metrics(address: SocketAddr, metrics: Metrics) -> anyhow::Result<tiny_h
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         for request in server.incoming_requests() {
             let response = match request.url().split('?').next() {
-                Some("/metrics") => Response::from_string(metrics.to_string()).with_header(format.clone()),
+                Some("/metrics") => Response::from_string(page()).with_header(format.clone()),
                 _ => Response::from_string("see /metrics\n").with_status_code(404),
             };
             // A scraper that has gone away will be back.

@@ -10,7 +10,7 @@ use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::express::{Command, ExpressLane, Port};
-use crate::names::unresolved;
+use crate::names::out_of_reach;
 use crate::serve::{Ledger, Queue, Routes};
 use crate::slot::Ending;
 use crate::source_ports::SourcePorts;
@@ -91,7 +91,7 @@ impl Lanes {
         if self.can_reach(peer) {
             return Some((peer, ending));
         }
-        ending.end(Err(unresolved(&peer.to_string(), &format!("it cannot be called from {}", self.address))));
+        ending.end(Err(out_of_reach(&peer.to_string(), peer, self.address)));
         None
     }
 

@@ -46,7 +46,7 @@ impl Failure {
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum Refusal {
-    #[error("the peer's address is unusable ({0}); give HOST:PORT")]
+    #[error("the peer's address is unusable ({0})")]
     Unresolved(String),
     #[error("the peer does not answer; check that it runs, and that UDP reaches its port and the next")]
     Unreachable,
@@ -85,8 +85,12 @@ pub enum Fault {
     Interrupted,
     #[error("the response could not have arrived in time under the present load")]
     ResponseRefused,
-    #[error("the response is larger than the limit or the buffer given for it")]
+    #[error(
+        "the response is larger than {MAX_MESSAGE_BYTES} bytes or this endpoint's memory; use a transfer"
+    )]
     ResponseTooLarge,
+    #[error("the response has {response_bytes} bytes, and the buffer given for it only {buffer_bytes}")]
+    BufferTooSmall { response_bytes: usize, buffer_bytes: usize },
 }
 
 /// Why nobody knows.

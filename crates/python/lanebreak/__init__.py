@@ -8,8 +8,9 @@ from . import _exit, errors  # noqa: F401
 from ._asyncio import AsyncEndpoint, AsyncHandler
 from ._blocking import Endpoint, Handler
 from ._buffers import Buffer, Buffers, Message
+from ._cache import Cache
 from ._common import Method, Target
-from ._native import Lent, Pages, Request, Shelf, generate_key
+from ._native import Lent, Pages, Request, Shelf, __version__, generate_key
 from ._settings import Settings
 from ._transfer import Progress, TransferOptions
 from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, TransferError
@@ -19,6 +20,7 @@ __all__ = [
     "AsyncHandler",
     "Buffer",
     "Buffers",
+    "Cache",
     "CallError",
     "Endpoint",
     "Error",
@@ -38,6 +40,7 @@ __all__ = [
     "Target",
     "TransferError",
     "TransferOptions",
+    "__version__",
     "errors",
     "generate_key",
 ]

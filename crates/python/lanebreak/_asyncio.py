@@ -4,24 +4,48 @@ import asyncio
 import contextlib
 import inspect
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping
-from functools import partial
-from typing import Self, TypeAlias, TypeVar, Unpack
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 
-from . import _native
-from ._buffers import Buffer, Buffers, Message
-from ._common import BaseEndpoint, Method, Target, report
+from . import _calls, _native
+from ._buffers import Message
+from ._common import BaseEndpoint, Method, report
 from ._native import Request
 from ._reactor import Reactor, finish
 from ._settings import Settings
-from ._transfer import Follower, Path, TransferOptions
+from ._transfer import Transfer
+from ._typing import Self, Unpack
 from .errors import CallError, SetupError
 
+P = ParamSpec("P")
 T = TypeVar("T")
 AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Message | None] | Message | None"]
+Arrivals: TypeAlias = AsyncGenerator[tuple[int, memoryview | CallError], None]
 
 # After this many requests, the loop's other work gets a turn.
 _REQUESTS_PER_TURN = 64
+
+
+def _awaited(
+    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Operation[T] | Transfer[T]]",
+) -> "Callable[Concatenate[AsyncEndpoint, P], Coroutine[Any, Any, T]]":
+    @wraps(start)
+    async def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> T:
+        work = start(self, *arguments, **keywords)
+        return await (work.finish() if isinstance(work, Transfer) else self._finish(work))
+
+    return method
+
+
+def _as_they_arrive(
+    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Arrivals]",
+) -> "Callable[Concatenate[AsyncEndpoint, P], Arrivals]":
+    @wraps(start)
+    def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> Arrivals:
+        return self._each(start(self, *arguments, **keywords))
+
+    return method
 
 
 class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
@@ -43,97 +67,20 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self._reply_readers: weakref.WeakSet[Reactor] = weakref.WeakSet()
         super().__init__(address, handlers or {}, settings, fail_fast)
 
-    async def call(
-        self,
-        peer: Target,
-        method: Method,
-        request: Message = b"",
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> memoryview:
-        return await self._finish(self._native.call(peer, method, request, (timeout, fail_fast)))
-
-    async def call_into(
-        self,
-        peer: str,
-        method: Method,
-        request: Message,
-        into: Buffers,
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> int:
-        return await self._finish(self._native.call_into(peer, method, request, into, (timeout, fail_fast)))
-
-    async def step(
-        self,
-        calls: Iterable[tuple[Target, Method, Message]],
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> list[memoryview | CallError]:
-        return await self._finish(self._native.step(list(calls), (timeout, fail_fast)))
-
-    def arrivals(
-        self,
-        calls: Iterable[tuple[Target, Method, Message]],
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> AsyncGenerator[tuple[int, memoryview | CallError], None]:
-        return self._each(self._native.arrivals(list(calls), (timeout, fail_fast)))
-
-    async def quorum(
-        self,
-        calls: Iterable[tuple[Target, Method, Message]],
-        needed: int,
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> dict[int, memoryview]:
-        return await self._finish(self._native.quorum(list(calls), needed, (timeout, fail_fast)))
-
-    async def step_into(
-        self,
-        calls: Iterable[tuple[str, Method, Message, Buffers]],
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> list[int | CallError]:
-        return await self._finish(self._native.step_into(list(calls), (timeout, fail_fast)))
-
-    async def send(
-        self,
-        peer: str,
-        method: Method,
-        message: Message,
-        *,
-        timeout: float | None = None,
-        fail_fast: bool | None = None,
-    ) -> None:
-        await self._finish(self._native.send(peer, method, message, (timeout, fail_fast)))
-
-    async def connect(self, peer: str, *, timeout: float | None = None) -> None:
-        await self._finish(self._native.connect(peer, timeout))
-
-    async def push(self, peer: str, name: str, source: Buffer, **options: Unpack[TransferOptions]) -> None:
-        await Follower(**options).finish(partial(self._transfers.push, peer, name, source))
-
-    async def push_file(self, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]) -> None:
-        await Follower(**options).finish(partial(self._transfers.push_file, peer, name, path))
-
-    async def pull(self, peer: str, name: str, **options: Unpack[TransferOptions]) -> memoryview:
-        return await Follower(**options).finish(partial(self._transfers.pull, peer, name))
-
-    async def pull_into(self, peer: str, name: str, into: Buffer, **options: Unpack[TransferOptions]) -> int:
-        return await Follower(**options).finish(partial(self._transfers.pull_into, peer, name, into))
-
-    async def pull_file(self, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]) -> None:
-        await Follower(**options).finish(partial(self._transfers.pull_file, peer, name, path))
-
-    async def drain(self) -> None:
-        await self._finish(self._native.drain())
+    call = _awaited(_calls.call)
+    call_into = _awaited(_calls.call_into)
+    step = _awaited(_calls.step)
+    quorum = _awaited(_calls.quorum)
+    step_into = _awaited(_calls.step_into)
+    send = _awaited(_calls.send)
+    connect = _awaited(_calls.connect)
+    drain = _awaited(_calls.drain)
+    push = _awaited(_calls.push)
+    push_file = _awaited(_calls.push_file)
+    pull = _awaited(_calls.pull)
+    pull_into = _awaited(_calls.pull_into)
+    pull_file = _awaited(_calls.pull_file)
+    arrivals = _as_they_arrive(_calls.arrivals)
 
     def close(self) -> None:
         super().close()
@@ -146,9 +93,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    async def _each(
-        self, arrivals: _native.Arrivals
-    ) -> AsyncGenerator[tuple[int, memoryview | CallError], None]:
+    async def _each(self, arrivals: _native.Arrivals) -> Arrivals:
         try:
             while arrival := await self._finish(arrivals.next()):
                 yield arrival
@@ -178,7 +123,7 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
 class _Server:
     """Takes requests from the inbox to their handlers, on the running loop."""
 
-    def __init__(self, inbox: _native.Inbox, handlers: dict[int, AsyncHandler]) -> None:
+    def __init__(self, inbox: _native.Inbox, handlers: dict[int, tuple[Method, AsyncHandler]]) -> None:
         self._inbox, self._handlers = inbox, handlers
         self._reactor = Reactor.running()
         self._token = self._reactor.listen(self._take_requests)
@@ -192,17 +137,20 @@ class _Server:
             if not (started := self._inbox.poll(self._reactor.bell, self._token)):
                 return
             number, request, responder = started
+            method, handler = self._handlers[number]
             try:
-                response = self._handlers[number](request)
+                response = handler(request)
                 if inspect.isawaitable(response):
-                    self._answer_later(asyncio.ensure_future(response), responder)
+                    self._answer_later(method, asyncio.ensure_future(response), responder)
                 else:
                     responder.respond(response)
             except Exception as error:
-                report(error, responder)
+                report(method, error, responder)
         self._reactor.bell.ring(self._token)
 
-    def _answer_later(self, task: "asyncio.Future[Message | None]", responder: _native.Responder) -> None:
+    def _answer_later(
+        self, method: Method, task: "asyncio.Future[Message | None]", responder: _native.Responder
+    ) -> None:
         def answer(_: object) -> None:
             self._reactor.forget(token)
             try:
@@ -210,7 +158,7 @@ class _Server:
             except asyncio.CancelledError:
                 responder.stop()
             except Exception as error:
-                report(error, responder)
+                report(method, error, responder)
 
         # Through the bell even if it is cancelled already: the handler counts as run, so its task must begin.
         token = self._reactor.listen(task.cancel)

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Generic, TypeAlias, TypeVar
 
 from . import _janitor, _native
-from ._settings import Settings
+from ._settings import Settings, checked
 from ._transfer import Path
 
 Method: TypeAlias = str | int
@@ -26,23 +26,27 @@ class BaseEndpoint(Generic[H]):
         for handler in handlers.values():
             self._check(handler)
         _janitor.ensure_running()
-        self._native = _native.Endpoint(address, list(handlers), _native.Settings(**settings), fail_fast)
+        self._native = _native.Endpoint(address, list(handlers), checked(settings), fail_fast)
         self._transfers = self._native.transfers()
-        self._handlers = dict(enumerate(handlers.values()))
+        self._handlers = dict(enumerate(handlers.items()))
         self._numbers = itertools.count(len(handlers))
         if handlers:
             self._serve()
 
     @property
     def address(self) -> str:
-        """The address that peers call, as `HOST:PORT`."""
+        """The address that it is bound to, as `HOST:PORT`. If that is a wildcard, peers need `address_for`."""
         return self._native.address()
+
+    def address_for(self, peer: str) -> str:
+        """The address at which `peer` can call this endpoint: that of the interface which leads there."""
+        return self._native.address_for(peer)
 
     def handle(self, method: Method, handler: H) -> None:
         """Serves `method` from now on. Handlers that the first callers need belong in the constructor."""
         self._check(handler)
         number = next(self._numbers)
-        self._handlers[number] = handler
+        self._handlers[number] = method, handler
         self._native.handle(method, number)
         if number == 0:
             self._serve()
@@ -81,7 +85,7 @@ class BaseEndpoint(Generic[H]):
         raise NotImplementedError
 
 
-def report(error: BaseException, responder: _native.Responder) -> None:
+def report(method: Method, error: BaseException, responder: _native.Responder) -> None:
     """A handler's exception goes to its caller as a line, and to the log with its traceback."""
     responder.fail(f"{type(error).__name__}: {error}".encode(errors="replace").decode())
-    log.error("a handler failed", exc_info=error)
+    log.error("the handler of %r failed", method, exc_info=error)

@@ -4,27 +4,39 @@ import os
 from collections.abc import Sequence
 from typing import Literal, TypedDict
 
+from . import _native
+
 
 class Settings(TypedDict, total=False):
-    """The defaults suit a service that shares its host. With no word about keys, LANEBREAK_KEY_FILE names them."""
+    """The defaults suit a service that shares its host. With no word about keys, LANEBREAK_KEY_FILE names them.
+
+    key            The cluster's key, or several on lines of their own.
+    key_file       A file of keys, from `lanebreak keygen`.
+    without_keys   Anyone who can reach the port may call, and anyone on the path can read and forge.
+    polling        How the express lane waits for work: "briefly". "forever" and "yielding" keep a core busy.
+    mtu            The largest IP packet. By default the interface's, up to 1,500.
+    link_gbps      The link's rate. By default what the interface reports.
+    dscp           The DSCP for each priority, from 0 up to 7, which goes first.
+    memory_bytes   The memory for long messages that are arriving: 2 GiB. Calls being served may hold as much again.
+    handler_queue  How many requests may wait for a handler: 65,536. More are refused.
+    aliases        Each IP:PORT at which callers reach this endpoint through a relay or a forwarded port.
+    """
 
     key: str
-    """The cluster's key, or several on lines of their own."""
     key_file: str | os.PathLike[str]
-    """A file of keys, from `lanebreak keygen`."""
     without_keys: bool
-    """Anyone who can reach the port may call, and anyone on the path can read and forge."""
     polling: Literal["briefly", "forever", "yielding"]
-    """How the express lane waits for work. All but the first keep a core busy."""
     mtu: int
-    """The largest IP packet. By default the interface's, up to 1,500."""
     link_gbps: float
-    """The link's rate. By default what the interface reports."""
     dscp: Sequence[int]
-    """The DSCP for each priority, from 0 up to 7, which goes first."""
     memory_bytes: int
-    """The memory for long messages that are arriving: 2 GiB by default. Calls being served may hold as much again."""
     handler_queue: int
-    """How many requests may wait for a handler: 65,536 by default. More are refused."""
     aliases: Sequence[str]
-    """Each IP:PORT at which callers reach this endpoint through a relay or a forwarded port."""
+
+
+def checked(settings: Settings) -> _native.Settings:
+    for name in settings.keys() - Settings.__annotations__:
+        raise TypeError(
+            f"there is no setting {name!r}: the settings are {', '.join(Settings.__annotations__)}"
+        )
+    return _native.Settings(**settings)

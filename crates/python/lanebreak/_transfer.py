@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Callable
-from typing import NamedTuple, TypeAlias, TypedDict, TypeVar
+from typing import Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
 from ._reactor import finish
@@ -35,32 +35,37 @@ class TransferOptions(TypedDict, total=False):
     """For how many seconds to wait for a peer that has fallen silent, and then go on. By default, none."""
 
 
-class Follower:
-    def __init__(self, progress: Callable[[Progress], object] | None = None, resume_for: float = 0) -> None:
-        self._progress, self._resume_for = progress, resume_for
+class Transfer(Generic[T]):
+    """One that has begun. Either `result` or `finish` must follow."""
 
-    def wait(self, start: "Callable[[float], Started[T]]") -> T:
-        operation, gauge = start(self._resume_for)
+    def __init__(
+        self,
+        start: "Callable[[float], Started[T]]",
+        progress: Callable[[Progress], object] | None = None,
+        resume_for: float = 0,
+    ) -> None:
+        (self._operation, self._gauge), self._progress = start(resume_for), progress
+
+    def result(self) -> T:
         try:
-            while not operation.wait(_REPORT_EVERY_SECONDS):
-                self._report(gauge)
-            self._report(gauge)
-            return operation.result()
+            while not self._operation.wait(_REPORT_EVERY_SECONDS):
+                self._report()
+            self._report()
+            return self._operation.result()
         finally:
-            operation.abandon()
+            self._operation.abandon()
 
-    async def finish(self, start: "Callable[[float], Started[T]]") -> T:
-        operation, gauge = start(self._resume_for)
-        ended = asyncio.ensure_future(finish(operation))
+    async def finish(self) -> T:
+        ended = asyncio.ensure_future(finish(self._operation))
         try:
             while not ended.done():
                 await asyncio.wait([ended], timeout=_REPORT_EVERY_SECONDS)
-                self._report(gauge)
+                self._report()
             return ended.result()
         finally:
             ended.cancel()
-            operation.abandon()
+            self._operation.abandon()
 
-    def _report(self, gauge: _native.Gauge) -> None:
+    def _report(self) -> None:
         if self._progress:
-            self._progress(Progress(*gauge.read()))
+            self._progress(Progress(*self._gauge.read()))

@@ -21,6 +21,8 @@ class CallError(Error):
 
     peer: str | None = None
     """Whom it was for. `None` if the name could not be resolved."""
+    method: str | int | None = None
+    """What was called. `None` if it was no call of the program's own."""
 
 
 class NotExecuted(CallError):
@@ -66,7 +68,7 @@ class Draining(NotExecuted):
     """The peer is shutting down."""
 
 
-class Expired(NotExecuted):
+class Expired(NotExecuted, TimeoutError):
     """The call's time ran out before it could start."""
 
 
@@ -93,12 +95,15 @@ class ResponseRefused(Executed):
 class ResponseTooLarge(Executed):
     """The response is larger than 256 MiB or the buffer given for it."""
 
+    response_bytes: int | None = None
+    """Its length, if only the buffer was too small."""
+
 
 class OutcomeUnknown(CallError):
     """The handler may have run, or may still run, once. Call again only if running twice does no harm."""
 
 
-class TimedOut(OutcomeUnknown):
+class TimedOut(OutcomeUnknown, TimeoutError):
     """No answer came in time."""
 
 

@@ -6,31 +6,24 @@ completes, well or badly, only when the lanes have let go of every buffer.
 """
 
 import itertools
-import math
 import threading
-import time
 from collections.abc import Sequence
-from typing import TypeAlias, Unpack
+from typing import TypeAlias
 
-from . import _janitor, _native
+from . import _native
 from ._buffers import Buffers
-from ._common import log
+from ._cache import ErrorLog, connect
 from ._settings import Settings
+from ._typing import Unpack
 
 Completion: TypeAlias = tuple[int, bool, str, list[bool]]
 """A batch's number, whether it succeeded, its first error or "", and a result for each key."""
 
 _Batch: TypeAlias = "_native.Operation[tuple[list[bool], str | None]]"
 
-_LOG_EVERY_SECONDS = 10
-
 
 class Connector:
-    """Spreads keys over `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
-
-    A server that is silent for `patience` seconds (0.3) gives misses until it answers again. `streams` is how many
-    values move at full speed at once; by default it suits the link.
-    """
+    """It takes the arguments of `lanebreak.Cache`."""
 
     def __init__(
         self,
@@ -40,16 +33,12 @@ class Connector:
         streams: int | None = None,
         **settings: Unpack[Settings],
     ) -> None:
-        if isinstance(servers, str):
-            raise TypeError(f"servers is a list, such as [{servers!r}]")
-        _janitor.ensure_running()
-        self._client = _native.CacheClient(servers, patience, streams, _native.Settings(**settings))
+        self._client, self._errors = connect(servers, patience, streams, settings), ErrorLog()
         self._bell = _native.Bell()
         self._numbers = itertools.count(1)
         self._lock = threading.Lock()
         # Each with whether an error for one key fails it. If not, that key is only a miss.
         self._batches: dict[int, tuple[_Batch, bool]] = {}
-        self._logged_at = -math.inf
 
     def event_fd(self) -> int:
         """Readable when it is time to call `drain_completions`, which may then find none complete."""
@@ -77,8 +66,7 @@ class Connector:
                     batch, all_or_failure = self._batches.pop(number)
                     results, error = batch.result()
                     completions.append((number, not (error and all_or_failure), error or "", results))
-                    if error:
-                        self._log(error)
+                    self._errors.note(error)
         return completions
 
     def server_of(self, key: str) -> str:
@@ -99,9 +87,3 @@ class Connector:
             if batch.poll(self._bell, number):
                 self._bell.ring(number)
         return number
-
-    def _log(self, error: str) -> None:
-        """LMCache drops the text of errors, and a wrong key would look like a cache that never hits."""
-        if time.monotonic() >= self._logged_at + _LOG_EVERY_SECONDS:
-            self._logged_at = time.monotonic()
-            log.warning("the cache is missing or failing to store: %s", error)

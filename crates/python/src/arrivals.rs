@@ -8,20 +8,21 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 
 use crate::endpoint::{nothing, response_or_error};
+use crate::error::Name;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::{lock, message};
 
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Arrivals(ThisProcess<Arc<Mutex<Open>>>);
+pub struct Arrivals(ThisProcess<Arc<Mutex<Open>>>, Arc<[Name]>);
 
 /// `None` once it has been closed.
 type Open = Option<(lanebreak::Arrivals, Loans)>;
 
 impl Arrivals {
-    pub fn new(arrivals: lanebreak::Arrivals, loans: Loans) -> Self {
-        Self(ThisProcess::new(Arc::new(Mutex::new(Some((arrivals, loans))))))
+    pub fn new(arrivals: lanebreak::Arrivals, loans: Loans, methods: Vec<Name>) -> Self {
+        Self(ThisProcess::new(Arc::new(Mutex::new(Some((arrivals, loans))))), methods.into())
     }
 }
 
@@ -29,13 +30,15 @@ impl Arrivals {
 impl Arrivals {
     /// Its result is an index and a response or error, or `None` after the last.
     fn next(&self) -> PyResult<Operation> {
-        let open = self.0.get()?.clone();
+        let (open, methods) = (self.0.get()?.clone(), self.1.clone());
         let next = poll_fn(move |context| match &mut *lock(&open) {
             Some((arrivals, _)) => arrivals.poll_next(context),
             None => Poll::Ready(None),
         });
-        Ok(Operation::new(Loans::default(), next, |py, next| match next {
-            Some((index, result)) => (index, response_or_error(py, result, message::view)?).into_py_any(py),
+        Ok(Operation::new(Loans::default(), next, move |py, next| match next {
+            Some((index, result)) => {
+                (index, response_or_error(py, result, &methods[index], message::view)?).into_py_any(py)
+            }
             None => Ok(py.None()),
         }))
     }

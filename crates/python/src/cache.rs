@@ -1,18 +1,19 @@
-//! The cache's client. Each operation gives a `bool` for every key, and the first error that made one `False`.
+//! The cache's client. Each operation gives a result for every key, and the first error that made one a miss.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanebreak_cache::{Client, Error, Options};
+use lanebreak_cache::{Client, Error, Options, Stats};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::endpoint::call_timeout;
-use crate::error;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::settings::Settings;
+use crate::{error, message};
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct CacheClient(ThisProcess<Arc<Client>>);
@@ -53,6 +54,38 @@ impl CacheClient {
         Ok(batch(loans, async move { client.get(wanted).await }, |room| room.is_some()))
     }
 
+    fn load(&self, keys: Vec<String>) -> PyResult<Operation> {
+        let client = self.0.get()?.clone();
+        Ok(Operation::new(Loans::default(), async move { client.load(keys).await }, |py, results| {
+            let error = first_error(&results);
+            let view = |result: Result<Option<_>, _>| {
+                result.ok().flatten().map(|value| message::view(py, value)).transpose()
+            };
+            (results.into_iter().map(view).collect::<PyResult<Vec<_>>>()?, error).into_py_any(py)
+        }))
+    }
+
+    fn clear(&self) -> PyResult<Operation> {
+        let client = self.0.get()?.clone();
+        Ok(batch(Loans::default(), async move { vec![client.clear().await] }, |()| true))
+    }
+
+    /// Of the servers that answer.
+    fn stats(&self) -> PyResult<Operation> {
+        let client = self.0.get()?.clone();
+        let work = async move {
+            let (names, results): (Vec<_>, Vec<_>) = client.stats().await.into_iter().unzip();
+            let error = first_error(&results);
+            let figures = |stats: Stats| BTreeMap::from(stats.by_name());
+            let answers = names
+                .into_iter()
+                .zip(results)
+                .filter_map(|(name, stats)| Some((name.to_owned(), figures(stats.ok()?))));
+            (BTreeMap::from_iter(answers), error)
+        };
+        Ok(Operation::new(Loans::default(), work, |py, summary| summary.into_py_any(py)))
+    }
+
     fn set(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
         let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
         let values = pair(keys, buffers, |buffer| loans.payload(buffer))?;
@@ -78,6 +111,10 @@ fn pair<T>(
     keys.into_iter().zip(buffers).map(|(key, buffer)| Ok((key, lend(&buffer)?))).collect()
 }
 
+fn first_error<T>(results: &[Result<T, Error>]) -> Option<String> {
+    results.iter().find_map(|result| result.as_ref().err()).map(Error::to_string)
+}
+
 fn batch<T: 'static>(
     loans: Loans,
     work: impl Future<Output = Vec<Result<T, Error>>> + Send + 'static,
@@ -85,7 +122,7 @@ fn batch<T: 'static>(
 ) -> Operation {
     let summary = async move {
         let results = work.await;
-        let error = results.iter().find_map(|result| result.as_ref().err()).map(Error::to_string);
+        let error = first_error(&results);
         (results.into_iter().map(|result| result.is_ok_and(succeeded)).collect::<Vec<_>>(), error)
     };
     Operation::new(loans, summary, |py, summary| summary.into_py_any(py))

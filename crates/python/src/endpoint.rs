@@ -1,5 +1,6 @@
 //! The endpoint. Each method that takes time starts it, and returns an [`Operation`] for Python to wait for.
 
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::arrivals::Arrivals;
 use crate::bell::Reader;
+use crate::error::Name;
 use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::inbox::{Inbox, Queue};
@@ -66,6 +68,17 @@ impl Endpoint {
         Ok(self.get()?.address().to_string())
     }
 
+    /// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
+    fn address_for(&self, py: Python<'_>, peer: Peer) -> PyResult<String> {
+        let (endpoint, peer) = (self.get()?, &*peer.0);
+        let (peers, mut ours) = (py.detach(|| endpoint.resolve(peer)), endpoint.address());
+        let peers = peers.map_err(|error| shielded(py, || error::call(py, &error, None)))?;
+        let probe = UdpSocket::bind((ours.ip(), 0))?;
+        probe.connect(&*peers)?;
+        ours.set_ip(probe.local_addr()?.ip().to_canonical());
+        Ok(ours.to_string())
+    }
+
     fn inbox(&self) -> PyResult<Inbox> {
         Ok(Inbox(ThisProcess::new(self.0.get()?.queue.clone())))
     }
@@ -98,7 +111,7 @@ impl Endpoint {
     fn call(&self, peer: Target, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
         let call = self.on(terms)?.call(peer.hedged(), method.0, loans.payload(&request)?);
-        Ok(one(loans, call, message::view))
+        Ok(one(loans, Some(method.1), call, message::view))
     }
 
     fn call_into(
@@ -112,24 +125,26 @@ impl Endpoint {
         let mut loans = Loans::default();
         let (request, room) = (loans.payload(&request)?, loans.scatter(&into)?);
         let call = self.on(terms)?.call_into(&*peer.0, method.0, request, room);
-        Ok(one(loans, async { call.await.map(filled_bytes) }, |py, bytes| bytes.into_py_any(py)))
+        Ok(one(loans, Some(method.1), async { call.await.map(filled_bytes) }, |py, bytes| {
+            bytes.into_py_any(py)
+        }))
     }
 
     fn step(&self, calls: Calls, terms: Terms) -> PyResult<Operation> {
-        let (step, loans) = self.start_step(&calls, terms)?;
-        Ok(many(loans, step, message::view))
+        let (step, loans, methods) = self.start_step(calls, terms)?;
+        Ok(many(loans, methods, step, message::view))
     }
 
     fn arrivals(&self, calls: Calls, terms: Terms) -> PyResult<Arrivals> {
-        let (step, loans) = self.start_step(&calls, terms)?;
-        Ok(Arrivals::new(step.arrivals(), loans))
+        let (step, loans, methods) = self.start_step(calls, terms)?;
+        Ok(Arrivals::new(step.arrivals(), loans, methods))
     }
 
     fn quorum(&self, calls: Calls, needed: usize, terms: Terms) -> PyResult<Operation> {
-        let (step, loans) = self.start_step(&calls, terms)?;
-        Ok(Operation::new(loans, step.quorum(needed), |py, responses| {
+        let (step, loans, methods) = self.start_step(calls, terms)?;
+        Ok(Operation::new(loans, step.quorum(needed), move |py, responses| {
             let by_index = PyDict::new(py);
-            for (index, response) in responses.map_err(|error| error::no_quorum(py, &error))? {
+            for (index, response) in responses.map_err(|error| error::no_quorum(py, &error, &methods))? {
                 by_index.set_item(index, message::view(py, response)?)?;
             }
             by_index.into_py_any(py)
@@ -148,18 +163,19 @@ impl Endpoint {
             })
             .collect();
         let lengths = async { step.await.into_iter().map(|result| result.map(filled_bytes)).collect() };
-        Ok(many(loans, lengths, |py, bytes| bytes.into_py_any(py)))
+        let methods = calls.into_iter().map(|(_, method, ..)| method.1).collect();
+        Ok(many(loans, methods, lengths, |py, bytes| bytes.into_py_any(py)))
     }
 
     fn send(&self, peer: Peer, method: Method, message: Object, terms: Terms) -> PyResult<Operation> {
         let mut loans = Loans::default();
         let call = self.on(terms)?.send(&*peer.0, method.0, loans.payload(&message)?);
         let call = CancelOnDrop(call);
-        Ok(one(loans, async { (&mut { call }.0).await }, nothing))
+        Ok(one(loans, Some(method.1), async { (&mut { call }.0).await }, nothing))
     }
 
     fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
-        Ok(one(Loans::default(), self.on((timeout, None))?.connect(&*peer.0), nothing))
+        Ok(one(Loans::default(), None, self.on((timeout, None))?.connect(&*peer.0), nothing))
     }
 
     fn drain(&self) -> PyResult<Operation> {
@@ -200,13 +216,14 @@ impl Endpoint {
         Ok(if fail_fast.unwrap_or(*fails_fast) { endpoint.fail_fast() } else { endpoint })
     }
 
-    fn start_step(&self, calls: &Calls, terms: Terms) -> PyResult<(Step, Loans)> {
+    fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {
         let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
         // A mistake in any call must stop the step before the first has left.
         let checked = calls
             .iter()
             .map(|(peer, method, request)| Ok((peer.hedged(), method.0, loans.payload(request)?)));
-        Ok((endpoint.step(checked.collect::<PyResult<Vec<_>>>()?), loans))
+        let step = endpoint.step(checked.collect::<PyResult<Vec<_>>>()?);
+        Ok((step, loans, calls.into_iter().map(|(_, method, _)| method.1).collect()))
     }
 }
 
@@ -221,34 +238,37 @@ pub fn call_timeout(seconds: f64) -> PyResult<Duration> {
 
 fn one<T: Send + 'static>(
     loans: Loans,
+    method: Option<Name>,
     call: impl Future<Output = Result<T, CallError>> + Send + 'static,
     convert: Convert<T>,
 ) -> Operation {
     Operation::new(loans, call, move |py, result| {
-        convert(py, result.map_err(|error| error::call(py, &error))?)
+        convert(py, result.map_err(|error| error::call(py, &error, method.as_ref()))?)
     })
 }
 
 /// A list, in which a call that failed has its exception.
 fn many<T: Send + 'static>(
     loans: Loans,
+    methods: Vec<Name>,
     step: impl Future<Output = Vec<Result<T, CallError>>> + Send + 'static,
     convert: Convert<T>,
 ) -> Operation {
     Operation::new(loans, step, move |py, results| {
-        let convert = |result| response_or_error(py, result, convert);
-        results.into_iter().map(convert).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
+        let convert = |(result, method)| response_or_error(py, result, method, convert);
+        results.into_iter().zip(&methods).map(convert).collect::<PyResult<Vec<_>>>()?.into_py_any(py)
     })
 }
 
 pub fn response_or_error<T>(
     py: Python<'_>,
     result: Result<T, CallError>,
+    method: &Name,
     convert: Convert<T>,
 ) -> PyResult<Py<PyAny>> {
     match result {
         Ok(response) => convert(py, response),
-        Err(error) => error::call(py, &error).into_py_any(py),
+        Err(error) => error::call(py, &error, Some(method)).into_py_any(py),
     }
 }
 
@@ -302,17 +322,17 @@ impl FromPyObject<'_, '_> for Target {
 }
 
 /// A name or a number.
-struct Method(lanebreak::Method);
+struct Method(lanebreak::Method, Name);
 
 impl FromPyObject<'_, '_> for Method {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
         if let Ok(name) = object.cast::<PyString>() {
-            return Ok(Self(name.to_str()?.into()));
+            return Ok(Self(name.to_str()?.into(), object.to_owned().unbind()));
         }
         let mistake = |_| wrong_type("a method is a str or a 64-bit int", &object);
-        Ok(Self(lanebreak::Method(object.extract().map_err(mistake)?)))
+        Ok(Self(lanebreak::Method(object.extract().map_err(mistake)?), object.to_owned().unbind()))
     }
 }
 

@@ -15,9 +15,17 @@ pub fn setup(error: impl Display) -> PyErr {
     SetupError::new_err(error.to_string())
 }
 
-pub fn call(py: Python<'_>, error: &CallError) -> PyErr {
+/// A method as the program named it: a `str` or an `int`.
+pub type Name = Py<PyAny>;
+
+pub fn call(py: Python<'_>, error: &CallError, method: Option<&Name>) -> PyErr {
     let build = || {
-        let exception = exception(py, class_of(&error.failure), error)?;
+        let subject = method.map(|name| format!(" (method {:?})", name.bind(py))).unwrap_or_default();
+        let exception = exception(py, class_of(&error.failure), &format_args!("{error}{subject}"))?;
+        exception.setattr("method", method)?;
+        if let Failure::Executed(Fault::BufferTooSmall { response_bytes, .. }) = error.failure {
+            exception.setattr("response_bytes", response_bytes)?;
+        }
         exception.setattr("peer", error.peer.map(|peer| peer.to_string()))?;
         if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
             exception.setattr("retry_after", retry_after.as_secs_f64())?;
@@ -27,10 +35,10 @@ pub fn call(py: Python<'_>, error: &CallError) -> PyErr {
     build().map_or_else(|error: PyErr| error, PyErr::from_value)
 }
 
-pub fn no_quorum(py: Python<'_>, error: &NoQuorum) -> PyErr {
+pub fn no_quorum(py: Python<'_>, error: &NoQuorum, methods: &[Name]) -> PyErr {
     let build = || {
         let exception = exception(py, "NoQuorum", error)?;
-        let errors = error.errors.iter().map(|(index, error)| (index, call(py, error)));
+        let errors = error.errors.iter().map(|(index, error)| (index, call(py, error, methods.get(*index))));
         exception.setattr("errors", errors.into_py_dict(py)?)?;
         Ok(exception)
     };
@@ -39,7 +47,7 @@ pub fn no_quorum(py: Python<'_>, error: &NoQuorum) -> PyErr {
 
 pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
     let class = match error {
-        TransferError::Call(error) => return call(py, &error),
+        TransferError::Call(error) => return call(py, &error, None),
         TransferError::Local(error) => return error.into(),
         TransferError::Silent { .. } => "PeerSilent",
         TransferError::Stalled { .. } => "Stalled",
@@ -81,7 +89,7 @@ fn class_of(failure: &Failure) -> &'static str {
             Fault::Handler(_) | Fault::Panicked => "HandlerFailed",
             Fault::Interrupted => "Interrupted",
             Fault::ResponseRefused => "ResponseRefused",
-            Fault::ResponseTooLarge => "ResponseTooLarge",
+            Fault::ResponseTooLarge | Fault::BufferTooSmall { .. } => "ResponseTooLarge",
             _ => "Executed",
         },
         Failure::Unknown(doubt) => match doubt {

@@ -8,6 +8,7 @@
 mod arrivals;
 mod bell;
 mod cache;
+mod command;
 mod endpoint;
 mod error;
 mod exit;
@@ -30,6 +31,7 @@ mod native {
         arrivals::Arrivals,
         bell::{Bell, Reader},
         cache::CacheClient,
+        command::run_command,
         endpoint::Endpoint,
         exit::prepare_for_exit,
         inbox::Inbox,
@@ -40,6 +42,10 @@ mod native {
         settings::{Settings, generate_key},
         transfer::{Gauge, Shelf, Transfers},
     };
+
+    #[pymodule_export]
+    #[allow(non_upper_case_globals, reason = "it is Python's name")]
+    const __version__: &str = env!("CARGO_PKG_VERSION");
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -224,7 +224,9 @@ impl<'a> Link<'a> {
                 }
                 Failure::Executed(Fault::ResponseRefused) => return Ok(Reply::Later(PAUSE)),
                 Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
-                | Failure::Executed(Fault::Interrupted | Fault::ResponseTooLarge)
+                | Failure::Executed(
+                    Fault::Interrupted | Fault::ResponseTooLarge | Fault::BufferTooSmall { .. },
+                )
                 | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
                 Failure::Executed(Fault::Handler(status)) => {
                     self.objection(Objection::parse(&status.message))?
@@ -233,7 +235,7 @@ impl<'a> Link<'a> {
                     if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
                         return Ok(Reply::Later(PAUSE));
                     }
-                    return Err(self.refused("it serves no objects; run `lanebreak serve` there".into()));
+                    return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a shelf or a folder (`serve_shelf`, `serve_folder`)".into()));
                 }
                 Failure::NotExecuted(Refusal::Draining)
                     if self.draining_since.get_or_insert_with(Instant::now).elapsed() < RESTART_GRACE =>

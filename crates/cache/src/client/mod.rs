@@ -11,12 +11,13 @@ mod streams;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use lanebreak::{Builder, Payload, Room};
 
 use self::remote::{Batch, Remote};
 use self::streams::Streams;
-use crate::{Error, MAX_KEY_BYTES, SetupError, wire};
+use crate::{Error, MAX_KEY_BYTES, SetupError, Stats, wire};
 
 /// A [`Client`]'s settings.
 #[derive(Clone, Debug)]
@@ -76,6 +77,14 @@ impl Client {
         self.spread(wanted, Remote::get).await
     }
 
+    /// Loads each key's value, whatever its length, into memory of the client's own.
+    pub async fn load<K: AsRef<[u8]>>(
+        &self,
+        keys: impl IntoIterator<Item = K>,
+    ) -> Vec<Result<Option<Bytes>, Error>> {
+        self.spread(keys.into_iter().map(|key| (key, ())), Remote::load).await
+    }
+
     /// Stores each value. After an error the key has either its old value or the new one.
     pub async fn set<K: AsRef<[u8]>, V: Into<Payload>>(
         &self,
@@ -90,6 +99,16 @@ impl Client {
         keys: impl IntoIterator<Item = K>,
     ) -> Vec<Result<bool, Error>> {
         self.spread(keys.into_iter().map(|key| (key, ())), Remote::delete).await
+    }
+
+    /// Has every server forget all its values, whoever stored them. Gives the first error, once all have been asked.
+    pub async fn clear(&self) -> Result<(), Error> {
+        join_all(self.remotes.iter().map(Remote::clear)).await.into_iter().collect()
+    }
+
+    /// Each server's name and figures.
+    pub async fn stats(&self) -> Vec<(&str, Result<Stats, Error>)> {
+        join_all(self.remotes.iter().map(|remote| async { (remote.name(), remote.stats().await) })).await
     }
 
     /// Ends every call under way. When this returns, no buffer is read or written any more.

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::health::Health;
 use super::lease::Lease;
 use super::streams::Streams;
-use crate::{Error, wire};
+use crate::{Error, Stats, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
 /// there are. A 10 Gbit/s link moves it in a ninth of a second.
@@ -53,8 +53,7 @@ impl Remote {
     }
 
     pub async fn exists<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
-        let lengths = self.ask(wire::LOOK_UP, list(&batch), u32::from_be_bytes).await?;
-        Ok(lengths.into_iter().map(|length| Ok(length > 0)).collect())
+        Ok(self.lengths(list(&batch)).await?.into_iter().map(|length| Ok(length > 0)).collect())
     }
 
     pub async fn delete<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<bool> {
@@ -62,14 +61,30 @@ impl Remote {
     }
 
     pub async fn get<K: AsRef<[u8]>, B: Room>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
-        let lengths =
-            self.ask(wire::LOOK_UP, list(&batch), |length| u32::from_be_bytes(length) as usize).await?;
+        let lengths = self.lengths(list(&batch)).await?;
         let largest = lengths.iter().copied().max();
         let loads = batch
             .into_iter()
             .zip(lengths)
-            .map(|((key, buffer), length)| self.load(Bytes::copy_from_slice(key.as_ref()), buffer, length));
+            .map(|((key, buffer), length)| self.fill(Bytes::copy_from_slice(key.as_ref()), buffer, length));
         Ok(in_window(loads.collect(), largest).await)
+    }
+
+    pub async fn load<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<Option<Bytes>> {
+        let lengths = self.lengths(list(&batch)).await?;
+        let largest = lengths.iter().copied().max();
+        let loads = (batch.into_iter().zip(lengths))
+            .map(|((key, ()), length)| self.fetch(Bytes::copy_from_slice(key.as_ref()), length));
+        Ok(in_window(loads.collect(), largest).await)
+    }
+
+    pub async fn clear(&self) -> Result<(), Error> {
+        self.ask(wire::CLEAR, (Bytes::new(), 0), |[_]| ()).await.map(drop)
+    }
+
+    pub async fn stats(&self) -> Result<Stats, Error> {
+        let response = self.persist(|| self.streams.impatient.call(&self.name, wire::STATS, "")).await?;
+        Stats::read(&response).ok_or_else(|| Error::NotACache(self.name.clone()))
     }
 
     pub async fn set<K: AsRef<[u8]>>(&self, batch: Batch<K, Payload>) -> Answers<()> {
@@ -78,6 +93,11 @@ impl Remote {
         let largest = batch.iter().map(|(_, value)| value.len()).max();
         let stores = batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(ticket, value));
         Ok(in_window(stores.collect(), largest).await)
+    }
+
+    /// Of each key's value, or 0.
+    async fn lengths(&self, keys: (Bytes, usize)) -> Result<Vec<usize>, Error> {
+        self.ask(wire::LOOK_UP, keys, |length| u32::from_be_bytes(length) as usize).await
     }
 
     /// The short call about a list of `count` keys. Its response has `N` bytes for each.
@@ -103,7 +123,17 @@ impl Remote {
         Ok(())
     }
 
-    async fn load<B: Room>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error> {
+    async fn fetch(&self, key: Bytes, length: usize) -> Result<Option<Bytes>, Error> {
+        if length == 0 {
+            return Ok(None);
+        }
+        let stream = self.streams.next();
+        let value = self.persist(|| stream.call(&self.name, wire::GET, key.clone())).await?;
+        // It may have been evicted since it was looked up.
+        Ok((!value.is_empty()).then_some(value))
+    }
+
+    async fn fill<B: Room>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error> {
         if length == 0 || length != buffer.capacity_bytes() {
             return Ok(None);
         }
@@ -121,7 +151,7 @@ impl Remote {
         // The value may have been evicted or replaced since it was looked up.
         match loaded {
             Ok(loaded) => Ok((loaded == length).then_some(buffer)),
-            Err(CallError { failure: Failure::Executed(Fault::ResponseTooLarge), .. }) => Ok(None),
+            Err(CallError { failure: Failure::Executed(Fault::BufferTooSmall { .. }), .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }

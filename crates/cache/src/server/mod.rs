@@ -1,4 +1,4 @@
-//! The server: five handlers around a [`Store`] and its [`Tickets`].
+//! The server: a few handlers around a [`Store`] and its [`Tickets`].
 //!
 //! Handlers that only read run in the express lane. Those that may free a value run on [`writers`], and free it
 //! after they have let go of the lock, because unmapping megabytes would hold up every lookup.
@@ -18,36 +18,53 @@ use lanebreak::{Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Request};
 use self::headroom::Headroom;
 use self::store::{Entry, Store};
 use self::tickets::Tickets;
-use crate::wire;
+use crate::{Stats, wire};
 
 /// The least memory that an endpoint accepts for messages in flight.
 const MIN_MOVING_BYTES: usize = 1 << 20;
 
 type Reply = Result<Bytes, HandlerError>;
 
-/// Makes `builder`'s endpoint a cache that holds `memory_bytes`. It takes over [`Builder::handle_others`].
-///
-/// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
-pub fn server(builder: Builder, memory_bytes: usize, lane_threads: Option<usize>) -> Builder {
-    let cache = Arc::new(Cache {
-        store: Mutex::new(Store::new(memory_bytes)),
-        tickets: Mutex::default(),
-        headroom: Headroom::start(memory_bytes),
-    });
-    let serve = |method: fn(&Cache, Request) -> Reply| {
-        let cache = cache.clone();
-        move |request| method(&cache, request)
-    };
-    let lane_threads = lane_threads.unwrap_or_else(crate::parallelism);
-    // An endpoint lets one caller have half of its memory, and one client may ask for all that there is.
-    let moving_bytes = lane_threads.max(2) * memory_bytes.clamp(MIN_MOVING_BYTES, MAX_MESSAGE_BYTES);
-    builder
-        .lane_threads(lane_threads)
-        .memory_bytes(moving_bytes)
-        .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
-        .handle(wire::GET, Handler::inline(serve(Cache::get)))
-        .handle(wire::OFFER, Handler::inline(serve(Cache::offer)))
-        .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)))
+/// A cache's contents, which an endpoint serves. Clones share them.
+#[derive(Clone)]
+pub struct Server(Arc<Cache>);
+
+impl Server {
+    /// An empty cache that holds `memory_bytes`.
+    pub fn new(memory_bytes: usize) -> Self {
+        Self(Arc::new(Cache {
+            store: Mutex::new(Store::new(memory_bytes)),
+            tickets: Mutex::default(),
+            headroom: Headroom::start(memory_bytes),
+        }))
+    }
+
+    /// Makes `builder`'s endpoint serve this cache. It takes over [`Builder::handle_others`].
+    ///
+    /// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
+    pub fn serve(&self, builder: Builder, lane_threads: Option<usize>) -> Builder {
+        let serve = |method: fn(&Cache, Request) -> Reply| {
+            let cache = self.0.clone();
+            move |request| method(&cache, request)
+        };
+        let lane_threads = lane_threads.unwrap_or_else(crate::parallelism);
+        // An endpoint lets one caller have half of its memory, and one client may ask for all that there is.
+        let memory_bytes = self.stats().capacity_bytes as usize;
+        let moving_bytes = lane_threads.max(2) * memory_bytes.clamp(MIN_MOVING_BYTES, MAX_MESSAGE_BYTES);
+        builder
+            .lane_threads(lane_threads)
+            .memory_bytes(moving_bytes)
+            .handle(wire::LOOK_UP, Handler::inline(serve(Cache::look_up)))
+            .handle(wire::GET, Handler::inline(serve(Cache::get)))
+            .handle(wire::OFFER, Handler::inline(serve(Cache::offer)))
+            .handle(wire::STATS, Handler::inline(serve(|cache, _| Ok(lock(&cache.store).stats().write()))))
+            .handle_others(writers::handler(lane_threads + 1, serve(Cache::write)))
+    }
+
+    /// What it holds, and what it has done.
+    pub fn stats(&self) -> Stats {
+        lock(&self.0.store).stats()
+    }
 }
 
 struct Cache {
@@ -60,7 +77,7 @@ impl Cache {
     fn look_up(&self, request: Request) -> Reply {
         let keys = wire::read_keys(request.body())?;
         let mut store = lock(&self.store);
-        let lengths = keys.iter().map(|key| store.get(key).map_or(0, |value| value.len() as u32));
+        let lengths = keys.iter().map(|key| store.look_up(key).unwrap_or(0) as u32);
         Ok(lengths.flat_map(u32::to_be_bytes).collect())
     }
 
@@ -75,7 +92,11 @@ impl Cache {
     }
 
     fn write(&self, request: Request) -> Reply {
-        if request.method() == wire::DELETE { self.delete(request) } else { self.put(request) }
+        match request.method() {
+            wire::DELETE => self.delete(request),
+            wire::CLEAR => self.clear(),
+            _ => self.put(request),
+        }
     }
 
     fn put(&self, request: Request) -> Reply {
@@ -87,6 +108,13 @@ impl Cache {
         drop(store);
         self.headroom.report(free_bytes);
         drop(evicted);
+        Ok(Bytes::new())
+    }
+
+    fn clear(&self) -> Reply {
+        let entries = lock(&self.store).clear();
+        // Freeing gigabytes takes longer than a client waits.
+        std::thread::Builder::new().name("cache-clear".into()).spawn(move || drop(entries))?;
         Ok(Bytes::new())
     }
 

@@ -6,6 +6,8 @@
 use bytes::Bytes;
 use lru::LruCache;
 
+use crate::Stats;
+
 /// Roughly what the table, the list and the allocator spend on each entry.
 const OVERHEAD_BYTES: usize = 256;
 /// Values below this are always copied, so that they do not keep a lane's small buffers from being used again.
@@ -38,20 +40,37 @@ pub(super) struct Store {
     entries: LruCache<Box<[u8]>, Entry>,
     occupied_bytes: usize,
     capacity_bytes: usize,
+    /// Only its counters are kept up to date.
+    stats: Stats,
 }
 
 impl Store {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { entries: LruCache::unbounded(), occupied_bytes: 0, capacity_bytes }
+        Self { entries: LruCache::unbounded(), occupied_bytes: 0, capacity_bytes, stats: Stats::default() }
     }
 
     pub fn free_bytes(&self) -> usize {
         self.capacity_bytes - self.occupied_bytes
     }
 
+    pub fn stats(&self) -> Stats {
+        let [keys, occupied_bytes, capacity_bytes] =
+            [self.entries.len(), self.occupied_bytes, self.capacity_bytes].map(|size| size as u64);
+        Stats { keys, occupied_bytes, capacity_bytes, ..self.stats }
+    }
+
+    /// A value's length. This counts as a use.
+    pub fn look_up(&mut self, key: &[u8]) -> Option<usize> {
+        let length = self.entries.get(key).map(|entry| entry.value.len());
+        *if length.is_some() { &mut self.stats.hits } else { &mut self.stats.misses } += 1;
+        length
+    }
+
     /// This counts as a use.
     pub fn get(&mut self, key: &[u8]) -> Option<&Bytes> {
-        self.entries.get(key).map(|entry| &entry.value)
+        let value = &self.entries.get(key)?.value;
+        self.stats.loaded_bytes += value.len() as u64;
+        Some(value)
     }
 
     /// Returns the entries that made way.
@@ -65,10 +84,18 @@ impl Store {
             && let Some((_, oldest)) = self.entries.pop_lru()
         {
             self.occupied_bytes -= oldest.occupied_bytes;
+            self.stats.evictions += 1;
             evicted.push(oldest);
         }
+        self.stats.stored_bytes += entry.value.len() as u64;
         self.entries.put(key, entry);
         Ok(evicted)
+    }
+
+    /// Returns all that it held.
+    pub fn clear(&mut self) -> LruCache<Box<[u8]>, Entry> {
+        self.occupied_bytes = 0;
+        std::mem::replace(&mut self.entries, LruCache::unbounded())
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Entry> {

@@ -193,20 +193,31 @@ impl State {
 
 /// The addresses of a name that this endpoint can reach, IPv4 first: at least one.
 fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Failure> {
-    let found = text.to_socket_addrs().map_err(|error| unresolved(text, &error.to_string()))?;
-    let mut addresses: Vec<_> = found.filter(|&address| lanes.can_reach(address)).collect();
+    let found =
+        text.to_socket_addrs().map_err(|error| unresolved(text, &format!("{error}; give HOST:PORT")))?;
+    let (mut addresses, others): (Vec<_>, Vec<_>) = found.partition(|&address| lanes.can_reach(address));
     addresses.sort_by_key(SocketAddr::is_ipv6);
-    if addresses.is_empty() {
-        Err(unresolved(text, "it has no address of this endpoint's IP version"))
-    } else {
-        Ok(addresses)
+    match (addresses.is_empty(), others.first()) {
+        (false, _) => Ok(addresses),
+        (true, Some(&other)) => Err(out_of_reach(text, other, lanes.address)),
+        (true, None) => Err(unresolved(text, "it has no address")),
     }
+}
+
+/// For a `peer` at an address that an endpoint bound to `ours` cannot call.
+pub(crate) fn out_of_reach(peer: &str, theirs: SocketAddr, ours: SocketAddr) -> Failure {
+    let advice = match (theirs.is_ipv6(), ours.is_ipv6()) {
+        (true, false) => "bind [::] to call IPv6 peers",
+        (false, true) => "bind [::] or an IPv4 address to call IPv4 peers",
+        _ => "give HOST:PORT",
+    };
+    unresolved(peer, &format!("it cannot be called from {ours}; {advice}"))
 }
 
 fn too_slow(text: &str) -> Failure {
     unresolved(text, "the lookup took too long")
 }
 
-pub(crate) fn unresolved(peer: &str, why: &str) -> Failure {
+fn unresolved(peer: &str, why: &str) -> Failure {
     Failure::NotExecuted(Refusal::Unresolved(format!("{peer}: {why}")))
 }

@@ -183,7 +183,10 @@ fn a_response_can_go_into_the_callers_own_buffer() {
         assert!(buffer[..filled] == payload(length) && buffer.as_ptr() == place);
     }
     let error = client.call_into(server.address(), "echo", payload(11), [0; 10]).wait().unwrap_err();
-    assert_eq!(error.failure, Failure::Executed(Fault::ResponseTooLarge));
+    assert_eq!(
+        error.failure,
+        Failure::Executed(Fault::BufferTooSmall { response_bytes: 11, buffer_bytes: 10 })
+    );
 }
 
 #[test]

@@ -55,6 +55,7 @@ fn a_response_one_byte_longer_than_all_the_pages_is_too_large() {
     let (server, client) = (echo_in_pieces(CUTS[0]), bind(builder()));
     for length in [500, 100_000] {
         let call = client.call_into(server.address(), "echo", payload(length), pages(length - 1, CUTS[1]));
-        assert!(matches!(call.wait().unwrap_err().failure, Failure::Executed(Fault::ResponseTooLarge)));
+        let fault = Fault::BufferTooSmall { response_bytes: length, buffer_bytes: length - 1 };
+        assert_eq!(call.wait().unwrap_err().failure, Failure::Executed(fault));
     }
 }

@@ -176,7 +176,8 @@ fn a_response_goes_into_the_callers_buffer_if_it_fits() {
             assert_eq!(result, Ok(payload(length)));
             assert!(length == 0 || result.as_ref().map(|response: &Bytes| response.as_ptr()) == Ok(place));
         } else {
-            assert_eq!(result, Err(Failure::Executed(Fault::ResponseTooLarge)));
+            let fault = Fault::BufferTooSmall { response_bytes: length, buffer_bytes: room };
+            assert_eq!(result, Err(Failure::Executed(fault)));
         }
     }
     network.assert_nothing_is_left();

@@ -157,8 +157,13 @@ impl Flight {
             return Some(Err(Failure::Executed(Fault::Interrupted)));
         }
         let into = self.into.take().filter(|_| !failed);
-        if into.as_ref().is_some_and(|buffer| buffer.capacity() < length) {
-            return Some(Err(Failure::Executed(Fault::ResponseTooLarge)));
+        if let Some(buffer_bytes) =
+            into.as_ref().map(|buffer| buffer.capacity()).filter(|&bytes| bytes < length)
+        {
+            return Some(Err(Failure::Executed(Fault::BufferTooSmall {
+                response_bytes: length,
+                buffer_bytes,
+            })));
         }
         if head.len() == length {
             let response = if let Some(buffer) = into { fill(buffer, &head) } else { head };

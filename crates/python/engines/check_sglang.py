@@ -1,0 +1,102 @@
+"""Has SGLang's own factory load the backend, and its real host pools store and load pages. See `scripts/check-sglang`.
+
+The engine itself does not run without a GPU.
+"""
+
+import contextlib
+import json
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import torch
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
+from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
+from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
+from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
+from sglang.srt.mem_cache.storage import StorageBackendFactory
+
+GUIDE = Path(__file__).parents[3] / "docs/cache.md"
+PAGE, PAGES, LAYERS = 64, 32, 8
+LAYOUTS = {
+    "MHA": ["layer_first", "page_first", "page_first_direct", "page_head"],
+    "MLA": ["layer_first", "page_first", "page_first_direct"],
+}
+
+
+def host_pool(kind, layout, seed):
+    """Full of random bytes."""
+    shape = {"size": PAGE * PAGES, "page_size": PAGE, "dtype": torch.bfloat16, "layer_num": LAYERS}
+    shape |= {"device": "cpu", "enable_memory_saver": False}
+    if kind == "MHA":
+        device, host = MHATokenToKVPool(head_num=8, head_dim=128, **shape), MHATokenToKVPoolHost
+    else:
+        device, host = MLATokenToKVPool(kv_lora_rank=512, qk_rope_head_dim=64, **shape), MLATokenToKVPoolHost
+    info, layers = device.get_device_pool_infos()[0].buffer_info, {"start_layer": 0, "end_layer": LAYERS}
+    pool = host(info, 2, 0, PAGE, layout, pin_memory=False, device_capacity_tokens=PAGE * PAGES, **layers)
+    pool.kv_buffer.view(torch.uint8).random_(generator=torch.Generator().manual_seed(seed))
+    return pool
+
+
+def backend(address, pool, kind, rank=0):
+    """From the very JSON that the guide gives."""
+    given = json.loads(re.search(r"'(\{\"backend_name.*\})'", GUIDE.read_text())[1])
+    given |= {"servers": [address], "without_keys": True, "patience": 2}
+    config = HiCacheStorageConfig(
+        rank, 2, 0, 1, 0, 1, kind == "MLA", False, pool.layout == "page_first", kind, extra_config=given
+    )
+    storage = StorageBackendFactory.create_backend("dynamic", config, pool)
+    storage.register_mem_pool_host(pool)
+    return contextlib.closing(storage)
+
+
+def tokens(pages):
+    return torch.cat([torch.arange(page * PAGE, (page + 1) * PAGE) for page in pages])
+
+
+def contents(pool):
+    """By the pool's own view of each page, which is not the one that the backend uses."""
+    return [pool.get_data_page(page * PAGE).view(torch.uint8).clone() for page in range(2 * PAGES)]
+
+
+def check(address, kind, layout):
+    source, target = host_pool(kind, layout, seed=1), host_pool(kind, layout, seed=2)
+    sources, targets = (torch.randperm(2 * PAGES)[:PAGES].tolist() for _ in range(2))
+    keys, expected, originals = [f"{page:064x}" for page in range(PAGES)], contents(target), contents(source)
+    with backend(address, source, kind) as writer, backend(address, target, kind) as reader:
+        assert reader.batch_exists(keys) == 0, "pages of another layout were found"
+        assert writer.batch_set_v1(keys, tokens(sources)) == [True] * PAGES
+        assert reader.batch_exists([*keys[:5], "absent", *keys[5:]]) == 5
+        began = time.perf_counter()
+        hits = reader.batch_get_v1(["absent", *keys[1:]], tokens(targets))
+        seconds = time.perf_counter() - began
+    assert hits == [False] + [True] * (PAGES - 1)
+    for old, new in zip(sources[1:], targets[1:], strict=True):
+        assert not torch.equal(expected[new], originals[old])
+        expected[new] = originals[old]
+    assert all(map(torch.equal, contents(target), expected)), "a page is wrong, or another was touched"
+    with backend(address, target, kind, rank=1) as other_rank:
+        assert other_rank.batch_exists(keys) == (PAGES if kind == "MLA" else 0)
+    gbps = 8 * (PAGES - 1) * len(originals[0]) / seconds / 1e9
+    print(
+        f"{kind} {layout}: {PAGES - 1} pages of {len(originals[0])} bytes are byte-exact, at {gbps:.0f} Gbit/s"
+    )
+
+
+def main():
+    command = [sys.executable, "-m", "lanebreak", "cache", "--no-key", "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+        try:
+            address = next(line for line in server.stderr if line.startswith("listening on")).split()[-1]
+            torch.manual_seed(0)
+            for kind, layouts in LAYOUTS.items():
+                for layout in layouts:
+                    check(address, kind, layout)
+        finally:
+            server.terminate()
+
+
+if __name__ == "__main__":
+    main()

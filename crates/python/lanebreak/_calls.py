@@ -1,0 +1,133 @@
+"""The endpoints' methods that take time, each written once. A function here only starts its work.
+
+`Endpoint` makes a method of it that blocks, and `AsyncEndpoint` a coroutine, with the same signature and text.
+"""
+
+from collections.abc import Iterable
+from functools import partial
+from typing import Any, TypeAlias
+
+from ._buffers import Buffer, Buffers, Message
+from ._common import BaseEndpoint, Method, Target
+from ._native import Arrivals, Operation
+from ._transfer import Path, Transfer, TransferOptions
+from ._typing import Unpack
+from .errors import CallError
+
+Either: TypeAlias = BaseEndpoint[Any]
+Calls: TypeAlias = Iterable[tuple[Target, Method, Message]]
+
+
+def call(
+    self: Either,
+    peer: Target,
+    method: Method,
+    request: Message = b"",
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+) -> "Operation[memoryview]":
+    """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most."""
+    return self._native.call(peer, method, request, (timeout, fail_fast))
+
+
+def call_into(
+    self: Either,
+    peer: str,
+    method: Method,
+    request: Message,
+    into: Buffers,
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+) -> "Operation[int]":
+    """Like `call`, but the response is written straight to the start of `into`. Returns its length."""
+    return self._native.call_into(peer, method, request, into, (timeout, fail_fast))
+
+
+def step(
+    self: Either, calls: Calls, *, timeout: float | None = None, fail_fast: bool | None = None
+) -> "Operation[list[memoryview | CallError]]":
+    """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
+    return self._native.step(list(calls), (timeout, fail_fast))
+
+
+def arrivals(
+    self: Either, calls: Calls, *, timeout: float | None = None, fail_fast: bool | None = None
+) -> Arrivals:
+    """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
+    return self._native.arrivals(list(calls), (timeout, fail_fast))
+
+
+def quorum(
+    self: Either, calls: Calls, needed: int, *, timeout: float | None = None, fail_fast: bool | None = None
+) -> "Operation[dict[int, memoryview]]":
+    """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
+    return self._native.quorum(list(calls), needed, (timeout, fail_fast))
+
+
+def step_into(
+    self: Either,
+    calls: Iterable[tuple[str, Method, Message, Buffers]],
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+) -> "Operation[list[int | CallError]]":
+    """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
+    return self._native.step_into(list(calls), (timeout, fail_fast))
+
+
+def send(
+    self: Either,
+    peer: str,
+    method: Method,
+    message: Message,
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+) -> "Operation[None]":
+    """Delivers a one-way message. Returns when its handler has started."""
+    return self._native.send(peer, method, message, (timeout, fail_fast))
+
+
+def connect(self: Either, peer: str, *, timeout: float | None = None) -> "Operation[None]":
+    """Opens the session with `peer` now, so that the first call does not pay a round trip for it."""
+    return self._native.connect(peer, timeout)
+
+
+def drain(self: Either) -> "Operation[None]":
+    """Answers new requests with `Draining` from now on, and waits for those that have begun."""
+    return self._native.drain()
+
+
+def push(
+    self: Either, peer: str, name: str, source: Buffer, **options: Unpack[TransferOptions]
+) -> Transfer[None]:
+    """Puts a buffer of any size into the store of `peer`, in place of any object of that name."""
+    return Transfer(partial(self._transfers.push, peer, name, source), **options)
+
+
+def push_file(
+    self: Either, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]
+) -> Transfer[None]:
+    """Like `push`, from a file. Doing it again after a failure sends only what is missing."""
+    return Transfer(partial(self._transfers.push_file, peer, name, path), **options)
+
+
+def pull(self: Either, peer: str, name: str, **options: Unpack[TransferOptions]) -> Transfer[memoryview]:
+    """Fetches an object of any size into memory."""
+    return Transfer(partial(self._transfers.pull, peer, name), **options)
+
+
+def pull_into(
+    self: Either, peer: str, name: str, into: Buffer, **options: Unpack[TransferOptions]
+) -> Transfer[int]:
+    """Fetches an object to the start of `into`. Returns its length."""
+    return Transfer(partial(self._transfers.pull_into, peer, name, into), **options)
+
+
+def pull_file(
+    self: Either, peer: str, name: str, path: Path, **options: Unpack[TransferOptions]
+) -> Transfer[None]:
+    """Fetches an object into a file, which appears only once it is whole. Doing it again resumes."""
+    return Transfer(partial(self._transfers.pull_file, peer, name, path), **options)

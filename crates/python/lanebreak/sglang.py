@@ -1,0 +1,115 @@
+"""A storage backend for SGLang's HiCache, on servers run by `lanebreak cache`. SGLang's `dynamic` backend loads it.
+
+A page of the host pool is one value, gathered from and scattered to wherever the pool keeps its keys and values. A key
+names all that decides a page's bytes, so engines that share a cache share only what they lay out alike.
+"""
+
+import ctypes
+import itertools
+from collections.abc import Sequence
+from typing import Any
+
+from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-found]
+    HiCacheStorage,
+    HiCacheStorageConfig,
+    PoolName,
+)
+
+from ._buffers import Buffer
+from ._cache import Cache
+from ._settings import Settings
+from .errors import Error, SetupError
+
+# The rest of the backend's JSON is SGLang's own.
+_OPTIONS = {"patience", "streams", *Settings.__annotations__}
+
+
+class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
+    """Its JSON gives `servers`, any other argument of `lanebreak.Cache`, and perhaps an `extra_backend_tag`."""
+
+    def __init__(self, config: HiCacheStorageConfig, _: object = None) -> None:
+        given = config.extra_config or {}
+        if not given.get("servers") or not given.get("interface_v1"):
+            raise SetupError('give the backend "servers": ["HOST:PORT"] and "interface_v1": 1')
+        if config.should_split_heads:
+            raise SetupError("tp_lcm_size is not supported: only engines of one TP size share pages")
+        self._prefix = _prefix(config, given.get("extra_backend_tag", ""))
+        self._layout = ""
+        self._cache = Cache(given["servers"], **{name: given[name] for name in _OPTIONS & given.keys()})
+
+    def register_mem_pool_host(self, mem_pool_host: Any) -> None:
+        if hasattr(mem_pool_host, "owned_storage_pages"):
+            raise SetupError("--enable-kv-cache-sharding is not supported")
+        super().register_mem_pool_host(mem_pool_host)
+        self._layout = f"{mem_pool_host.layout}/{mem_pool_host.page_size}/{mem_pool_host.dtype}"
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        if host_pool_name != PoolName.KV:
+            raise SetupError(
+                f"this model has a {str(host_pool_name)!r} pool, and only KV pools are supported"
+            )
+
+    def batch_exists(self, keys: Sequence[str], extra_info: object = None) -> int:
+        """How many of the first keys are there."""
+        return sum(itertools.takewhile(bool, self._cache.exists(self._named(keys))))
+
+    def batch_get_v1(self, keys: Sequence[str], host_indices: Any, extra_info: object = None) -> list[bool]:
+        return self._cache.get_into(self._named(keys), self._pages(len(keys), host_indices))
+
+    def batch_set_v1(self, keys: Sequence[str], host_indices: Any, extra_info: object = None) -> list[bool]:
+        """A key names its contents, so a page that is there is not sent again."""
+        names, pages = self._named(keys), self._pages(len(keys), host_indices)
+        stored = self._cache.exists(names)
+        new = [index for index, found in enumerate(stored) if not found]
+        results = self._cache.set([names[index] for index in new], [pages[index] for index in new])
+        for index, result in zip(new, results, strict=True):
+            stored[index] = result
+        return stored
+
+    def clear(self) -> None:
+        """Empties the servers, for every engine. After new weights, a page that survived would give wrong tokens."""
+        if not self._cache.clear():
+            raise Error("a cache server could not be cleared: see the logger 'lanebreak'")
+
+    def close(self) -> None:
+        self._cache.close()
+
+    # The older interface, which the base class demands. It has whole tensors.
+
+    def exists(self, key: str) -> bool:
+        return self.batch_exists([key]) == 1
+
+    def batch_get(self, keys: Sequence[str], target_locations: Any, target_sizes: object = None) -> list[Any]:
+        hits = self._cache.get_into(self._named(keys), target_locations)
+        return [target if hit else None for target, hit in zip(target_locations, hits, strict=True)]
+
+    def batch_set(self, keys: Sequence[str], values: Any, *_: object, **__: object) -> bool:
+        return all(self._cache.set(self._named(keys), values))
+
+    def get(self, key: str, target_location: Any, target_sizes: object = None) -> Any:
+        return self.batch_get([key], [target_location])[0]
+
+    def set(self, key: str, value: Any, *_: object, **__: object) -> bool:
+        return self.batch_set([key], [value])
+
+    def _named(self, keys: Sequence[str]) -> list[str]:
+        return [f"{self._prefix}/{self._layout}/{key}" for key in keys]
+
+    def _pages(self, count: int, host_indices: Any) -> list[list[Buffer]]:
+        """Each page's pieces. The pool gives them page by page, and keeps their memory for as long as it lives."""
+        if len(host_indices) != count * self.mem_pool_host.page_size:
+            raise ValueError(f"{count} keys do not match {len(host_indices)} tokens")
+        starts, lengths = self.mem_pool_host.get_page_buffer_meta(host_indices)
+        pieces: list[Buffer] = [
+            (ctypes.c_char * length).from_address(start)
+            for start, length in zip(starts, lengths, strict=True)
+        ]
+        each = len(pieces) // max(count, 1)
+        return [pieces[page * each : (page + 1) * each] for page in range(count)]
+
+
+def _prefix(config: HiCacheStorageConfig, tag: str) -> str:
+    """The model, and this rank's share of it. With MLA, every TP rank has the same pages and only one stores them."""
+    tensor = "all" if config.is_rank_replicated else f"{config.tp_rank}of{config.tp_size}"
+    pipeline, context = f"{config.pp_rank}of{config.pp_size}", f"{config.attn_cp_rank}of{config.attn_cp_size}"
+    return f"sglang/{tag}/{config.model_name}/tp-{tensor}/pp-{pipeline}/cp-{context}"

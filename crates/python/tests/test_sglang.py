@@ -1,0 +1,116 @@
+"""The backend for SGLang's HiCache, on stand-ins for SGLang. `scripts/check-sglang` uses the real classes."""
+
+import importlib
+import sys
+from contextlib import ExitStack, closing
+from types import SimpleNamespace
+
+import numpy
+import pytest
+
+import lanebreak
+from lanebreak import errors
+
+PAGE, KEYS = 4, ["a", "b", "c"]
+
+
+class Base:
+    def register_mem_pool_host(self, pool):
+        self.mem_pool_host = pool
+
+
+class Pool:
+    """By K or V, layer, token and byte, so that a page is six pieces."""
+
+    page_size, dtype = PAGE, "uint8"
+
+    def __init__(self, seed, layout="layer_first"):
+        self.layout = layout
+        self.memory = numpy.random.default_rng(seed).integers(0, 256, (2, 3, 8 * PAGE, 1_000), numpy.uint8)
+
+    def get_page_buffer_meta(self, tokens):
+        pieces = [self.memory[part][token] for token in tokens[::PAGE] for part in numpy.ndindex(2, 3)]
+        return [piece.ctypes.data for piece in pieces], [PAGE * 1_000] * len(pieces)
+
+
+def tokens(*pages):
+    return [page * PAGE + token for page in pages for token in range(PAGE)]
+
+
+@pytest.fixture
+def server(start_cache):
+    return start_cache()
+
+
+@pytest.fixture
+def storage(server, monkeypatch):
+    stand_in = SimpleNamespace(
+        HiCacheStorage=Base, HiCacheStorageConfig=None, PoolName=SimpleNamespace(KV="kv")
+    )
+    monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", stand_in)
+    module = importlib.import_module("lanebreak.sglang")
+
+    def storage(pool, given=(), **changes):
+        config = dict(
+            model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
+        )
+        config |= dict(pp_rank=0, pp_size=2, attn_cp_rank=0, attn_cp_size=2) | changes
+        json = {"servers": [server.address], "interface_v1": 1, "patience": 2, "class_name": ""} | dict(given)
+        made = module.LanebreakStorage(SimpleNamespace(extra_config=json, **config), {})
+        stack.enter_context(closing(made)).register_mem_pool_host(pool)
+        return made
+
+    with ExitStack() as stack:
+        yield storage
+
+
+def test_pages_come_back_into_other_slots_and_a_miss_touches_nothing(storage):
+    source, target, expected = Pool(1), Pool(2), Pool(2)
+    assert storage(source).batch_set_v1(KEYS, tokens(5, 0, 6)) == [True] * 3
+    reader = storage(target)
+    assert (reader.batch_exists(KEYS), reader.batch_exists(["a", "absent", "c"])) == (3, 1)
+    assert reader.batch_get_v1(["c", "absent", "a"], tokens(1, 2, 7)) == [True, False, True]
+    expected.memory[:, :, tokens(1, 7)] = source.memory[:, :, tokens(6, 5)]
+    assert (target.memory == expected.memory).all()
+
+
+def test_a_page_is_one_value_and_is_sent_once(storage, server):
+    writer = storage(Pool(1))
+    assert writer.batch_set_v1(["b"], tokens(1)) + writer.batch_set_v1(KEYS, tokens(0, 1, 2)) == [True] * 4
+    with lanebreak.Cache([server.address], patience=2) as cache:
+        stats = cache.stats()[server.address]
+    assert (stats["keys"], stats["stored_bytes"]) == (3, 3 * 6 * PAGE * 1_000)
+
+
+def test_only_engines_that_lay_a_page_out_alike_share_it(storage):
+    pool = Pool(1)
+    assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
+    others = [storage(Pool(1, "page_first")), storage(pool, {"extra_backend_tag": "tuned"})]
+    for change in ["model_name", "tp_rank", "tp_size", "pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size"]:
+        others.append(storage(pool, **{change: 1}))
+    assert not any(other.exists("a") for other in others)
+    assert storage(pool, is_rank_replicated=True).batch_set_v1(["a"], tokens(0)) == [True]
+    assert storage(pool, is_rank_replicated=True, tp_rank=1).exists("a")
+
+
+def test_clearing_forgets_every_page_or_raises_and_a_dead_server_gives_misses(storage, server):
+    backend, value = storage(Pool(1)), numpy.arange(9)
+    assert backend.set("a", value) and (backend.get("a", numpy.zeros_like(value)) == value).all()
+    backend.clear()
+    assert backend.get("a", value) is None
+    server.kill()
+    assert backend.batch_exists(KEYS) == 0
+    assert backend.batch_get_v1(["a"], tokens(0)) == backend.batch_set_v1(["a"], tokens(0)) == [False]
+    with pytest.raises(errors.Error, match="could not be cleared"):
+        backend.clear()
+
+
+def test_what_is_not_supported_is_refused_at_the_start_by_name(storage):
+    for words, start in {
+        "interface_v1": lambda: storage(Pool(1), {"interface_v1": 0}),
+        "tp_lcm_size": lambda: storage(Pool(1), should_split_heads=True),
+        "kv-cache-sharding": lambda: storage(SimpleNamespace(owned_storage_pages=None)),
+        "'mamba' pool": lambda: storage(Pool(1)).register_mem_host_pool_v2(None, "mamba"),
+    }.items():
+        with pytest.raises(errors.SetupError, match=words):
+            start()
