@@ -23,8 +23,9 @@ fn through_relay(mtus: [usize; 2], code: i32) -> String {
     let site = Site::new();
     let mut relay = Relay::bind();
     let server = bind(site.builder().alias(relay.address));
-    relay.start(server.address(), mtus);
-    examine(&site, relay.address, code)
+    let client = own_address();
+    relay.start([client, server.address()], mtus);
+    site.run(&format!("doctor {} --gentle --bind {client}", relay.address), code)
 }
 
 /// What the doctor says across an uplink that is much slower than the hosts' links, so that a queue forms there.

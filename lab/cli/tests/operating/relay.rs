@@ -20,22 +20,19 @@ impl Relay {
         Self { address, sockets: sockets.into(), running: Arc::new(()) }
     }
 
-    /// Passes IP packets of up to these lengths, on the express port and on the bulk port.
-    pub fn start(&mut self, server: SocketAddr, mtus: [usize; 2]) {
-        let client = Arc::new(std::sync::Mutex::new(server));
+    /// Passes IP packets of up to these lengths, between the two express ports and between the two bulk ports.
+    pub fn start(&mut self, ends: [SocketAddr; 2], mtus: [usize; 2]) {
         for ((lane, socket), mtu) in (0..).zip(self.sockets.drain(..)).zip(mtus) {
-            let (running, client, mut packet) = (Arc::downgrade(&self.running), client.clone(), [0; 2_000]);
-            let on_lane = move |address: SocketAddr| SocketAddr::new(address.ip(), address.port() + lane);
+            let (running, mut packet) = (Arc::downgrade(&self.running), [0; 2_000]);
+            let ends = ends.map(|end| SocketAddr::new(end.ip(), end.port() + lane));
             socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
             std::thread::spawn(move || {
                 while running.strong_count() > 0 {
-                    let Ok((length, from)) = socket.recv_from(&mut packet) else { continue };
-                    if lane == 0 && from != server {
-                        *client.lock().unwrap() = from;
-                    }
-                    let to = if from == on_lane(server) { *client.lock().unwrap() } else { server };
-                    if length + 28 <= mtu {
-                        socket.send_to(&packet[..length], on_lane(to)).unwrap();
+                    if let Ok((length, from)) = socket.recv_from(&mut packet)
+                        && let Some(end) = ends.iter().position(|&end| end == from)
+                        && length + 28 <= mtu
+                    {
+                        socket.send_to(&packet[..length], ends[1 - end]).unwrap();
                     }
                 }
             });

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use lanebreak_grpc_testbed::eventually;
+use rustix::process::Signal;
 
 use crate::support::{Process, Proxies};
 
@@ -53,6 +54,10 @@ async fn grpc_go_passes_its_interop_cases_through_the_proxies() {
     eventually("the server listens", async || TcpStream::connect(upstream).is_ok()).await;
     let proxies = Proxies::start(upstream);
     for case in CASES {
+        // That case cancels and then ends its requests. It fails if the answer to those comes before the client has
+        // noticed its own cancellation.
+        let must_not_be_answered = case == "cancel_after_begin";
+        server.signal(if must_not_be_answered { Signal::STOP } else { Signal::CONT });
         assert_eq!(run(case, proxies.inlet).await, Ok(()));
     }
 

@@ -82,8 +82,15 @@ fn time_past_a_backlog(
 ) -> Duration {
     let network = Network::start(Fabric { priorities, ..slow_fabric() });
     let receiver = network.host(0, Express);
-    bulk_senders.iter().for_each(|&sender| network.host(sender, Bulk).send(0, 1, 0..900));
-    eventually("a backlog", || deepest(&network, 0, port) > 600_000);
+    // A sender that loses its core halfway builds too little, and tries again once its link has sent that.
+    let mut links_idle_at = Instant::now();
+    eventually("a backlog", || {
+        if Instant::now() >= links_idle_at {
+            bulk_senders.iter().for_each(|&sender| network.host(sender, Bulk).send(0, 1, 0..900));
+            links_idle_at = Instant::now() + Duration::from_secs(1);
+        }
+        deepest(&network, 0, port) > 600_000
+    });
     let start = Instant::now();
     network.host(short_sender, Express).send(0, 7, 0..1);
     receiver.receive(1);
