@@ -31,9 +31,10 @@ pub(super) fn breaches(universe: &Universe, history: &History) -> Vec<String> {
     let mut wrong = calls.filter(|&(number, (row, call))| {
         !is_possible(universe.quirks.get(&number), call, || is_owed(number, row, universe, is_light))
     });
-    breaches.extend(
-        wrong.next().map(|(number, (_, call))| format!("row {number} may not be {}", call.outcome.name())),
-    );
+    breaches.extend(wrong.next().map(|(number, (row, call))| {
+        let took_ms = call.ended_ns.unwrap_or(0).saturating_sub(row.start_ns) / MS;
+        format!("row {number} may not be {} (after {took_ms} ms)", call.outcome.name())
+    }));
     breaches
 }
 
