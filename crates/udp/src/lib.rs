@@ -27,4 +27,4 @@ pub use receive::{Batch, Inbox};
 pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use socket::{Options, Socket};
-pub use wait::{Doorbell, wait, wait_to_read};
+pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

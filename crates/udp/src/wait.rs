@@ -74,6 +74,47 @@ pub fn wait_to_read<'a>(
     watched[1..=count].iter().rev().fold(0, |bits, entry| bits << 1 | u32::from(entry.revents != 0))
 }
 
+/// Whether any of at most 32 `sockets` has something to read.
+pub fn any_readable<'a>(sockets: impl IntoIterator<Item = BorrowedFd<'a>>) -> bool {
+    let mut watched = [libc::pollfd { fd: -1, events: libc::POLLIN, revents: 0 }; 32];
+    let count = watched.iter_mut().zip(sockets).map(|(entry, socket)| entry.fd = socket.as_raw_fd()).count();
+    poll(&mut watched[..count], Some(Duration::ZERO));
+    watched[..count].iter().any(|entry| entry.revents != 0)
+}
+
+/// A timeout that other threads can move. Its descriptor is readable from when it goes off until it is set again.
+#[derive(Debug)]
+pub struct Alarm(File);
+
+impl Alarm {
+    /// An alarm that has not been set.
+    pub fn new() -> io::Result<Self> {
+        // SAFETY: takes no pointer.
+        let fd = check(unsafe { libc::timerfd_create(libc::CLOCK_MONOTONIC, libc::TFD_CLOEXEC) })?;
+        // SAFETY: the descriptor is new, so nothing else owns it.
+        Ok(Self(unsafe { File::from_raw_fd(fd) }))
+    }
+
+    /// Has it go off `after` so long, and not when it was set for before.
+    pub fn set(&self, after: Duration) {
+        // Zero would switch it off.
+        let it_value = timespec(after.max(Duration::from_nanos(1)));
+        let setting = libc::itimerspec { it_value, it_interval: timespec(Duration::ZERO) };
+        // SAFETY: `setting` outlives the call, and the old setting is not asked for.
+        unsafe { libc::timerfd_settime(self.0.as_raw_fd(), 0, &raw const setting, std::ptr::null_mut()) };
+    }
+}
+
+impl AsFd for Alarm {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+fn timespec(time: Duration) -> libc::timespec {
+    libc::timespec { tv_sec: time.as_secs().min(i32::MAX as u64) as _, tv_nsec: time.subsec_nanos() as _ }
+}
+
 #[cfg(feature = "tokio")]
 impl Socket {
     /// Has the current Tokio runtime watch for something to read. The socket stays open until the result is dropped.
@@ -89,10 +130,7 @@ impl Socket {
 }
 
 fn poll(watched: &mut [libc::pollfd], timeout: Option<Duration>) {
-    let timeout = timeout.map(|timeout| libc::timespec {
-        tv_sec: timeout.as_secs().min(i32::MAX as u64) as _,
-        tv_nsec: timeout.subsec_nanos() as _,
-    });
+    let timeout = timeout.map(timespec);
     let timeout = timeout.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
     // SAFETY: `watched` has the stated length, and `timeout` is null or points at a live value.
     unsafe { libc::ppoll(watched.as_mut_ptr(), watched.len() as _, timeout, std::ptr::null()) };

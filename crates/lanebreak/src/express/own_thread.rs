@@ -83,7 +83,9 @@ impl OwnThread {
 
     fn run_sleeping(&mut self) {
         // A short time slice gets a thread its core as soon as it wakes.
-        lanebreak_udp::shorten_time_slice();
+        if !x!("NOSHORT") {
+            lanebreak_udp::shorten_time_slice();
+        }
         let (lanes, mut load) = (self.lanes.clone(), ThreadLoad::default());
         let mut known_threads = 1;
         while !lanes.is_closed() {
@@ -92,9 +94,10 @@ impl OwnThread {
                 // A partition's last thread may yet collect signs that were meant for its next.
                 self.posts.iter_mut().for_each(|post| post.visited_until = now + LEASE);
             }
+            self.next_look = self.next_look.max(Time(lanes.express.look_at.load(Relaxed)));
             let is_look = now >= self.next_look;
             if is_look {
-                self.next_look = now + LOOK_EVERY;
+                self.next_look = now + Duration::from_micros(x!("LOOK", 2000));
                 self.balance_callers(now);
             }
             own(&mut self.posts, self.number, threads).for_each(|post| post.serve(now, is_look));
@@ -116,10 +119,16 @@ impl OwnThread {
         let wake_at =
             own(posts, *number, threads).map(|post| post.plan(now, *next_look)).min().unwrap_or(Time::NEVER);
         let timeout = (wake_at != Time::NEVER).then(|| (wake_at.max(now) - now).max(MIN_SLEEP));
+        let alarm = (x!("DEAD") && wake_at == *next_look).then(|| {
+            lanes.express.alarm.set(timeout.unwrap());
+            lanes.express.alarm.as_fd()
+        });
+        let timeout = timeout.filter(|_| alarm.is_none());
         let mut watched: smallvec::SmallVec<[_; 16]> =
             own(posts, *number, threads).filter(|post| post.is_watched).collect();
         let hellos = (*number == 0).then(|| lanes.express.hellos.socket.as_fd());
-        let sockets = watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos);
+        let sockets =
+            watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos).chain(alarm);
         let readable = lanebreak_udp::wait_to_read(sockets, lanes.express.threads.doorbell(*number), timeout);
         (0..).zip(&mut watched).for_each(|(nth, post)| post.is_readable = readable >> nth & 1 == 1);
         self.has_hellos = readable >> watched.len() & 1 == 1;

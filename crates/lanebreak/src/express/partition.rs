@@ -66,7 +66,7 @@ pub(super) struct Shared {
     /// As of the last turn: the next timer, the time spent in turns, and whether any call is open.
     due: AtomicU64,
     pub busy_ns: AtomicU64,
-    has_open_calls: AtomicBool,
+    pub has_open_calls: AtomicBool,
 }
 
 impl Shared {
@@ -309,7 +309,7 @@ impl Partition {
         // A longer turn lost its core, which says nothing of the load.
         state.busy += (clock.now() - now).min(8 * LOCK_SPIN);
         shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
-        shared.has_open_calls.store(state.has_open_calls(), Relaxed);
+        shared.has_open_calls.store(state.has_open_calls(), SeqCst);
         shared.due.store(state.next_timer().0, SeqCst);
         std::mem::forget(unwinding);
         let asked = held.release();

@@ -43,6 +43,7 @@ pub(super) struct Readers {
     backoff: AtomicU32,
     waits_to_skip: AtomicU32,
     has_leader: AtomicBool,
+    retiring: AtomicBool,
     /// Wakes the leader. The first makes it.
     doorbell: OnceLock<Doorbell>,
     /// A hash of the runtime that has a task here, and that task's waker.
@@ -105,19 +106,27 @@ impl Partition {
     pub fn poll_socket(&self, polls: &mut Polls) -> bool {
         let (readers, now) = (&self.shared().readers, self.lanes().clock.now());
         *polls = match *polls {
-            Polls::NotBegun if self.may_poll(now) => Polls::Until(now + POLL_FOR),
+            Polls::NotBegun if self.may_poll(now) => {
+                Polls::Until(now + Duration::from_micros(x!("POLL", 200)))
+            }
             Polls::Until(until) if now < until => *polls,
             Polls::Until(_) => {
                 let backoff = (2 * readers.backoff.load(Relaxed)).clamp(1, MAX_BACKOFF);
                 readers.backoff.store(backoff, Relaxed);
-                readers.waits_to_skip.store(backoff - 1, Relaxed);
+                readers.waits_to_skip.store(if x!("NOBACK") { 0 } else { backoff - 1 }, Relaxed);
                 Polls::Over
             }
             _ => Polls::Over,
         };
         let goes_on = matches!(polls, Polls::Until(_));
         match self.lanes().settings.express_polling {
-            Polling::Briefly if goes_on => _ = self.attend(),
+            Polling::Briefly if goes_on => {
+                self.leave_signs(ATTENDED | VISITED);
+                self.slice();
+                if self.read().0 == 0 && x!("YIELD") {
+                    std::thread::yield_now()
+                }
+            }
             Polling::Yielding => std::thread::yield_now(),
             _ => {}
         }
@@ -126,10 +135,11 @@ impl Partition {
 
     fn may_poll(&self, now: Time) -> bool {
         let Readers { polled_until, waits_to_skip, .. } = &self.shared().readers;
-        let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
+        let lease = |until| (until <= now.0).then_some((now + Duration::from_micros(x!("POLL", 200))).0);
         self.lanes().express.cores > 1
+            && x!("POLL", 200) > 0
             && waits_to_skip.fetch_update(Relaxed, Relaxed, |waits| waits.checked_sub(1)).is_err()
-            && polled_until.fetch_update(Relaxed, Relaxed, lease).is_ok()
+            && (x!("ALL") || polled_until.fetch_update(Relaxed, Relaxed, lease).is_ok())
     }
 
     /// What a waiter was waiting for has come.
@@ -143,8 +153,18 @@ impl Partition {
 
     /// Reads the socket on behalf of the application. Returns whether it is empty now.
     pub(super) fn attend(&self) -> bool {
+        self.slice();
         self.leave_signs(ATTENDED | VISITED);
-        self.read().1
+        let emptied = self.read().1;
+        if x!("DEAD") && emptied && self.index() >= self.lanes().express.each {
+            self.lanes().look_instead();
+        }
+        emptied
+    }
+
+    fn slice(&self) {
+        thread_local!(static SHORT: () = if x!("SLICE") { lanebreak_udp::shorten_time_slice() });
+        SHORT.with(|_| ());
     }
 
     /// Makes this thread the leader, unless there is one or the lane polls.
@@ -247,6 +267,13 @@ impl ReadingTask {
             while !partition.attend() {
                 tokio::task::yield_now().await;
             }
+            if x!("MUTE")
+                && partition.index() < partition.lanes().express.each
+                && !partition.shared().has_open_calls.load(SeqCst)
+            {
+                readers.retiring.store(true, SeqCst);
+                return;
+            }
         }
     }
 
@@ -267,5 +294,8 @@ impl Drop for ReadingTask {
         let readers = &self.0.shared().readers;
         *readers.readiness() = None;
         readers.runtime.store(NO_RUNTIME, SeqCst);
+        if readers.retiring.swap(false, SeqCst) && self.0.shared().has_open_calls.load(SeqCst) {
+            self.0.read_on(&Handle::current());
+        }
     }
 }

@@ -35,11 +35,17 @@ impl Partition {
     pub(super) fn send_all(&self, sends: &mut Sends) {
         let (sender, lane, sends) = (&self.shared().sender, &self.lanes().express, sends.drain());
         let per_send = Duration::from_nanos(sender.send_ns.load(Relaxed));
-        if lane.cores == 1 || !shares_sends(sends.len(), per_send, lane.polls) {
+        if lane.cores == 1 || x!("NOSHARE") || !shares_sends(sends.len(), per_send, lane.polls) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));
+        if x!("Y", 0) == 1 {
+            std::thread::yield_now()
+        }
         self.leave_signs(WANTED);
+        if x!("Y", 0) == 2 {
+            std::thread::yield_now()
+        }
         self.send_shared();
     }
 
@@ -47,6 +53,9 @@ impl Partition {
     pub(super) fn send_shared(&self) {
         while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
             self.send(&transmit, &bytes);
+            if x!("Y", 0) == 3 {
+                std::thread::yield_now()
+            }
         }
     }
 
