@@ -34,7 +34,7 @@ the express lane's own thread served (3101, 3771, 2904), when nothing polled (45
 
 Three ways work equally well on idle cores. `SCHED_IDLE` and nice 19 give a thread about 1% of a busy core or less, so shards would miss their deadlines
 on exactly the hosts where they must only slow down. We did not measure that. A yield keeps the thread's share, unless it hands a whole slice to a thread that
-only computes. So a yield of over 1 ms is counted, and those may take one part in 32 of the time (`bulk/courtesy.rs`).
+only computes. So a yield of over 1 ms is counted, and those may take one part in 32 of the time (`courtesy.rs`).
 
 Before (bf47eac) and after (d12ac43), in turn, with seeds 1, 2 and 3. No call failed.
 

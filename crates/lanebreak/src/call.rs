@@ -132,7 +132,7 @@ impl<T> Call<T> {
             // This task is awake, and need not be woken by its own read.
             self.slot.unwatch();
             polls_again = self.partition.poll_socket(polls);
-            polls_again || (!x!("OWNC") && self.partition.read_on(&runtime))
+            polls_again || self.partition.read_on(&runtime)
         } else {
             self.partition.has_this_thread_as_guest()
         };

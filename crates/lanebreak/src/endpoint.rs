@@ -160,9 +160,6 @@ impl Endpoint {
         &self,
         calls: impl IntoIterator<Item = (P, M, B)>,
     ) -> Step {
-        if x!("Y", 0) == 4 {
-            std::thread::yield_now()
-        }
         let (lanes, calls) = (&self.inner.lanes, calls.into_iter());
         let (partition, mut together) = (lanes.caller(), Vec::with_capacity(calls.size_hint().0));
         let issued = lanes.clock.now();

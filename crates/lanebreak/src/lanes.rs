@@ -79,7 +79,7 @@ impl Lanes {
 
     /// Has requests read where `handler` runs, if that is a Tokio runtime and no other reads them yet.
     pub fn read_for(self: &Arc<Self>, handler: &Handler) {
-        if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls() && !x!("OWN")) {
+        if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls()) {
             self.servers().for_each(|partition| _ = partition.read_on(runtime));
         }
     }

@@ -21,24 +21,12 @@
 
 #![forbid(unsafe_code)]
 
-/// A switch for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("X_", $name)).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-    ($name:literal) => {
-        x!($name, 0) != 0
-    };
-}
-
 mod arrivals;
 mod builder;
 mod bulk;
 mod call;
 mod clock;
+mod courtesy;
 pub mod diagnosis;
 mod endpoint;
 mod error;

@@ -2,7 +2,6 @@
 //!
 //! The express lane reaches it only through [`BulkLane`], and never waits for it.
 
-mod courtesy;
 mod mailbox;
 mod moderation;
 mod thread;

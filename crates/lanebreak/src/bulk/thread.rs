@@ -11,14 +11,16 @@ use lanebreak_proto::driver::{BULK_BATCHES_PER_TURN, GRANTS_PER_TURN};
 use lanebreak_proto::{GRANT_BYTES, MAX_BATCH_BYTES, Partition, Path, Time, Transmit, partition_of};
 use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
-use super::courtesy::Courtesy;
 use super::mailbox::Mail;
 use super::moderation::Moderation;
 use super::{Report, Shared};
+use crate::courtesy::Courtesy;
 use crate::memory::Pool;
 use crate::source_ports::Traffic;
 use crate::{Lane, Polling};
 
+/// On busy cores, giving way after each turn costs bulk one part in this many.
+const COURTESY_PARTS: u32 = 32;
 /// How often the first thread has unused buffers freed.
 const TRIM_EVERY: Duration = Duration::from_secs(5);
 
@@ -74,7 +76,8 @@ impl Thread {
         if shared.settings.bulk_polling == Polling::Briefly {
             lanebreak_udp::lengthen_time_slice();
         }
-        let mut courtesy = Courtesy::default();
+        // A thread that wakes on this core may wait out our time slice, whatever slice either has asked for.
+        let courtesy = Courtesy::<COURTESY_PARTS>::default();
         while !shard.mailbox.is_closed() {
             let has_read = self.receive(&mut inbox);
             self.partition.handle_timeout(shared.clock.now());

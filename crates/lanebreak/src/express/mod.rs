@@ -9,8 +9,10 @@
 mod deadlines;
 mod drain;
 mod guests;
+mod looks;
 mod own_thread;
 mod partition;
+mod polls;
 mod port;
 mod presence;
 mod readers;
@@ -37,10 +39,11 @@ use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
 
 pub use self::guests::Reader;
 pub(crate) use self::partition::Partition;
+pub(crate) use self::polls::Polls;
 pub(crate) use self::port::Port;
-pub(crate) use self::readers::{Polls, Summons};
+pub(crate) use self::readers::Summons;
 pub(crate) use self::state::Command;
-use self::{partition::Shared, state::State, threads::Threads};
+use self::{looks::Looks, partition::Shared, state::State, threads::Threads};
 use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::lanes::Lanes;
@@ -57,12 +60,10 @@ pub(crate) struct ExpressLane {
     callers_in_use: AtomicUsize,
     hellos: Port,
     pub threads: Threads,
+    looks: Looks,
     /// The hashes of the Tokio runtimes that turned out unable to wait for sockets.
     unfit_runtimes: Mutex<Vec<u64>>,
     cores: usize,
-    alarm: lanebreak_udp::Alarm,
-    look_at: std::sync::atomic::AtomicU64,
-    postponed_at: std::sync::atomic::AtomicU64,
     polls: bool,
 }
 
@@ -108,11 +109,9 @@ impl ExpressLane {
             callers_in_use: 1.into(),
             hellos,
             threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls),
+            looks: Looks::new(),
             unfit_runtimes: Mutex::default(),
             cores: settings.cores,
-            alarm: lanebreak_udp::Alarm::new().unwrap(),
-            look_at: 0.into(),
-            postponed_at: 0.into(),
             polls,
         }
     }
@@ -180,22 +179,6 @@ impl Lanes {
 
     pub fn suspects(self: &Arc<Self>) -> Vec<SocketAddr> {
         Vec::from_iter(BTreeSet::from_iter(self.callers_in_use().flat_map(|partition| partition.suspects())))
-    }
-
-    fn look_instead(&self) {
-        use std::os::fd::AsFd;
-        let (lane, now) = (&self.express, self.clock.now());
-        let later = now + 2 * driver::LOOK_EVERY;
-        if now.0 < lane.postponed_at.load(Relaxed) + 1000 * x!("EVERY", 1000) {
-            return;
-        }
-        lane.postponed_at.store(now.0, Relaxed);
-        if lane.partitions.iter().all(|each| !each.has_backlog() && each.due() > later)
-            && !lanebreak_udp::any_readable(lane.partitions.iter().map(|each| each.port.socket.as_fd()))
-        {
-            lane.look_at.store(later.0, Relaxed);
-            lane.alarm.set(2 * driver::LOOK_EVERY);
-        }
     }
 
     fn close_express(self: &Arc<Self>) {

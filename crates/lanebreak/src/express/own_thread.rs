@@ -34,6 +34,8 @@ pub(super) struct OwnThread {
     /// One for each partition, of which this thread has every nth.
     posts: Vec<Post>,
     next_look: Time,
+    /// A reader has [put off](super::looks) the look that is now due, so the signs of reading may be as old as that.
+    was_put_off: bool,
     hellos: Inbox,
     has_hellos: bool,
     caller_load: CallerLoad,
@@ -69,6 +71,7 @@ impl OwnThread {
             lanes,
             number,
             next_look: Time(0),
+            was_put_off: false,
             hellos: Inbox::eager(HELLOS_PER_TURN),
             has_hellos: false,
         }
@@ -83,9 +86,7 @@ impl OwnThread {
 
     fn run_sleeping(&mut self) {
         // A short time slice gets a thread its core as soon as it wakes.
-        if !x!("NOSHORT") {
-            lanebreak_udp::shorten_time_slice();
-        }
+        lanebreak_udp::shorten_time_slice();
         let (lanes, mut load) = (self.lanes.clone(), ThreadLoad::default());
         let mut known_threads = 1;
         while !lanes.is_closed() {
@@ -94,13 +95,13 @@ impl OwnThread {
                 // A partition's last thread may yet collect signs that were meant for its next.
                 self.posts.iter_mut().for_each(|post| post.visited_until = now + LEASE);
             }
-            self.next_look = self.next_look.max(Time(lanes.express.look_at.load(Relaxed)));
             let is_look = now >= self.next_look;
             if is_look {
-                self.next_look = now + Duration::from_micros(x!("LOOK", 2000));
+                self.next_look = now + LOOK_EVERY;
                 self.balance_callers(now);
             }
-            own(&mut self.posts, self.number, threads).for_each(|post| post.serve(now, is_look));
+            let is_late = std::mem::take(&mut self.was_put_off);
+            own(&mut self.posts, self.number, threads).for_each(|post| post.serve(now, is_look, is_late));
             if self.has_hellos {
                 self.answer_hellos(now);
             }
@@ -118,20 +119,18 @@ impl OwnThread {
         let Self { lanes, number, posts, next_look, .. } = self;
         let wake_at =
             own(posts, *number, threads).map(|post| post.plan(now, *next_look)).min().unwrap_or(Time::NEVER);
-        let timeout = (wake_at != Time::NEVER).then(|| (wake_at.max(now) - now).max(MIN_SLEEP));
-        let alarm = (x!("DEAD") && wake_at == *next_look).then(|| {
-            lanes.express.alarm.set(timeout.unwrap());
-            lanes.express.alarm.as_fd()
-        });
-        let timeout = timeout.filter(|_| alarm.is_none());
+        let mut timeout = (wake_at != Time::NEVER).then(|| (wake_at.max(now) - now).max(MIN_SLEEP));
+        let alarm = lanes.express.looks.alarm.as_ref().filter(|_| *number == 0 && wake_at == *next_look);
+        alarm.inspect(|alarm| timeout.take().into_iter().for_each(|timeout| alarm.set(timeout)));
         let mut watched: smallvec::SmallVec<[_; 16]> =
             own(posts, *number, threads).filter(|post| post.is_watched).collect();
         let hellos = (*number == 0).then(|| lanes.express.hellos.socket.as_fd());
-        let sockets =
-            watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos).chain(alarm);
+        let sockets = watched.iter().map(|post| post.partition.shared().port.socket.as_fd()).chain(hellos);
+        let sockets = sockets.chain(alarm.map(AsFd::as_fd));
         let readable = lanebreak_udp::wait_to_read(sockets, lanes.express.threads.doorbell(*number), timeout);
         (0..).zip(&mut watched).for_each(|(nth, post)| post.is_readable = readable >> nth & 1 == 1);
         self.has_hellos = readable >> watched.len() & 1 == 1;
+        self.was_put_off = alarm.is_some() && lanes.clock.now() >= *next_look + LOOK_EVERY;
     }
 
     /// The application never reads for a lane that polls.
@@ -186,10 +185,10 @@ fn own(posts: &mut [Post], number: usize, threads: usize) -> impl Iterator<Item 
 }
 
 impl Post {
-    fn serve(&mut self, now: Time, is_look: bool) {
+    fn serve(&mut self, now: Time, is_look: bool, signs_are_old: bool) {
         let shared = self.partition.shared();
         let signs = shared.presence.collect();
-        self.signs |= signs;
+        self.signs = if signs_are_old { 0 } else { self.signs | signs };
         if signs & ATTENDED != 0 {
             self.attended_until = now + LEASE;
         }

@@ -66,7 +66,7 @@ pub(super) struct Shared {
     /// As of the last turn: the next timer, the time spent in turns, and whether any call is open.
     due: AtomicU64,
     pub busy_ns: AtomicU64,
-    pub has_open_calls: AtomicBool,
+    has_open_calls: AtomicBool,
 }
 
 impl Shared {
@@ -89,6 +89,10 @@ impl Shared {
 
     pub fn due(&self) -> Time {
         Time(self.due.load(SeqCst))
+    }
+
+    pub fn has_open_calls(&self) -> bool {
+        self.has_open_calls.load(SeqCst)
     }
 
     /// Whether work lies here that no turn has taken up.
@@ -124,6 +128,11 @@ impl Partition {
         self.index
     }
 
+    /// Whether it is one of those that serve, and not of those that call.
+    pub(super) fn serves(&self) -> bool {
+        self.index >= self.lanes.express.each
+    }
+
     pub(super) fn shared(&self) -> &Shared {
         &self.lanes.express.partitions[self.index]
     }
@@ -152,9 +161,12 @@ impl Partition {
 
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
+        if let Command::Step(calls) = &command {
+            self.give_way_before(calls.len());
+        }
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is
         // trusted to it.
-        if !self.shared().has_open_calls.load(Relaxed) && !self.lanes.express.polls() {
+        if !self.shared().has_open_calls() && !self.lanes.express.polls() {
             self.read();
         }
         self.submit(command);

@@ -33,6 +33,11 @@ impl Presence {
         self.0.swap(0, SeqCst) & !DOZING
     }
 
+    /// Whether the next to leave a sign will wake the endpoint's thread.
+    pub fn is_dozing(&self) -> bool {
+        self.0.load(SeqCst) == DOZING
+    }
+
     /// Whether there are no signs. If so, the next to leave one is told to wake the endpoint's thread.
     pub fn may_doze(&self) -> bool {
         self.0.compare_exchange(0, DOZING, SeqCst, SeqCst).is_ok()

@@ -1,8 +1,9 @@
 //! Who reads a partition's socket: the thread that waits for what is in it, whenever there is one.
 //!
-//! - A waiter first polls the socket for about as long as a step takes, if that has been paying off.
+//! - A waiter first [polls](super::polls) the socket for about as long as a step takes, if that has been paying off.
 //! - A blocking thread then sleeps on the socket. Only one does, the *leader*.
-//! - A Tokio runtime gets one task for each partition, so a packet is read on the worker that needs it.
+//! - A Tokio runtime gets one task for each partition, so a packet is read on the worker that needs it. While waiters
+//!   get their replies by polling it has none, or each reply would wake a second worker for nothing.
 //! - Another event loop, or a pool of threads, can be a [guest](super::guests).
 //! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
 
@@ -10,13 +11,12 @@ use std::future::poll_fn;
 use std::hash::BuildHasher;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use atomic_waker::AtomicWaker;
-use lanebreak_proto::Time;
 use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
 use rustc_hash::FxBuildHasher;
@@ -25,11 +25,10 @@ use tokio::runtime::Handle;
 
 use super::Partition;
 use super::guests::Guests;
+use super::polls::{Pollers, Polls};
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
 
-/// The most waits that go without polling after it has failed again and again.
-const MAX_BACKOFF: u32 = 1_024;
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
 /// So many runtimes that cannot wait for sockets are remembered.
@@ -37,13 +36,8 @@ const MAX_UNFIT_RUNTIMES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Readers {
-    /// Somebody polls until this time. It is a lease, since a future may never be polled again.
-    polled_until: AtomicU64,
-    /// After a poll in vain, the next `backoff` waits do without. A failure doubles that, and a success halves it.
-    backoff: AtomicU32,
-    waits_to_skip: AtomicU32,
+    pollers: Pollers,
     has_leader: AtomicBool,
-    retiring: AtomicBool,
     /// Wakes the leader. The first makes it.
     doorbell: OnceLock<Doorbell>,
     /// A hash of the runtime that has a task here, and that task's waker.
@@ -91,80 +85,33 @@ fn hash_of(runtime: &Handle) -> u64 {
     FxBuildHasher.hash_one(runtime.id()) | 1
 }
 
-/// One wait's polling.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) enum Polls {
-    #[default]
-    NotBegun,
-    Until(Time),
-    Over,
-}
-
 impl Partition {
     /// Reads the socket once for a waiter, if its `polls` are not over. Returns whether they go on.
     /// In a lane that polls, the waiter only stays awake.
     pub fn poll_socket(&self, polls: &mut Polls) -> bool {
-        let (readers, now) = (&self.shared().readers, self.lanes().clock.now());
-        *polls = match *polls {
-            Polls::NotBegun if self.may_poll(now) => {
-                Polls::Until(now + Duration::from_micros(x!("POLL", 200)))
-            }
-            Polls::Until(until) if now < until => *polls,
-            Polls::Until(_) => {
-                let backoff = (2 * readers.backoff.load(Relaxed)).clamp(1, MAX_BACKOFF);
-                readers.backoff.store(backoff, Relaxed);
-                readers.waits_to_skip.store(if x!("NOBACK") { 0 } else { backoff - 1 }, Relaxed);
-                Polls::Over
-            }
-            _ => Polls::Over,
-        };
-        let goes_on = matches!(polls, Polls::Until(_));
-        match self.lanes().settings.express_polling {
-            Polling::Briefly if goes_on => {
-                self.leave_signs(ATTENDED | VISITED);
-                self.slice();
-                if self.read().0 == 0 && x!("YIELD") {
-                    std::thread::yield_now()
-                }
-            }
+        let (pollers, lanes) = (&self.shared().readers.pollers, self.lanes());
+        let goes_on = pollers.go_on(polls, lanes.clock.now(), lanes.express.cores);
+        match lanes.settings.express_polling {
+            Polling::Briefly if goes_on => _ = self.attend(),
             Polling::Yielding => std::thread::yield_now(),
             _ => {}
         }
         goes_on
     }
 
-    fn may_poll(&self, now: Time) -> bool {
-        let Readers { polled_until, waits_to_skip, .. } = &self.shared().readers;
-        let lease = |until| (until <= now.0).then_some((now + Duration::from_micros(x!("POLL", 200))).0);
-        self.lanes().express.cores > 1
-            && x!("POLL", 200) > 0
-            && waits_to_skip.fetch_update(Relaxed, Relaxed, |waits| waits.checked_sub(1)).is_err()
-            && (x!("ALL") || polled_until.fetch_update(Relaxed, Relaxed, lease).is_ok())
-    }
-
     /// What a waiter was waiting for has come.
     pub fn end_polls(&self, polls: &mut Polls) {
-        let Readers { polled_until, backoff, .. } = &self.shared().readers;
-        if let Polls::Until(until) = std::mem::replace(polls, Polls::Over) {
-            let _ = polled_until.compare_exchange(until.0, 0, Relaxed, Relaxed);
-            backoff.store(backoff.load(Relaxed) / 2, Relaxed);
-        }
+        self.shared().readers.pollers.end(polls);
     }
 
     /// Reads the socket on behalf of the application. Returns whether it is empty now.
     pub(super) fn attend(&self) -> bool {
-        self.slice();
         self.leave_signs(ATTENDED | VISITED);
         let emptied = self.read().1;
-        if x!("DEAD") && emptied && self.index() >= self.lanes().express.each {
-            self.lanes().look_instead();
+        if emptied && self.serves() {
+            self.put_off_look();
         }
         emptied
-    }
-
-    fn slice(&self) {
-        thread_local!(static SHORT: () = if x!("SLICE") { lanebreak_udp::shorten_time_slice() });
-        SHORT.with(|_| ());
     }
 
     /// Makes this thread the leader, unless there is one or the lane polls.
@@ -267,13 +214,19 @@ impl ReadingTask {
             while !partition.attend() {
                 tokio::task::yield_now().await;
             }
-            if x!("MUTE")
-                && partition.index() < partition.lanes().express.each
-                && !partition.shared().has_open_calls.load(SeqCst)
-            {
-                readers.retiring.store(true, SeqCst);
-                return;
+            if readers.pollers.succeed() && !partition.shared().has_open_calls() {
+                return self.retire();
             }
+        }
+    }
+
+    /// Makes way for the pollers. The next waiter that has to sleep starts another task.
+    fn retire(self) {
+        let partition = self.0.clone();
+        drop(self);
+        // A call may have begun meanwhile, and its waiter have counted on this task.
+        if partition.shared().has_open_calls() {
+            partition.read_on(&Handle::current());
         }
     }
 
@@ -294,8 +247,5 @@ impl Drop for ReadingTask {
         let readers = &self.0.shared().readers;
         *readers.readiness() = None;
         readers.runtime.store(NO_RUNTIME, SeqCst);
-        if readers.retiring.swap(false, SeqCst) && self.0.shared().has_open_calls.load(SeqCst) {
-            self.0.read_on(&Handle::current());
-        }
     }
 }

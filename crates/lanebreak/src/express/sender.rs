@@ -3,6 +3,10 @@
 //! A step is one system call for each peer. Where those are slow, as behind a virtual switch, or where there are
 //! hundreds, most of the step's time goes on them. So when they would take longer than it takes to wake a thread, they
 //! are put where any thread that comes to read the partition takes some, and the endpoint's own thread is called.
+//!
+//! Before so long a spell of work, a thread offers its core to others. The kernel often leaves two threads behind a task
+//! that has just been spawned: the one that spawned it, and the worker that Tokio has woken to look for more. While that
+//! worker waits, Tokio wakes no other, and all further steps queue for this thread though other cores are idle.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,13 +19,18 @@ use lanebreak_udp::{Ecn, Envelope};
 
 use super::Partition;
 use super::presence::WANTED;
+use crate::courtesy::Courtesy;
 use crate::source_ports::Traffic;
+
+/// On busy cores a step that gives way is late by a time slice. That must happen to far fewer than one in a hundred.
+const COURTESY_PARTS: u32 = 128;
 
 #[derive(Default)]
 pub(super) struct Sender {
     shared: SegQueue<(Transmit, Box<[u8]>)>,
     /// A moving average of the time that one send takes.
     send_ns: AtomicU64,
+    courtesy: Courtesy<COURTESY_PARTS>,
     pub failed_sends: AtomicU64,
 }
 
@@ -32,20 +41,25 @@ impl Sender {
 }
 
 impl Partition {
+    /// Offers this thread's core to others, if a step of so many `calls` may keep it for long.
+    pub(super) fn give_way_before(&self, calls: usize) {
+        if self.shares_sends(calls) && !self.lanes().express.polls {
+            self.shared().sender.courtesy.give_way(self.lanes().clock);
+        }
+    }
+
+    fn shares_sends(&self, sends: usize) -> bool {
+        let (lane, send_ns) = (&self.lanes().express, self.shared().sender.send_ns.load(Relaxed));
+        lane.cores > 1 && shares_sends(sends, Duration::from_nanos(send_ns), lane.polls)
+    }
+
     pub(super) fn send_all(&self, sends: &mut Sends) {
-        let (sender, lane, sends) = (&self.shared().sender, &self.lanes().express, sends.drain());
-        let per_send = Duration::from_nanos(sender.send_ns.load(Relaxed));
-        if lane.cores == 1 || x!("NOSHARE") || !shares_sends(sends.len(), per_send, lane.polls) {
+        let (sender, sends) = (&self.shared().sender, sends.drain());
+        if !self.shares_sends(sends.len()) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));
-        if x!("Y", 0) == 1 {
-            std::thread::yield_now()
-        }
         self.leave_signs(WANTED);
-        if x!("Y", 0) == 2 {
-            std::thread::yield_now()
-        }
         self.send_shared();
     }
 
@@ -53,9 +67,6 @@ impl Partition {
     pub(super) fn send_shared(&self) {
         while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
             self.send(&transmit, &bytes);
-            if x!("Y", 0) == 3 {
-                std::thread::yield_now()
-            }
         }
     }
 

@@ -45,8 +45,6 @@ impl TokioHandler {
 
     pub fn start(self: Arc<Self>, job: Job, is_short: bool) {
         let is_quick = is_short && self.debt.load(Relaxed) <= MAX_DEBT;
-        let runtime = self.runtime.clone();
-        let _entered = x!("OWN").then(|| runtime.enter());
         let here = Handle::try_current().ok().filter(|here| is_quick && here.id() == self.runtime.id());
         let Some(runtime) = here else { return drop(self.runtime.clone().spawn(self.run(job, is_short))) };
         let mut run = Box::pin(self.run(job, is_short));

@@ -2,7 +2,7 @@ use super::*;
 
 /// The part of ten seconds that a thread gives away, if each turn takes 50 us and each yield `takes` so long.
 fn part_given_away(takes: Duration) -> f64 {
-    let (mut courtesy, mut now, mut given) = (Courtesy::default(), Time(0), Duration::ZERO);
+    let (courtesy, mut now, mut given) = (Courtesy::<32>::default(), Time(0), Duration::ZERO);
     while now < Time(0) + Duration::from_secs(10) {
         now = now + Duration::from_micros(50);
         if courtesy.may_yield(now) {
