@@ -121,7 +121,7 @@ impl Pair {
                 _ => drop(responder),
             });
         });
-        builder().handle("obey", pass_on).bind("127.0.0.1:0").unwrap()
+        builder().handle("obey", pass_on).bind(address::own_address()).unwrap()
     }
 
     async fn keeps_nothing(&self) {
