@@ -12,8 +12,9 @@ from ._cache import Cache
 from ._common import Method, Target
 from ._native import Lent, Pages, Request, Shelf, __version__, generate_key
 from ._settings import Settings
+from ._streams import long_running
 from ._transfer import Progress, TransferOptions
-from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, TransferError
+from .errors import CallError, Error, Executed, NoQuorum, NotExecuted, OutcomeUnknown, Status, TransferError
 
 __all__ = [
     "AsyncEndpoint",
@@ -37,10 +38,12 @@ __all__ = [
     "Request",
     "Settings",
     "Shelf",
+    "Status",
     "Target",
     "TransferError",
     "TransferOptions",
     "__version__",
     "errors",
     "generate_key",
+    "long_running",
 ]

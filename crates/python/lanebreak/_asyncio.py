@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import inspect
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
 from functools import wraps
 from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 
-from . import _calls, _native
+from . import _calls, _native, _streams
 from ._buffers import Message
 from ._common import BaseEndpoint, Method, report
 from ._native import Request
@@ -16,12 +16,14 @@ from ._reactor import Reactor, finish
 from ._settings import Settings
 from ._transfer import Transfer
 from ._typing import Self, Unpack
-from .errors import CallError, SetupError
+from .errors import SetupError
 
 P = ParamSpec("P")
 T = TypeVar("T")
-AsyncHandler: TypeAlias = Callable[[Request], "Awaitable[Message | None] | Message | None"]
-Arrivals: TypeAlias = AsyncGenerator[tuple[int, memoryview | CallError], None]
+Reply: TypeAlias = "Message | None"
+AsyncHandler: TypeAlias = Callable[
+    [Request], "Reply | Awaitable[Reply] | Iterator[Reply] | AsyncIterator[Reply]"
+]
 
 # After this many requests, the loop's other work gets a turn.
 _REQUESTS_PER_TURN = 64
@@ -39,10 +41,10 @@ def _awaited(
 
 
 def _as_they_arrive(
-    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Arrivals]",
-) -> "Callable[Concatenate[AsyncEndpoint, P], Arrivals]":
+    start: "Callable[Concatenate[AsyncEndpoint, P], _native._Source[T]]",
+) -> "Callable[Concatenate[AsyncEndpoint, P], AsyncGenerator[T, None]]":
     @wraps(start)
-    def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> Arrivals:
+    def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> AsyncGenerator[T, None]:
         return self._each(start(self, *arguments, **keywords))
 
     return method
@@ -51,8 +53,8 @@ def _as_they_arrive(
 class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     """`Endpoint` for asyncio: the same methods, as coroutines. Cancelling one cancels its calls.
 
-    Handlers run on the loop that was running when the first was given. A coroutine gets a task, which is cancelled
-    if its caller gives up. A plain function runs at once, and must not block.
+    Handlers run on the loop that was running when the first was given. A coroutine or a generator gets a task,
+    which is cancelled if its caller gives up. A plain function runs at once, and must not block.
     """
 
     def __init__(
@@ -81,6 +83,8 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     pull_into = _awaited(_calls.pull_into)
     pull_file = _awaited(_calls.pull_file)
     arrivals = _as_they_arrive(_calls.arrivals)
+    stream = _as_they_arrive(_calls.stream)
+    long_call = _awaited(_calls.long_call)
 
     def close(self) -> None:
         super().close()
@@ -93,12 +97,12 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    async def _each(self, arrivals: _native.Arrivals) -> Arrivals:
+    async def _each(self, source: "_native._Source[T]") -> AsyncGenerator[T, None]:
         try:
-            while arrival := await self._finish(arrivals.next()):
+            while (arrival := await self._finish(source.next())) is not None:
                 yield arrival
         finally:
-            arrivals.close()
+            source.close()
 
     def _finish(self, operation: "_native.Operation[T]") -> Awaitable[T]:
         if (reactor := Reactor.running()) not in self._reply_readers:
@@ -139,8 +143,10 @@ class _Server:
             number, request, responder = started
             method, handler = self._handlers[number]
             try:
-                response = handler(request)
-                if inspect.isawaitable(response):
+                response: Any = handler(request)
+                if isinstance(responder, _native.Outlet):
+                    _streams.start_task(method, response, responder)
+                elif inspect.isawaitable(response):
                     self._answer_later(method, asyncio.ensure_future(response), responder)
                 else:
                     responder.respond(response)

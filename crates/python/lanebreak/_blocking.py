@@ -2,23 +2,22 @@
 
 import inspect
 import threading
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from functools import wraps
-from typing import ParamSpec, TypeAlias, TypeVar
+from typing import Any, ParamSpec, TypeAlias, TypeVar
 
-from . import _calls, _native
+from . import _calls, _native, _streams
 from ._buffers import Message
 from ._common import BaseEndpoint, Method, report
 from ._native import Request
 from ._settings import Settings
 from ._transfer import Transfer
 from ._typing import Self, Unpack
-from .errors import CallError, SetupError
+from .errors import SetupError
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Handler: TypeAlias = Callable[[Request], "Message | None"]
-Arrivals: TypeAlias = Generator[tuple[int, memoryview | CallError], None, None]
+Handler: TypeAlias = Callable[[Request], "Message | Iterator[Message | None] | None"]
 
 
 def _blocking(start: "Callable[P, _native.Operation[T] | Transfer[T]]") -> Callable[P, T]:
@@ -29,9 +28,9 @@ def _blocking(start: "Callable[P, _native.Operation[T] | Transfer[T]]") -> Calla
     return method
 
 
-def _as_they_arrive(start: Callable[P, _native.Arrivals]) -> Callable[P, Arrivals]:
+def _as_they_arrive(start: "Callable[P, _native._Source[T]]") -> Callable[P, Generator[T, None, None]]:
     @wraps(start)
-    def method(*arguments: P.args, **keywords: P.kwargs) -> Arrivals:
+    def method(*arguments: P.args, **keywords: P.kwargs) -> Generator[T, None, None]:
         return _each(start(*arguments, **keywords))
 
     return method
@@ -40,8 +39,8 @@ def _as_they_arrive(start: Callable[P, _native.Arrivals]) -> Callable[P, Arrival
 class Endpoint(BaseEndpoint[Handler]):
     """Calls peers and serves their calls, on a UDP port and the next. Any number of threads may share it.
 
-    Handlers run on `handler_threads` threads of their own. A method that waits lets other threads run, and Ctrl-C
-    cancels it. However it ends, the buffers that it was given are the caller's again.
+    Handlers run on `handler_threads` threads of their own, and a generator on one more. A method that waits lets
+    other threads run, and Ctrl-C cancels it. However it ends, the buffers that it was given are the caller's again.
 
     With `fail_fast`, given here or to one call, a call to a suspect peer raises `NotExecuted` at once.
     """
@@ -74,6 +73,8 @@ class Endpoint(BaseEndpoint[Handler]):
     pull_into = _blocking(_calls.pull_into)
     pull_file = _blocking(_calls.pull_file)
     arrivals = _as_they_arrive(_calls.arrivals)
+    stream = _as_they_arrive(_calls.stream)
+    long_call = _blocking(_calls.long_call)
 
     def __enter__(self) -> Self:
         return self
@@ -83,7 +84,7 @@ class Endpoint(BaseEndpoint[Handler]):
 
     def _check(self, handler: Handler) -> None:
         super()._check(handler)
-        if inspect.iscoroutinefunction(handler):
+        if inspect.iscoroutinefunction(handler) or inspect.isasyncgenfunction(handler):
             raise TypeError(f"{handler!r} is a coroutine function: serve it with an AsyncEndpoint")
 
     def _serve(self) -> None:
@@ -94,12 +95,12 @@ class Endpoint(BaseEndpoint[Handler]):
             threading.Thread(target=_serve_all, args=work, name="lanebreak-handler", daemon=True).start()
 
 
-def _each(arrivals: _native.Arrivals) -> Arrivals:
+def _each(source: "_native._Source[T]") -> Generator[T, None, None]:
     try:
-        while arrival := arrivals.next().result():
+        while (arrival := source.next().result()) is not None:
             yield arrival
     finally:
-        arrivals.close()
+        source.close()
 
 
 def _serve_all(inbox: _native.Inbox, handlers: dict[int, tuple[Method, Handler]]) -> None:
@@ -107,7 +108,12 @@ def _serve_all(inbox: _native.Inbox, handlers: dict[int, tuple[Method, Handler]]
         number, request, responder = started
         method, handler = handlers[number]
         try:
-            responder.respond(handler(request))
+            response: Any = handler(request)
+            if isinstance(responder, _native.Outlet):
+                _streams.start_thread(method, response, responder)
+            else:
+                responder.respond(response)
         except BaseException as error:
             report(method, error, responder)
-        del started, request  # An idle thread must not keep megabytes alive.
+        started = response = None
+        del request, responder  # An idle thread must not keep megabytes alive.

@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Target
-from ._native import Arrivals, Operation
+from ._native import Arrivals, Items, Operation
 from ._transfer import Path, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
@@ -26,9 +26,13 @@ def call(
     *,
     timeout: float | None = None,
     fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[memoryview]":
-    """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most."""
-    return self._native.call(peer, method, request, (timeout, fail_fast))
+    """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most.
+
+    `metadata` reaches the handler as `request.metadata`, beside the request: a W3C `traceparent`, for instance.
+    """
+    return self._native.call(peer, method, request, (timeout, fail_fast, metadata))
 
 
 def call_into(
@@ -40,30 +44,47 @@ def call_into(
     *,
     timeout: float | None = None,
     fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[int]":
     """Like `call`, but the response is written straight to the start of `into`. Returns its length."""
-    return self._native.call_into(peer, method, request, into, (timeout, fail_fast))
+    return self._native.call_into(peer, method, request, into, (timeout, fail_fast, metadata))
 
 
 def step(
-    self: Either, calls: Calls, *, timeout: float | None = None, fail_fast: bool | None = None
+    self: Either,
+    calls: Calls,
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[list[memoryview | CallError]]":
     """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
-    return self._native.step(list(calls), (timeout, fail_fast))
+    return self._native.step(list(calls), (timeout, fail_fast, metadata))
 
 
 def arrivals(
-    self: Either, calls: Calls, *, timeout: float | None = None, fail_fast: bool | None = None
+    self: Either,
+    calls: Calls,
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> Arrivals:
     """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
-    return self._native.arrivals(list(calls), (timeout, fail_fast))
+    return self._native.arrivals(list(calls), (timeout, fail_fast, metadata))
 
 
 def quorum(
-    self: Either, calls: Calls, needed: int, *, timeout: float | None = None, fail_fast: bool | None = None
+    self: Either,
+    calls: Calls,
+    needed: int,
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[dict[int, memoryview]]":
     """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
-    return self._native.quorum(list(calls), needed, (timeout, fail_fast))
+    return self._native.quorum(list(calls), needed, (timeout, fail_fast, metadata))
 
 
 def step_into(
@@ -72,9 +93,10 @@ def step_into(
     *,
     timeout: float | None = None,
     fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[list[int | CallError]]":
     """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
-    return self._native.step_into(list(calls), (timeout, fail_fast))
+    return self._native.step_into(list(calls), (timeout, fail_fast, metadata))
 
 
 def send(
@@ -85,9 +107,38 @@ def send(
     *,
     timeout: float | None = None,
     fail_fast: bool | None = None,
+    metadata: bytes | None = None,
 ) -> "Operation[None]":
     """Delivers a one-way message. Returns when its handler has started."""
-    return self._native.send(peer, method, message, (timeout, fail_fast))
+    return self._native.send(peer, method, message, (timeout, fail_fast, metadata))
+
+
+def stream(
+    self: Either,
+    peer: str,
+    method: Method,
+    request: Message = b"",
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
+) -> Items:
+    """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default."""
+    return self._native.stream(peer, method, request, (timeout, fail_fast, metadata))
+
+
+def long_call(
+    self: Either,
+    peer: str,
+    method: Method,
+    request: Message = b"",
+    *,
+    timeout: float | None = None,
+    fail_fast: bool | None = None,
+    metadata: bytes | None = None,
+) -> "Operation[memoryview]":
+    """The response of a `long_running` handler, however long it takes. It has no `timeout` by default."""
+    return self._native.long_call(peer, method, request, (timeout, fail_fast, metadata))
 
 
 def connect(self: Either, peer: str, *, timeout: float | None = None) -> "Operation[None]":
@@ -96,7 +147,7 @@ def connect(self: Either, peer: str, *, timeout: float | None = None) -> "Operat
 
 
 def drain(self: Either) -> "Operation[None]":
-    """Answers new requests with `Draining` from now on, and waits for those that have begun."""
+    """Refuses new streams until the others have ended, and then does the same for calls, with `Draining`."""
     return self._native.drain()
 
 

@@ -1,5 +1,6 @@
 """What the blocking endpoint and the asyncio one have in common: all that needs no waiting."""
 
+import inspect
 import itertools
 import logging
 from collections.abc import Mapping
@@ -8,6 +9,7 @@ from typing import Generic, TypeAlias, TypeVar
 from . import _janitor, _native
 from ._settings import Settings, checked
 from ._transfer import Path
+from .errors import Status
 
 Method: TypeAlias = str | int
 Target: TypeAlias = str | tuple[str, str]
@@ -26,7 +28,8 @@ class BaseEndpoint(Generic[H]):
         for handler in handlers.values():
             self._check(handler)
         _janitor.ensure_running()
-        self._native = _native.Endpoint(address, list(handlers), checked(settings), fail_fast)
+        methods = [(method, _is_stream(handler)) for method, handler in handlers.items()]
+        self._native = _native.Endpoint(address, methods, checked(settings), fail_fast)
         self._transfers = self._native.transfers()
         self._handlers = dict(enumerate(handlers.items()))
         self._numbers = itertools.count(len(handlers))
@@ -47,7 +50,7 @@ class BaseEndpoint(Generic[H]):
         self._check(handler)
         number = next(self._numbers)
         self._handlers[number] = method, handler
-        self._native.handle(method, number)
+        self._native.handle(method, number, _is_stream(handler))
         if number == 0:
             self._serve()
 
@@ -60,7 +63,7 @@ class BaseEndpoint(Generic[H]):
         self._transfers.serve_folder(path, read_only)
 
     def set_keys(self, keys: str) -> None:
-        """Replaces the keys, given one on each line. Calls use the first; callers may use any."""
+        """Replaces the keys, given one on each line. Calls use the first. A key file is followed without this."""
         self._native.set_keys(keys)
 
     def suspects(self) -> list[str]:
@@ -85,7 +88,13 @@ class BaseEndpoint(Generic[H]):
         raise NotImplementedError
 
 
-def report(method: Method, error: BaseException, responder: _native.Responder) -> None:
-    """A handler's exception goes to its caller as a line, and to the log with its traceback."""
-    responder.fail(f"{type(error).__name__}: {error}".encode(errors="replace").decode())
+def _is_stream(handler: object) -> bool:
+    return inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler)
+
+
+def report(method: Method, error: BaseException, responder: _native.Responder | _native.Outlet) -> None:
+    """A `Status` goes to the caller as it is. Any other exception goes there as a line, and to the log in full."""
+    if isinstance(error, Status):
+        return responder.fail(error.code, error.message.encode(errors="replace").decode())
+    responder.fail(0, f"{type(error).__name__}: {error}".encode(errors="replace").decode())
     log.error("the handler of %r failed", method, exc_info=error)

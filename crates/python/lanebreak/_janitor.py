@@ -1,6 +1,10 @@
-"""The thread that lets go of buffers which nobody waits for, such as responses. That needs the GIL."""
+"""The threads that do what the native ones cannot, since it needs the GIL.
+
+One lets go of buffers which nobody waits for, such as responses. The other logs the library's warnings.
+"""
 
 import functools
+import logging
 import os
 import threading
 
@@ -14,8 +18,16 @@ def ensure_running() -> None:
 @functools.cache
 def _start_once_in(_process: int) -> None:
     threading.Thread(target=_work, name="lanebreak-janitor", daemon=True).start()
+    if os.environ.get("LANEBREAK_LOG") != "off":
+        _native.collect_warnings()
+        threading.Thread(target=_log_warnings, name="lanebreak-warnings", daemon=True).start()
 
 
 def _work() -> None:
     while True:
         _native.release_returned_buffer()
+
+
+def _log_warnings() -> None:
+    while True:
+        logging.getLogger("lanebreak").warning("%s", _native.next_warning())

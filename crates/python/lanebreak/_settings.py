@@ -11,7 +11,7 @@ class Settings(TypedDict, total=False):
     """The defaults suit a service that shares its host. With no word about keys, LANEBREAK_KEY_FILE names them.
 
     key            The cluster's key, or several on lines of their own.
-    key_file       A file of keys, from `lanebreak keygen`.
+    key_file       A file of keys, from `lanebreak keygen`. The endpoint follows its changes.
     without_keys   Anyone who can reach the port may call, and anyone on the path can read and forge.
     polling        How the express lane waits for work: "briefly". "forever" and "yielding" keep a core busy.
     mtu            The largest IP packet. By default the interface's, up to 1,500.

@@ -16,6 +16,19 @@ class ForkError(Error, RuntimeError):
     """A child of `fork` used what its parent had made."""
 
 
+class Status(Exception):
+    """For a handler to raise. Its caller gets `HandlerFailed`, with this `code` and `message`, and nothing is logged.
+
+    The code's meaning is the service's own: gRPC's and HTTP's numbers both fit.
+    """
+
+    def __init__(self, code: int, message: str = "") -> None:
+        if not (isinstance(code, int) and 0 <= code <= 0xFFFF):
+            raise ValueError(f"a status code is an int from 0 to 65,535, not {code!r}")
+        super().__init__(code, message)
+        self.code, self.message = code, str(message)
+
+
 class CallError(Error):
     """A call that has no response."""
 
@@ -82,6 +95,11 @@ class Executed(CallError):
 
 class HandlerFailed(Executed):
     """The handler raised an exception."""
+
+    code: int = 0
+    """That of the `Status` that it raised. 0 for any other exception."""
+    message: str = ""
+    """What the handler said, up to 1,024 bytes."""
 
 
 class Interrupted(Executed):

@@ -4,11 +4,12 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak::{Call, CallError, Hedged, MAX_TIMEOUT, Step};
+use lanebreak::{Call, CallError, Handler, Hedged, MAX_TIMEOUT, Step};
+use lanebreak_stream::Client;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedStr;
+use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::arrivals::Arrivals;
@@ -20,13 +21,14 @@ use crate::inbox::{Inbox, Queue};
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::settings::{Settings, parse_keys};
+use crate::stream::{self, Items, Responses, Streams};
 use crate::transfer::Transfers;
 use crate::{error, message};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Calls<'py> = Vec<(Target, Method, Object<'py>)>;
-/// A call's timeout and whether it fails fast, where it says so.
-type Terms = (Option<f64>, Option<bool>);
+/// A call's timeout, whether it fails fast, and its metadata, where it says so.
+type Terms = (Option<f64>, Option<bool>, Option<PyBackedBytes>);
 pub type Convert<T> = fn(Python<'_>, T) -> PyResult<Py<PyAny>>;
 
 #[pyclass(frozen, module = "lanebreak._native")]
@@ -35,6 +37,7 @@ pub struct Endpoint(ThisProcess<Running>);
 struct Running {
     endpoint: lanebreak::Endpoint,
     queue: Arc<Queue>,
+    streams: Streams,
     /// For the calls that do not say.
     fails_fast: bool,
 }
@@ -47,21 +50,21 @@ impl Drop for Running {
 
 #[pymethods]
 impl Endpoint {
-    /// Each of `methods` is served by the handler whose number is its position.
+    /// Each of `methods` is served by the handler whose number is its position, as a stream if it says so.
     #[new]
     fn new(
         py: Python<'_>,
         address: &str,
-        methods: Vec<Method>,
+        methods: Vec<(Method, bool)>,
         settings: &Settings,
         fails_fast: bool,
     ) -> PyResult<Self> {
-        let (queue, mut builder) = (Arc::<Queue>::default(), settings.builder());
-        for (number, method) in methods.into_iter().enumerate() {
-            builder = builder.handle(method.0, queue.handler(number));
+        let (queue, streams, mut builder) = (Arc::<Queue>::default(), Streams::default(), settings.builder());
+        for (number, (method, is_stream)) in methods.into_iter().enumerate() {
+            builder = builder.handle(method.0, handler(&queue, &streams, number, is_stream)?);
         }
         let endpoint = py.detach(|| builder.bind(address)).map_err(error::setup)?;
-        Ok(Self(ThisProcess::new(Running { endpoint, queue, fails_fast })))
+        Ok(Self(ThisProcess::new(Running { endpoint, queue, streams, fails_fast })))
     }
 
     fn address(&self) -> PyResult<String> {
@@ -102,9 +105,9 @@ impl Endpoint {
         Ok(Transfers(ThisProcess::new(self.get()?.clone())))
     }
 
-    fn handle(&self, method: Method, number: usize) -> PyResult<()> {
-        let Running { endpoint, queue, .. } = self.0.get()?;
-        endpoint.handle(method.0, queue.handler(number));
+    fn handle(&self, method: Method, number: usize, is_stream: bool) -> PyResult<()> {
+        let Running { endpoint, queue, streams, .. } = self.0.get()?;
+        endpoint.handle(method.0, handler(queue, streams, number, is_stream)?);
         Ok(())
     }
 
@@ -174,12 +177,27 @@ impl Endpoint {
         Ok(one(loans, Some(method.1), async { (&mut { call }.0).await }, nothing))
     }
 
+    fn stream(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Items> {
+        Ok(Items::new(self.open(&peer, &method, &request, terms)?, method.1))
+    }
+
+    fn long_call(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
+        Ok(stream::last_of(self.open(&peer, &method, &request, terms)?, method.1))
+    }
+
     fn connect(&self, peer: Peer, timeout: Option<f64>) -> PyResult<Operation> {
-        Ok(one(Loans::default(), None, self.on((timeout, None))?.connect(&*peer.0), nothing))
+        Ok(one(Loans::default(), None, self.on((timeout, None, None))?.connect(&*peer.0), nothing))
     }
 
     fn drain(&self) -> PyResult<Operation> {
-        Ok(Operation::new(Loans::default(), self.get()?.drain(), nothing))
+        let Running { endpoint, streams, .. } = self.0.get()?;
+        // Streams need the endpoint to go on taking calls.
+        let (endpoint, streams) = (endpoint.clone(), streams.drain());
+        let draining = async move {
+            streams.await;
+            endpoint.drain().await
+        };
+        Ok(Operation::new(Loans::default(), draining, nothing))
     }
 
     fn set_keys(&self, keys: &str) -> PyResult<()> {
@@ -198,8 +216,9 @@ impl Endpoint {
 
     /// In a child of `fork` there is nothing to close, and leaving a `with` block should not fail for that.
     fn close(&self, py: Python<'_>) {
-        if let Ok(Running { endpoint, queue, .. }) = self.0.get() {
+        if let Ok(Running { endpoint, queue, streams, .. }) = self.0.get() {
             py.detach(|| endpoint.close());
+            streams.close();
             queue.close();
         }
     }
@@ -210,10 +229,18 @@ impl Endpoint {
         Ok(&self.0.get()?.endpoint)
     }
 
-    fn on(&self, (timeout, fail_fast): Terms) -> PyResult<lanebreak::Endpoint> {
+    fn on(&self, (timeout, fail_fast, metadata): Terms) -> PyResult<lanebreak::Endpoint> {
         let Running { endpoint, fails_fast, .. } = self.0.get()?;
         let endpoint = endpoint.with_timeout(timeout.map_or(Ok(MAX_TIMEOUT), call_timeout)?);
+        let endpoint =
+            metadata.iter().fold(endpoint, |endpoint, metadata| endpoint.with_metadata(metadata.to_vec()));
         Ok(if fail_fast.unwrap_or(*fails_fast) { endpoint.fail_fast() } else { endpoint })
+    }
+
+    fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {
+        let (timeout, fail_fast, metadata) = terms;
+        let client = Client::new(&self.on((None, fail_fast, metadata))?, &*peer.0, method.0);
+        self.0.get()?.streams.open(client, stream::copy_of(request)?, timeout)
     }
 
     fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {
@@ -227,12 +254,16 @@ impl Endpoint {
     }
 }
 
+fn handler(queue: &Arc<Queue>, streams: &Streams, number: usize, is_stream: bool) -> PyResult<Handler> {
+    if is_stream { streams.handler(queue, number) } else { Ok(queue.handler(number)) }
+}
+
 pub fn call_timeout(seconds: f64) -> PyResult<Duration> {
     if seconds > 0.0 && seconds <= 2.0 {
         return Ok(Duration::from_secs_f64(seconds));
     }
     Err(PyValueError::new_err(format!(
-        "a call cannot wait {seconds} s: give more than 0 and at most 2, and use a transfer for what takes longer"
+        "a call cannot wait {seconds} s: give more than 0 and at most 2, and for what takes longer use a transfer, `long_call` or `stream`"
     )))
 }
 

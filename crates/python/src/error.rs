@@ -26,6 +26,10 @@ pub fn call(py: Python<'_>, error: &CallError, method: Option<&Name>) -> PyErr {
         if let Failure::Executed(Fault::BufferTooSmall { response_bytes, .. }) = error.failure {
             exception.setattr("response_bytes", response_bytes)?;
         }
+        if let Some(status) = error.status() {
+            exception.setattr("code", status.code)?;
+            exception.setattr("message", &status.message)?;
+        }
         exception.setattr("peer", error.peer.map(|peer| peer.to_string()))?;
         if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
             exception.setattr("retry_after", retry_after.as_secs_f64())?;

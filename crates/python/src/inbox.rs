@@ -14,9 +14,38 @@ use crate::bell::Bell;
 use crate::fork::ThisProcess;
 use crate::lock;
 use crate::request::{Request, Responder};
+use crate::stream::{Outlet, Pending};
 
 /// The number of its handler, the request, and the duty to answer it.
-type Started = (usize, Request, Responder);
+type Started = (usize, Request, Duty);
+
+#[derive(IntoPyObject)]
+enum Duty {
+    Call(Responder),
+    Stream(Outlet),
+}
+
+/// What waits for a handler.
+pub enum Waiting {
+    Call(Job),
+    Stream(Box<Pending>),
+}
+
+impl Waiting {
+    /// `None` if its caller has given up.
+    fn start(self, py: Python<'_>) -> Option<PyResult<(Request, Duty)>> {
+        Some(match self {
+            Self::Call(job) => {
+                let (request, responder) = job.start()?;
+                let duty = Duty::Call(Responder::new(responder));
+                Request::new(py, request).map(|request| (request, duty))
+            }
+            Self::Stream(stream) => {
+                stream.start(py)?.map(|(request, outlet)| (request, Duty::Stream(outlet)))
+            }
+        })
+    }
+}
 
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Inbox(pub ThisProcess<Arc<Queue>>);
@@ -30,7 +59,7 @@ pub struct Queue {
 
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<(usize, Job)>,
+    jobs: VecDeque<(usize, Waiting)>,
     /// Of an event loop that found nothing.
     waker: Option<Waker>,
     closed: bool,
@@ -45,7 +74,7 @@ impl Queue {
     /// Serves a method with Python's handler of this number.
     pub fn handler(self: &Arc<Self>, number: usize) -> Handler {
         let queue = self.clone();
-        Handler::queued(move |job| queue.put(number, job))
+        Handler::queued(move |job| queue.put(number, Waiting::Call(job)))
     }
 
     pub fn serve_on_threads(&self, reader: Reader) {
@@ -59,7 +88,7 @@ impl Queue {
         self.wake_a_thread();
     }
 
-    fn put(&self, number: usize, job: Job) {
+    pub fn put(&self, number: usize, job: Waiting) {
         let mut state = lock(&self.state);
         state.jobs.push_back((number, job));
         let (is_first, waker) = (state.jobs.len() == 1, state.waker.take());
@@ -71,7 +100,7 @@ impl Queue {
     }
 
     /// A thread that leaves something for the others, a job or the news of the close, wakes the next.
-    fn wait(&self) -> Option<(usize, Job)> {
+    fn wait(&self) -> Option<(usize, Waiting)> {
         let (reader, mut is_open) = (self.reader.get()?, true);
         loop {
             let mut state = lock(&self.state);
@@ -115,8 +144,7 @@ impl Inbox {
 }
 
 /// Passes over those whose callers have given up.
-fn start_first(py: Python<'_>, next: impl FnMut() -> Option<(usize, Job)>) -> PyResult<Option<Started>> {
-    let started = std::iter::from_fn(next).find_map(|(number, job)| Some((number, job.start()?)));
-    let Some((number, (request, responder))) = started else { return Ok(None) };
-    Ok(Some((number, Request::new(py, request)?, Responder::new(responder))))
+fn start_first(py: Python<'_>, next: impl FnMut() -> Option<(usize, Waiting)>) -> PyResult<Option<Started>> {
+    let started = std::iter::from_fn(next).find_map(|(number, job)| Some((number, job.start(py)?)));
+    started.map(|(number, started)| started.map(|(request, duty)| (number, request, duty))).transpose()
 }

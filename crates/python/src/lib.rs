@@ -20,7 +20,9 @@ mod operation;
 mod pages;
 mod request;
 mod settings;
+mod stream;
 mod transfer;
+mod warnings;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -40,7 +42,9 @@ mod native {
         pages::{Lent, Pages},
         request::{Request, Responder},
         settings::{Settings, generate_key},
+        stream::{Items, Outlet},
         transfer::{Gauge, Shelf, Transfers},
+        warnings::{collect_warnings, next_warning},
     };
 
     #[pymodule_export]

@@ -1,14 +1,17 @@
 //! What a handler is given, and how its answer goes back.
 
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::task::Context;
 use std::time::Instant;
 
+use lanebreak::{Bytes, Status};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
+use crate::stream::Ending;
 use crate::{lock, message};
 
 /// A whole request.
@@ -17,12 +20,32 @@ pub struct Request {
     /// Its bytes, as a read-only memoryview. It may be kept.
     #[pyo3(get)]
     body: Py<PyAny>,
-    request: ThisProcess<lanebreak::Request>,
+    source: ThisProcess<Source>,
+}
+
+enum Source {
+    Call(lanebreak::Request),
+    Stream(Opening),
+}
+
+/// What a stream's generator may ask of its request.
+pub struct Opening {
+    pub peer: SocketAddr,
+    pub metadata: Bytes,
+    pub deadline: Option<Instant>,
+    pub ending: Ending,
 }
 
 impl Request {
     pub fn new(py: Python<'_>, request: lanebreak::Request) -> PyResult<Self> {
-        Ok(Self { body: message::view(py, request.body().clone())?, request: ThisProcess::new(request) })
+        Ok(Self {
+            body: message::view(py, request.body().clone())?,
+            source: ThisProcess::new(Source::Call(request)),
+        })
+    }
+
+    pub fn of_stream(py: Python<'_>, body: Bytes, opening: Opening) -> PyResult<Self> {
+        Ok(Self { body: message::view(py, body)?, source: ThisProcess::new(Source::Stream(opening)) })
     }
 }
 
@@ -31,19 +54,38 @@ impl Request {
     /// The address of the caller's endpoint.
     #[getter]
     fn peer(&self) -> PyResult<String> {
-        Ok(self.request.get()?.peer().to_string())
+        Ok(match self.source.get()? {
+            Source::Call(request) => request.peer().to_string(),
+            Source::Stream(opening) => opening.peer.to_string(),
+        })
     }
 
-    /// Seconds until the caller stops waiting.
+    /// What the caller sent beside the request. Empty if nothing.
+    #[getter]
+    fn metadata(&self) -> PyResult<&[u8]> {
+        Ok(match self.source.get()? {
+            Source::Call(request) => request.metadata(),
+            Source::Stream(opening) => &opening.metadata,
+        })
+    }
+
+    /// Seconds until the caller stops waiting. Infinite for a stream with no timeout.
     #[getter]
     fn time_left(&self) -> PyResult<f64> {
-        Ok(self.request.get()?.deadline().saturating_duration_since(Instant::now()).as_secs_f64())
+        let deadline = match self.source.get()? {
+            Source::Call(request) => Some(request.deadline()),
+            Source::Stream(opening) => opening.deadline,
+        };
+        Ok(deadline.map_or(f64::INFINITY, |at| at.saturating_duration_since(Instant::now()).as_secs_f64()))
     }
 
     /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and then.
     #[getter]
     fn cancelled(&self) -> PyResult<bool> {
-        Ok(self.request.get()?.is_cancelled())
+        Ok(match self.source.get()? {
+            Source::Call(request) => request.is_cancelled(),
+            Source::Stream(opening) => opening.ending.is_closed(),
+        })
     }
 }
 
@@ -71,8 +113,8 @@ impl Responder {
         self.answer(|responder| responder.respond_gathered(response))
     }
 
-    fn fail(&self, reason: &str) -> PyResult<()> {
-        self.answer(|responder| responder.respond(Err(reason.into())))
+    fn fail(&self, code: u16, reason: &str) -> PyResult<()> {
+        self.answer(|responder| responder.respond(Err(Status::new(code, reason).into())))
     }
 
     /// Says that the handler has stopped without an answer.

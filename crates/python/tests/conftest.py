@@ -13,6 +13,8 @@ import lanebreak
 
 BINARY = os.environ.get("LANEBREAK_BINARY", "target/debug/lanebreak")
 PEER = str(Path(__file__).with_name("peer.py"))
+# Whether the host's sockets are small must not change what a process prints.
+os.environ["LANEBREAK_LOG"] = "off"
 HOSTS = itertools.cycle(range(1, 255))
 
 

@@ -3,6 +3,8 @@
 import argparse
 import asyncio
 import collections
+import contextlib
+import itertools
 import logging
 import sys
 import threading
@@ -38,7 +40,55 @@ async def hold_task(_):
         counts["released"] += 1
 
 
+def numbers(request):
+    """Without end, each as long as the request says."""
+    counts["held"] += 1
+    try:
+        for number in itertools.count():
+            counts["yielded"] += 1
+            yield (b"%d" % number).ljust(int(bytes(request.body)))
+    finally:
+        counts["released"] += 1
+
+
+def words(request):
+    """From one buffer, which it fills again and again."""
+    buffer = bytearray()
+    for word in bytes(request.body).split(b","):
+        if word == b"fail":
+            refuse(request)
+        buffer[:] = word
+        yield buffer
+
+
+def refuse(request):
+    raise lanebreak.Status(404, request.metadata.decode())
+
+
+def sleep(request):
+    time.sleep(float(bytes(request.body)))
+    return b"%f" % request.time_left
+
+
+async def sleep_task(request):
+    await asyncio.sleep(float(bytes(request.body)))
+    return b"%f" % request.time_left
+
+
+async def numbers_task(request):
+    with contextlib.closing(numbers(request)) as each:
+        for number in each:
+            yield number
+
+
 HANDLERS = {
+    "numbers": numbers,
+    "words": words,
+    "refuse": refuse,
+    "metadata": lambda request: request.metadata,
+    "sleep": lanebreak.long_running(sleep),
+    "hold long": lanebreak.long_running(hold),
+    "fail long": lanebreak.long_running(fail),
     "echo": lambda request: request.body,
     "pattern": lambda request: pattern(int(bytes(request.body))),
     "fail": fail,
@@ -62,7 +112,11 @@ async def serve_tasks(address):
     async def fail_later(request):
         fail(request)
 
-    coroutines = {"hold": hold_task, "echo": echo, "fail": fail_later}
+    coroutines = {"hold": hold_task, "echo": echo, "fail": fail_later, "numbers": numbers_task}
+    coroutines |= {
+        "sleep": lanebreak.long_running(sleep_task),
+        "hold long": lanebreak.long_running(hold_task),
+    }
     async with lanebreak.AsyncEndpoint(address, HANDLERS | coroutines) as endpoint:
         print("listening on", endpoint.address, file=sys.stderr)
         await asyncio.Future()

@@ -20,6 +20,7 @@ EXAMPLES = {
         ROOT / "docs/python.md",
         ROOT / "docs/cache.md",
         ROOT / "docs/failover.md",
+        ROOT / "docs/streams.md",
     ]
     for number, example in enumerate(re.findall(r"```python\n(.*?)```", path.read_text(), re.DOTALL))
 }

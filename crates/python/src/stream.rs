@@ -1,0 +1,235 @@
+//! Streams and long calls. Tokio moves them, on threads that never take the GIL, so a stream outlives a held GIL.
+//!
+//! A stream that a peer opens waits in the inbox like a request. Python then runs its generator into an [`Outlet`].
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use lanebreak::{Bytes, CallError, Handler, HandlerError, Status};
+use lanebreak_stream::{Client, Exchange, Sender, Server};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tokio::sync::{self, mpsc};
+use tokio::task::JoinHandle;
+
+use crate::endpoint::nothing;
+use crate::error::Name;
+use crate::fork::ThisProcess;
+use crate::inbox::{Queue, Waiting};
+use crate::loan::Loans;
+use crate::operation::Operation;
+use crate::request::{Opening, Request};
+use crate::{error, lock, message};
+
+/// One thread. Dropping this ends its streams, and does not wait for it.
+struct Runtime(Option<tokio::runtime::Runtime>);
+
+impl Runtime {
+    fn start() -> PyResult<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        Ok(Self(Some(builder.worker_threads(1).thread_name("lb-streams").enable_all().build()?)))
+    }
+
+    fn handle(&self) -> &tokio::runtime::Handle {
+        self.0.as_ref().expect("only a drop takes it").handle()
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(tokio::runtime::Runtime::shutdown_background);
+    }
+}
+
+/// What one endpoint's streams share.
+#[derive(Default)]
+pub struct Streams {
+    serving: Mutex<Option<(Runtime, Vec<Server>)>>,
+    /// It reads the endpoint's replies, which would cost plain calls a hand-over. So it lasts only as long as a stream.
+    calling: Mutex<Weak<Runtime>>,
+}
+
+impl Streams {
+    /// Serves a method with Python's generator of this number.
+    pub fn handler(&self, queue: &Arc<Queue>, number: usize) -> PyResult<Handler> {
+        let (queue, mut serving) = (queue.clone(), lock(&self.serving));
+        let (runtime, servers) = match &mut *serving {
+            Some(serving) => serving,
+            None => serving.insert((Runtime::start()?, Vec::new())),
+        };
+        let server = Server::new(move |exchange| hand_over(exchange, queue.clone(), number));
+        servers.push(server.clone());
+        Ok(server.handler_on(runtime.handle().clone()))
+    }
+
+    /// Refuses new streams, and ends when the others have.
+    pub fn drain(&self) -> impl Future<Output = ()> + use<> {
+        let servers = Vec::from_iter(lock(&self.serving).iter().flat_map(|(_, servers)| servers).cloned());
+        futures_util::future::join_all(servers.into_iter().map(|server| async move { server.drain().await }))
+            .map(drop)
+    }
+
+    /// Cancels the streams that are being served.
+    pub fn close(&self) {
+        lock(&self.serving).take();
+    }
+
+    /// Opens a stream at once, whether or not its items are asked for.
+    pub fn open(&self, client: Client, request: Bytes, timeout: Option<f64>) -> PyResult<Responses> {
+        let client = timeout.map(stream_timeout).transpose()?.into_iter().fold(client, Client::with_timeout);
+        let mut calling = lock(&self.calling);
+        let runtime = calling.upgrade().map_or_else(|| Runtime::start().map(Arc::new), Ok)?;
+        *calling = Arc::downgrade(&runtime);
+        let opening = Aborting(runtime.handle().spawn(async move { client.stream(request).await }));
+        let opened = async move { (&mut { opening }.0).await.expect("its runtime is kept") };
+        let keeping_runtime = move |item| {
+            let _ = &runtime;
+            item
+        };
+        Ok(opened.try_flatten_stream().map(keeping_runtime).fuse().boxed())
+    }
+}
+
+/// Dropping them cancels their stream.
+pub type Responses = BoxStream<'static, Result<Bytes, CallError>>;
+
+/// A task that is cancelled when this is dropped.
+struct Aborting<T>(JoinHandle<T>);
+
+impl<T> Drop for Aborting<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+fn stream_timeout(seconds: f64) -> PyResult<Duration> {
+    let mistake =
+        || PyValueError::new_err(format!("a stream cannot last {seconds} s: give more than 0, or None"));
+    Duration::try_from_secs_f64(seconds).ok().filter(|timeout| !timeout.is_zero()).ok_or_else(mistake)
+}
+
+/// A copy, so that a generator may fill the same buffer again.
+pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+    let mut loans = Loans::default();
+    let copy = loans.payload(message)?.pieces().concat();
+    loans.settle(message.py());
+    Ok(copy.into())
+}
+
+/// The response to a long call is its stream's last item.
+pub fn last_of(mut responses: Responses, method: Name) -> Operation {
+    let last = async move {
+        let mut last = Ok(Bytes::new());
+        while let Some(item) = responses.next().await {
+            last = item;
+        }
+        last
+    };
+    Operation::new(Loans::default(), last, move |py, last| {
+        message::view(py, last.map_err(|error| error::call(py, &error, Some(&method)))?)
+    })
+}
+
+/// A stream's responses, at its client.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Items(ThisProcess<Arc<Mutex<Option<Responses>>>>, Arc<Name>);
+
+impl Items {
+    pub fn new(responses: Responses, method: Name) -> Self {
+        Self(ThisProcess::new(Arc::new(Mutex::new(Some(responses)))), method.into())
+    }
+}
+
+#[pymethods]
+impl Items {
+    /// Its result is an item, or `None` after the last.
+    fn next(&self) -> PyResult<Operation> {
+        let (open, method) = (self.0.get()?.clone(), self.1.clone());
+        let next = poll_fn(move |context| {
+            lock(&open).as_mut().map_or(Poll::Ready(None), |responses| responses.poll_next_unpin(context))
+        });
+        Ok(Operation::new(Loans::default(), next, move |py, next| match next {
+            Some(item) => message::view(py, item.map_err(|error| error::call(py, &error, Some(&method)))?),
+            None => Ok(py.None()),
+        }))
+    }
+
+    /// Cancels the stream, unless it has ended.
+    fn close(&self) -> PyResult<()> {
+        lock(self.0.get()?).take();
+        Ok(())
+    }
+}
+
+/// Takes a generator's result to its stream's handler. It is closed once that handler has been dropped.
+pub type Ending = mpsc::Sender<Result<(), Status>>;
+
+/// A stream that waits for Python.
+pub struct Pending {
+    body: Bytes,
+    opening: Opening,
+    responses: Sender,
+}
+
+impl Pending {
+    /// What to run its generator with, unless its client has given up.
+    pub fn start(self, py: Python<'_>) -> Option<PyResult<(Request, Outlet)>> {
+        let ending = Some(self.opening.ending.clone()).filter(|ending| !ending.is_closed())?;
+        let outlet = Outlet(ThisProcess::new((Arc::new(self.responses.into()), ending)));
+        Some(Request::of_stream(py, self.body, self.opening).map(|request| (request, outlet)))
+    }
+}
+
+/// The handler of every stream: it passes the stream to Python, and waits for the result.
+async fn hand_over(exchange: Exchange, queue: Arc<Queue>, number: usize) -> Result<(), HandlerError> {
+    let Exchange { peer, metadata, deadline, mut requests, responses, .. } = exchange;
+    let (body, (ending, mut result)) = (requests.recv().await?.unwrap_or_default(), mpsc::channel(1));
+    let opening = Opening { peer, metadata, deadline, ending };
+    queue.put(number, Waiting::Stream(Box::new(Pending { body, opening, responses })));
+    Ok(result.recv().await.unwrap_or_else(|| Err("the handler was stopped".into()))?)
+}
+
+/// Where a generator's items go.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Outlet(ThisProcess<(Arc<sync::Mutex<Sender>>, Ending)>);
+
+#[pymethods]
+impl Outlet {
+    /// Sends an item, and says whether another may follow without waiting for [`Self::ready`].
+    fn write(&self, item: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
+        let item = item.map(copy_of).transpose()?.unwrap_or_default();
+        let mut sender =
+            self.0.get()?.0.try_lock().expect("one generator has the outlet, and it is not waiting");
+        sender.write([item], None);
+        Ok(sender.ready().now_or_never() == Some(Ok(())))
+    }
+
+    /// Ends when there is room for an item, with `True`, or when the stream has stopped.
+    fn ready(&self) -> PyResult<Operation> {
+        let sender = self.0.get()?.0.clone();
+        let ready = async move { sender.lock().await.ready().await.is_ok() };
+        Ok(Operation::new(Loans::default(), ready, |py, is_open| is_open.into_py_any(py)))
+    }
+
+    /// Ends when the stream has.
+    fn stopped(&self) -> PyResult<Operation> {
+        let ending = self.0.get()?.1.clone();
+        Ok(Operation::new(Loans::default(), async move { ending.closed().await }, nothing))
+    }
+
+    /// Only the first of this and `fail` counts.
+    fn finish(&self) -> PyResult<()> {
+        let _ = self.0.get()?.1.try_send(Ok(()));
+        Ok(())
+    }
+
+    fn fail(&self, code: u16, reason: &str) -> PyResult<()> {
+        let _ = self.0.get()?.1.try_send(Err(Status::new(code, reason)));
+        Ok(())
+    }
+}
