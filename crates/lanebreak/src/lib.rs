@@ -60,6 +60,10 @@ struct Guides;
 #[doc = include_str!("../../../docs/failover.md")]
 struct FailoverGuide;
 
+#[cfg(all(doctest, feature = "tower"))]
+#[doc = include_str!("../../../docs/calls.md")]
+struct CallsGuide;
+
 pub use bytes::Bytes;
 #[doc(hidden)]
 pub use lanebreak_proto::Tuning;

@@ -21,6 +21,7 @@ EXAMPLES = {
         ROOT / "docs/cache.md",
         ROOT / "docs/failover.md",
         ROOT / "docs/streams.md",
+        ROOT / "docs/calls.md",
     ]
     for number, example in enumerate(re.findall(r"```python\n(.*?)```", path.read_text(), re.DOTALL))
 }
