@@ -9,6 +9,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select_all;
 use lanebreak::{Doubt, Failure, Fault, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +21,9 @@ use crate::wire::{self, Ask, CHUNK_BYTES, Chunk, Turn};
 
 /// Before a failed call is sent again, unless the peer has said when.
 const PAUSE: Duration = Duration::from_millis(20);
+/// Between pings while none is answered, and how many of those fit before the stream is given up.
+const PING_AGAIN: Duration = Duration::from_millis(150);
+const MAX_PINGS: u32 = (SILENCE.saturating_sub(PING_AFTER).as_millis() / PING_AGAIN.as_millis()) as u32;
 
 pub struct Driver {
     stream: Opened,
@@ -104,13 +108,24 @@ impl Driver {
     }
 
     /// For when the application is not reading, or the other calls are waiting their turn.
+    ///
+    /// In an overload a lost call's retry waits too. So a ping that is not answered is followed by others, and the first
+    /// answer to any of them will do.
     async fn ping_when_idle(&self) -> Result<Infallible, Failure> {
         loop {
             tokio::select! {
                 () = self.heard.not_for(PING_AFTER) => {}
                 () = self.told.not_for(PING_AFTER) => {}
             }
-            self.insist(Ask::Ping).await?;
+            let ping = |nth| {
+                Box::pin(async move {
+                    if nth > 0 {
+                        sleep(PING_AGAIN * nth).await;
+                    }
+                    self.insist(Ask::Ping).await
+                })
+            };
+            select_all((0..MAX_PINGS).map(ping)).await.0?;
         }
     }
 
