@@ -1,5 +1,7 @@
 # Streams on top of calls
 
+The mechanism has since become [a part of its own](streams.md), in `crates/stream`.
+
 ## The problem
 
 gRPC has streams that last for hours. Lanebreak has calls that end in two seconds and run at most once. A small

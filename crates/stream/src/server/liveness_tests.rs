@@ -73,3 +73,11 @@ async fn a_client_that_only_pings_tells_the_server_at_once_that_it_has_heard() {
     talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
     talk.until(|ask, time_left| matches!(ask, Ask::Ping) && time_left > SILENCE - PING_AFTER / 2).await;
 }
+
+/// At an overloaded caller, the retry of a lost ping may wait for longer than the stream can.
+#[tokio::test]
+async fn a_ping_that_is_not_answered_is_followed_by_another_before_it_times_out() {
+    let mut talk = Conversation::answering(|ask| matches!(ask, Ask::Open(..)));
+    talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
+    talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
+}
