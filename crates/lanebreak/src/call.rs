@@ -2,13 +2,12 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use lanebreak_proto::Time;
-use tokio::runtime::Handle;
 use tracing::Span;
 
 use crate::express::{Command, Partition, Polls, Summons};
@@ -126,13 +125,9 @@ impl<T> Call<T> {
         let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
             while has_time && !self.slot.has_ended() && self.partition.poll_socket(polls) {}
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
-        } else if let Ok(runtime) = Handle::try_current()
-            && !self.partition.lanes().express.polls()
-        {
-            // This task is awake, and need not be woken by its own read.
-            self.slot.unwatch();
-            polls_again = self.partition.poll_socket(polls);
-            polls_again || self.partition.read_on(&runtime)
+        } else if let Some((goes_on, is_read)) = self.poll_as_task(polls) {
+            polls_again = goes_on;
+            is_read
         } else {
             self.partition.has_this_thread_as_guest()
         };
@@ -143,8 +138,28 @@ impl<T> Call<T> {
             self.summon();
         }
         self.watch_deadline();
-        // Between two reads of the socket, the runtime's other tasks have their turn.
-        if polls_again { pin!(tokio::task::yield_now()).poll(context) } else { Poll::Pending }
+        if polls_again {
+            // Between two reads of the socket, the runtime's other tasks have their turn.
+            #[cfg(feature = "tokio")]
+            return std::pin::pin!(tokio::task::yield_now()).poll(context);
+        }
+        Poll::Pending
+    }
+
+    /// In a Tokio task, reads the socket once. Returns whether the `polls` go on, and whether the reply will be read.
+    #[cfg(feature = "tokio")]
+    fn poll_as_task(&self, polls: &mut Polls) -> Option<(bool, bool)> {
+        let runtime =
+            tokio::runtime::Handle::try_current().ok().filter(|_| !self.partition.lanes().express.polls())?;
+        // This task is awake, and need not be woken by its own read.
+        self.slot.unwatch();
+        let goes_on = self.partition.poll_socket(polls);
+        Some((goes_on, goes_on || self.partition.read_on(&runtime)))
+    }
+
+    #[cfg(not(feature = "tokio"))]
+    fn poll_as_task(&self, _: &mut Polls) -> Option<(bool, bool)> {
+        None
     }
 
     /// For a waiter that will not poll this call. `is_read` says whether it reads the call's partition all the same.

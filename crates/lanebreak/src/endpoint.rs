@@ -18,8 +18,8 @@ use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Fallback, Handler, Metrics, Payload, Peer, Reader, Room, Stats,
-    Step, Target, ToPeer, hedged, metadata, spans,
+    BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, Reader, Room, Stats, Step, Target,
+    ToPeer, hedged, metadata, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -259,8 +259,9 @@ impl Endpoint {
     }
 
     /// Its metrics, for Prometheus. Latencies are measured from the first time that this is called.
-    pub fn metrics(&self) -> Metrics {
-        Metrics::start(self.inner.lanes.clone())
+    #[cfg(feature = "metrics")]
+    pub fn metrics(&self) -> crate::Metrics {
+        crate::Metrics::start(self.inner.lanes.clone())
     }
 
     pub(crate) fn lanes(&self) -> &Arc<Lanes> {

@@ -78,7 +78,9 @@ impl Lanes {
     }
 
     /// Has requests read where `handler` runs, if that is a Tokio runtime and no other reads them yet.
+    #[cfg_attr(not(feature = "tokio"), expect(unused_variables))]
     pub fn read_for(self: &Arc<Self>, handler: &Handler) {
+        #[cfg(feature = "tokio")]
         if let Some(runtime) = handler.runtime().filter(|_| !self.express.polls()) {
             self.servers().for_each(|partition| _ = partition.read_on(runtime));
         }

@@ -18,8 +18,19 @@
 //! assert_eq!(response, "hello");
 //! # Ok(()) }
 //! ```
+//!
+//! # Features
+//!
+//! | Feature | Default | Gives |
+//! |---|---|---|
+//! | `tokio` | on | `Handler::tokio`, and tasks that read their own replies. Without it a call is still a future, which the endpoint's thread wakes |
+//! | `metrics` | on | `Endpoint::metrics`, for Prometheus. [`Endpoint::stats`] needs no feature |
+//! | `tower` | off | `tower::Service` on both sides |
+//!
+//! Transfers, streams, gRPC and the cache are crates of their own. Transfers and the cache need none of these features.
 
 #![forbid(unsafe_code)]
+#![cfg_attr(not(all(feature = "metrics", feature = "tokio")), allow(dead_code))]
 
 mod arrivals;
 mod builder;
@@ -37,6 +48,8 @@ mod lanes;
 mod link;
 mod memory;
 mod metadata;
+mod meter;
+#[cfg(feature = "metrics")]
 mod metrics;
 mod names;
 mod peer;
@@ -82,6 +95,7 @@ pub use self::express::Reader;
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;
 pub use self::memory::{Room, Scatter};
+#[cfg(feature = "metrics")]
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};
 pub use self::quorum::Quorum;

@@ -16,6 +16,8 @@ mod polls;
 mod port;
 mod presence;
 mod readers;
+#[cfg(feature = "tokio")]
+mod runtimes;
 mod scaling;
 mod sender;
 mod state;
@@ -30,9 +32,9 @@ mod sync {
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
@@ -47,7 +49,7 @@ use self::{looks::Looks, partition::Shared, state::State, threads::Threads};
 use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::lanes::Lanes;
-use crate::metrics::{Latencies, Meter};
+use crate::meter::{Latencies, Meter};
 use crate::serve::{Dispatcher, Ledger, Routes};
 use crate::slot::Slot;
 use crate::{Polling, Stats};
@@ -62,7 +64,8 @@ pub(crate) struct ExpressLane {
     pub threads: Threads,
     looks: Looks,
     /// The hashes of the Tokio runtimes that turned out unable to wait for sockets.
-    unfit_runtimes: Mutex<Vec<u64>>,
+    #[cfg(feature = "tokio")]
+    unfit_runtimes: std::sync::Mutex<Vec<u64>>,
     cores: usize,
     polls: bool,
 }
@@ -110,7 +113,8 @@ impl ExpressLane {
             hellos,
             threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls),
             looks: Looks::new(),
-            unfit_runtimes: Mutex::default(),
+            #[cfg(feature = "tokio")]
+            unfit_runtimes: std::sync::Mutex::default(),
             cores: settings.cores,
             polls,
         }

@@ -24,7 +24,7 @@ use super::state::{Arrival, Command, Output, State};
 use super::turn_lock::{Held, TurnLock};
 use crate::Stats;
 use crate::lanes::Lanes;
-use crate::metrics::Latencies;
+use crate::meter::Latencies;
 use crate::serve::Accepted;
 use crate::slot::Ending;
 

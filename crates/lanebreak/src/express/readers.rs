@@ -2,26 +2,19 @@
 //!
 //! - A waiter first [polls](super::polls) the socket for about as long as a step takes, if that has been paying off.
 //! - A blocking thread then sleeps on the socket. Only one does, the *leader*.
-//! - A Tokio runtime gets one task for each partition, so a packet is read on the worker that needs it. While waiters
+//! - A Tokio [runtime](super::runtimes) gets one task for each partition, so a packet is read on the worker that needs it. While waiters
 //!   get their replies by polling it has none, or each reply would wake a second worker for nothing.
 //! - Another event loop, or a pool of threads, can be a [guest](super::guests).
 //! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
 
-use std::future::poll_fn;
-use std::hash::BuildHasher;
-use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
-use std::task::{Context, Poll};
+use std::os::fd::AsFd;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use atomic_waker::AtomicWaker;
 use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
-use rustc_hash::FxBuildHasher;
-use tokio::io::unix::AsyncFd;
-use tokio::runtime::Handle;
 
 use super::Partition;
 use super::guests::Guests;
@@ -29,22 +22,14 @@ use super::polls::{Pollers, Polls};
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
 
-/// In place of the hash of a runtime, which is odd.
-const NO_RUNTIME: u64 = 0;
-/// So many runtimes that cannot wait for sockets are remembered.
-const MAX_UNFIT_RUNTIMES: usize = 256;
-
 #[derive(Default)]
 pub(super) struct Readers {
-    pollers: Pollers,
+    pub pollers: Pollers,
     has_leader: AtomicBool,
     /// Wakes the leader. The first makes it.
     doorbell: OnceLock<Doorbell>,
-    /// A hash of the runtime that has a task here, and that task's waker.
-    runtime: AtomicU64,
-    task: AtomicWaker,
-    /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
-    readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
+    #[cfg(feature = "tokio")]
+    pub runtime: super::runtimes::RuntimeReader,
     pub guests: Guests,
     /// How many calls rely on the endpoint's own thread, and whether that is reading.
     summons: AtomicUsize,
@@ -58,31 +43,28 @@ impl Readers {
 
     /// Whether this thread is in the runtime that has a task here.
     pub fn is_current_runtime(&self) -> bool {
-        Handle::try_current().is_ok_and(|runtime| hash_of(&runtime) == self.runtime.load(Relaxed))
+        #[cfg(feature = "tokio")]
+        return self.runtime.is_current();
+        #[cfg(not(feature = "tokio"))]
+        false
     }
 
     /// Has the runtime's task and the guests show that they are able to read. While another thread empties the socket,
     /// nothing else would wake them.
     pub fn recall(&self) {
-        self.task.wake();
+        #[cfg(feature = "tokio")]
+        self.runtime.recall();
         self.guests.ring();
     }
 
     /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.
     pub fn dismiss(&self) {
-        *self.readiness() = None;
+        #[cfg(feature = "tokio")]
+        self.runtime.dismiss();
         self.recall();
         self.doorbell.get().inspect(|doorbell| doorbell.ring());
         (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| std::thread::sleep(POLL_FOR));
     }
-
-    fn readiness(&self) -> MutexGuard<'_, Option<AsyncFd<OwnedFd>>> {
-        self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-fn hash_of(runtime: &Handle) -> u64 {
-    FxBuildHasher.hash_one(runtime.id()) | 1
 }
 
 impl Partition {
@@ -139,30 +121,6 @@ impl Partition {
         }
         Summons(self.clone())
     }
-
-    /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
-    pub fn read_on(&self, runtime: &Handle) -> bool {
-        let (current, unfit) = (&self.shared().readers.runtime, &self.lanes().express.unfit_runtimes);
-        let unfit = || unfit.lock().unwrap_or_else(PoisonError::into_inner);
-        let id = hash_of(runtime);
-        if current.load(Relaxed) == NO_RUNTIME
-            && !unfit().contains(&id)
-            && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
-        {
-            let task = ReadingTask(self.clone());
-            if task.register(runtime) {
-                runtime.spawn(task.run());
-            } else {
-                tracing::warn!(
-                    "a Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
-                );
-                let mut unfit = unfit();
-                unfit.truncate(MAX_UNFIT_RUNTIMES - 1);
-                unfit.insert(0, id);
-            }
-        }
-        current.load(Relaxed) == id
-    }
 }
 
 pub(crate) struct Summons(Partition);
@@ -194,58 +152,5 @@ impl Leader<'_> {
 impl Drop for Leader<'_> {
     fn drop(&mut self) {
         self.0.shared().readers.has_leader.store(false, SeqCst);
-    }
-}
-
-/// A runtime's task for one partition. It is dropped when its runtime shuts down, and another may then take its place.
-struct ReadingTask(Partition);
-
-impl ReadingTask {
-    async fn run(self) {
-        let (partition, readers) = (&self.0, &self.0.shared().readers);
-        let mut poll_packets = |context: &mut Context<'_>| {
-            readers.task.register(context.waker());
-            partition.leave_signs(ATTENDED | VISITED);
-            let readiness = readers.readiness();
-            let Some(socket) = &*readiness else { return Poll::Ready(false) };
-            socket.poll_read_ready(context).map(|ready| ready.map(|mut ready| ready.clear_ready()).is_ok())
-        };
-        while poll_fn(&mut poll_packets).await {
-            while !partition.attend() {
-                tokio::task::yield_now().await;
-            }
-            if readers.pollers.succeed() && !partition.shared().has_open_calls() {
-                return self.retire();
-            }
-        }
-    }
-
-    /// Makes way for the pollers. The next waiter that has to sleep starts another task.
-    fn retire(self) {
-        let partition = self.0.clone();
-        drop(self);
-        // A call may have begun meanwhile, and its waiter have counted on this task.
-        if partition.shared().has_open_calls() {
-            partition.read_on(&Handle::current());
-        }
-    }
-
-    /// Returns `false` if the runtime has no I/O driver, which it only tells by a panic.
-    fn register(&self, runtime: &Handle) -> bool {
-        let (shared, _entered) = (self.0.shared(), runtime.enter());
-        let mut readiness = shared.readers.readiness();
-        let watch = std::panic::AssertUnwindSafe(|| shared.port.socket.watch_with_tokio());
-        self.0.lanes().is_closed() || {
-            *readiness = std::panic::catch_unwind(watch).ok().and_then(Result::ok);
-            readiness.is_some()
-        }
-    }
-}
-
-impl Drop for ReadingTask {
-    fn drop(&mut self) {
-        let readers = &self.0.shared().readers;
-        *readers.readiness() = None;
-        readers.runtime.store(NO_RUNTIME, SeqCst);
     }
 }

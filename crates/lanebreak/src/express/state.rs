@@ -15,7 +15,7 @@ use lanebreak_proto::{
 
 use super::Partition;
 use super::drain::Drain;
-use crate::metrics::Meter;
+use crate::meter::Meter;
 use crate::serve::{Cancellation, Dispatcher};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};

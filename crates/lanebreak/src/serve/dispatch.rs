@@ -150,6 +150,7 @@ impl Accepted {
     pub fn dispatch(self, lanes: &Lanes) {
         let Self { job, kind, is_short } = self;
         let _ = catch_unwind(AssertUnwindSafe(|| match kind {
+            #[cfg(feature = "tokio")]
             Kind::Tokio(handler) => handler.start(job, is_short),
             Kind::Queued(enqueue) => enqueue(job),
             Kind::Inline(_) | Kind::Deferred(_) if is_short => job.run(&kind),

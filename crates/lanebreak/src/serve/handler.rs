@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+#[cfg(feature = "tokio")]
 use super::task::TokioHandler;
 use super::{Job, Request, Responder};
 use crate::HandlerError;
@@ -21,6 +22,7 @@ pub(crate) enum Kind {
     Deferred(Arc<dyn Fn(Request, Responder) + Send + Sync>),
     Queued(Arc<dyn Fn(Job) + Send + Sync>),
     Blocking(Arc<dyn Fn(Request) -> Reply + Send + Sync>),
+    #[cfg(feature = "tokio")]
     Tokio(Arc<TokioHandler>),
 }
 
@@ -31,6 +33,7 @@ impl Handler {
     /// # Panics
     ///
     /// Outside a Tokio runtime, as `tokio::spawn` does.
+    #[cfg(feature = "tokio")]
     pub fn tokio<F>(handler: impl Fn(Request) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Reply> + Send + 'static,
@@ -61,6 +64,7 @@ impl Handler {
         Self(Kind::Queued(Arc::new(enqueue)))
     }
 
+    #[cfg(feature = "tokio")]
     pub(crate) fn runtime(&self) -> Option<&tokio::runtime::Handle> {
         if let Kind::Tokio(handler) = &self.0 { Some(&handler.runtime) } else { None }
     }
@@ -73,6 +77,7 @@ impl fmt::Debug for Handler {
             Kind::Deferred(_) => "Handler::deferred",
             Kind::Queued(_) => "Handler::queued",
             Kind::Blocking(_) => "Handler::blocking",
+            #[cfg(feature = "tokio")]
             Kind::Tokio(..) => "Handler::tokio",
         })
     }

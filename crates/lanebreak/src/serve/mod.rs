@@ -5,6 +5,7 @@ mod handler;
 mod job;
 mod ledger;
 mod request;
+#[cfg(feature = "tokio")]
 mod task;
 
 pub(crate) use self::ledger::Ledger;

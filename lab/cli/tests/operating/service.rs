@@ -62,7 +62,11 @@ fn sighup_rotates_keys_under_load_and_a_bad_file_changes_nothing() {
         rotation.unwrap();
     });
     let counters = client.stats().counters;
-    assert_eq!(counters.calls_not_executed + counters.calls_executed + counters.calls_unknown, 0, "{counters:?}");
+    assert_eq!(
+        counters.calls_not_executed + counters.calls_executed + counters.calls_unknown,
+        0,
+        "{counters:?}"
+    );
     let error = site.builder().bind("127.0.0.1:0").unwrap().ping(peer, "").wait().unwrap_err();
     assert_eq!(error.failure, Failure::NotExecuted(Refusal::KeyMismatch));
 }

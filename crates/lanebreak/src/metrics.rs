@@ -1,7 +1,5 @@
 //! An endpoint's numbers in the form that Prometheus reads. All the work is done by whoever scrapes them.
 
-mod meter;
-
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,10 +9,9 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use self::meter::{BUCKETS, Histogram, SIZES, Table, bucket_limit};
-pub(crate) use self::meter::{Latencies, Meter};
 use crate::Stats;
 use crate::lanes::Lanes;
+use crate::meter::{BUCKETS, Histogram, Latencies, SIZES, Table, bucket_limit};
 
 /// Counters whose names begin alike become one metric: the beginning, then the metric's name, label and help.
 const FAMILIES: [(&str, &str, &str, &str); 2] = [

@@ -17,31 +17,31 @@ use crate::clock::Clock;
 use crate::slot::Ending;
 
 /// A call's size is that of its longer message. These are the limits of each class, and its label.
-pub(super) const SIZES: [(usize, &str); 5] =
+pub(crate) const SIZES: [(usize, &str); 5] =
     [(2 << 10, "2KiB"), (64 << 10, "64KiB"), (1 << 20, "1MiB"), (16 << 20, "16MiB"), (usize::MAX, "256MiB")];
 /// The buckets' limits double from 4 microseconds to just over two seconds. One more takes the rest.
-pub(super) const BUCKETS: usize = 21;
+pub(crate) const BUCKETS: usize = 21;
 const FIRST_LIMIT_NS: u64 = 4_000;
 
-pub(super) fn bucket_limit(bucket: usize) -> Option<Duration> {
+pub(crate) fn bucket_limit(bucket: usize) -> Option<Duration> {
     (bucket < BUCKETS - 1).then(|| Duration::from_nanos(FIRST_LIMIT_NS << bucket))
 }
 
 #[derive(Default)]
-pub(super) struct Histogram {
+pub(crate) struct Histogram {
     pub counts: [AtomicU64; BUCKETS],
     pub sum_ns: AtomicU64,
 }
 
 /// By size, then by whether it had a response.
-pub(super) type Table = [[Histogram; 2]; SIZES.len()];
+pub(crate) type Table = [[Histogram; 2]; SIZES.len()];
 
 /// What one partition has measured.
 #[derive(Default)]
 pub(crate) struct Latencies {
-    pub(super) wanted: AtomicBool,
-    pub(super) calls: Table,
-    pub(super) handlers: Table,
+    pub(crate) wanted: AtomicBool,
+    pub(crate) calls: Table,
+    pub(crate) handlers: Table,
 }
 
 pub(crate) struct Meter {

@@ -1,0 +1,133 @@
+//! A Tokio runtime as the [reader](super::readers) of a partition's socket. At most one has a task there at a time.
+
+use std::future::poll_fn;
+use std::hash::BuildHasher;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
+
+use atomic_waker::AtomicWaker;
+use rustc_hash::FxBuildHasher;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::Handle;
+
+use super::Partition;
+use super::presence::{ATTENDED, VISITED};
+
+/// In place of the hash of a runtime, which is odd.
+const NO_RUNTIME: u64 = 0;
+/// So many runtimes that cannot wait for sockets are remembered.
+const MAX_UNFIT_RUNTIMES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct RuntimeReader {
+    /// A hash of the runtime that has a task here, and that task's waker.
+    hash: AtomicU64,
+    task: AtomicWaker,
+    /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
+    readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
+}
+
+impl RuntimeReader {
+    pub fn is_current(&self) -> bool {
+        Handle::try_current().is_ok_and(|runtime| hash_of(&runtime) == self.hash.load(Relaxed))
+    }
+
+    pub fn recall(&self) {
+        self.task.wake();
+    }
+
+    /// The task ends when it is next recalled.
+    pub fn dismiss(&self) {
+        *self.readiness() = None;
+    }
+
+    fn readiness(&self) -> MutexGuard<'_, Option<AsyncFd<OwnedFd>>> {
+        self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn hash_of(runtime: &Handle) -> u64 {
+    FxBuildHasher.hash_one(runtime.id()) | 1
+}
+
+impl Partition {
+    /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
+    pub fn read_on(&self, runtime: &Handle) -> bool {
+        let (current, unfit) = (&self.shared().readers.runtime.hash, &self.lanes().express.unfit_runtimes);
+        let unfit = || unfit.lock().unwrap_or_else(PoisonError::into_inner);
+        let id = hash_of(runtime);
+        if current.load(Relaxed) == NO_RUNTIME
+            && !unfit().contains(&id)
+            && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
+        {
+            let task = ReadingTask(self.clone());
+            if task.register(runtime) {
+                runtime.spawn(task.run());
+            } else {
+                tracing::warn!(
+                    "a Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
+                );
+                let mut unfit = unfit();
+                unfit.truncate(MAX_UNFIT_RUNTIMES - 1);
+                unfit.insert(0, id);
+            }
+        }
+        current.load(Relaxed) == id
+    }
+}
+
+/// A runtime's task for one partition. It is dropped when its runtime shuts down, and another may then take its place.
+struct ReadingTask(Partition);
+
+impl ReadingTask {
+    async fn run(self) {
+        let (partition, readers) = (&self.0, &self.0.shared().readers);
+        let mut poll_packets = |context: &mut Context<'_>| {
+            readers.runtime.task.register(context.waker());
+            partition.leave_signs(ATTENDED | VISITED);
+            let readiness = readers.runtime.readiness();
+            let Some(socket) = &*readiness else { return Poll::Ready(false) };
+            socket.poll_read_ready(context).map(|ready| ready.map(|mut ready| ready.clear_ready()).is_ok())
+        };
+        while poll_fn(&mut poll_packets).await {
+            while !partition.attend() {
+                tokio::task::yield_now().await;
+            }
+            if readers.pollers.succeed() && !partition.shared().has_open_calls() {
+                return self.retire();
+            }
+        }
+    }
+
+    /// Makes way for the pollers. The next waiter that has to sleep starts another task.
+    fn retire(self) {
+        let partition = self.0.clone();
+        drop(self);
+        // A call may have begun meanwhile, and its waiter have counted on this task.
+        if partition.shared().has_open_calls() {
+            partition.read_on(&Handle::current());
+        }
+    }
+
+    /// Returns `false` if the runtime has no I/O driver, which it only tells by a panic.
+    fn register(&self, runtime: &Handle) -> bool {
+        let (shared, _entered) = (self.0.shared(), runtime.enter());
+        let mut readiness = shared.readers.runtime.readiness();
+        let watch = std::panic::AssertUnwindSafe(|| shared.port.socket.watch_with_tokio());
+        self.0.lanes().is_closed() || {
+            *readiness = std::panic::catch_unwind(watch).ok().and_then(Result::ok);
+            readiness.is_some()
+        }
+    }
+}
+
+impl Drop for ReadingTask {
+    fn drop(&mut self) {
+        let readers = &self.0.shared().readers;
+        *readers.runtime.readiness() = None;
+        readers.runtime.hash.store(NO_RUNTIME, SeqCst);
+    }
+}
