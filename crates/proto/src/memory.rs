@@ -25,6 +25,15 @@ pub trait Buffer: Send {
         }
     }
 
+    /// A hint that `range` will soon be written.
+    fn prefetch(&mut self, mut range: Range<usize>) {
+        while !range.is_empty() {
+            let run = self.window(range.clone());
+            fetch(run);
+            range.start += run.len().max(1);
+        }
+    }
+
     /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
     fn finish(self: Box<Self>, length: usize) -> Bytes;
 }
@@ -71,11 +80,16 @@ impl Buffer for Vec<u8> {
     }
 }
 
-/// Asks the processor to fetch the chunk that lies two past `chunk`. A long message is in no cache, and the hardware
-/// does not see by itself that it is read as a stream, because of all the work between one packet's copy and the next.
-pub(crate) fn fetch_ahead(chunk: &[u8]) {
+/// The bytes two chunks past `chunk`, as far as a message of this `length` has them. These are fetched ahead: a long
+/// message is in no cache, and the hardware does not see by itself that it is read as a stream, because of all the work
+/// between one packet's copy and the next.
+pub(crate) fn ahead_of(chunk: &Range<usize>, length: usize) -> Range<usize> {
+    let start = chunk.end + chunk.len();
+    start.min(length)..(start + chunk.len()).min(length)
+}
+
+/// Asks the processor to fetch `run`.
+pub(crate) fn fetch(run: &[u8]) {
     const CACHE_LINE_BYTES: usize = 64;
-    for at in (2 * chunk.len()..3 * chunk.len()).step_by(CACHE_LINE_BYTES) {
-        prefetch_index::prefetch_index(chunk, at);
-    }
+    (0..run.len()).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index::prefetch_index(run, at));
 }

@@ -1,5 +1,6 @@
 //! A message to send, which may lie in many pieces. The receiver cannot tell where they were joined.
 
+use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
@@ -48,22 +49,27 @@ impl Payload {
         }
     }
 
-    /// The bytes from `offset` to the end of their piece. Empty only from the message's end on.
-    pub(crate) fn run_at(&self, offset: usize) -> &[u8] {
-        match &self.0 {
-            Kind::One(bytes) => bytes.get(offset..).unwrap_or_default(),
-            Kind::Many(many) => many.1.find(offset).map_or(&[], |(piece, within)| &many.0[piece][within..]),
-        }
+    /// The bytes in `range`, as they lie in their pieces.
+    pub(crate) fn runs(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        let (first, mut within) = match &self.0 {
+            Kind::One(_) => (0, range.start),
+            Kind::Many(many) => many.1.find(range.start).unwrap_or_default(),
+        };
+        let mut left = range.len();
+        self.pieces()[first..].iter().map_while(move |piece| {
+            let rest = (left > 0).then(|| &piece[std::mem::take(&mut within)..])?;
+            let run = &rest[..left.min(rest.len())];
+            left -= run.len();
+            Some(run)
+        })
     }
 
     /// Fills `out` with the bytes from `offset` on, which must exist.
-    pub(crate) fn read(&self, mut offset: usize, mut out: &mut [u8]) {
-        while !out.is_empty() {
-            let run = self.run_at(offset);
-            assert!(!run.is_empty(), "a read stays within its message");
-            let (filled, rest) = out.split_at_mut(run.len().min(out.len()));
-            filled.copy_from_slice(&run[..filled.len()]);
-            (offset, out) = (offset + filled.len(), rest);
+    pub(crate) fn read(&self, offset: usize, out: &mut [u8]) {
+        let mut filled = 0;
+        for run in self.runs(offset..offset + out.len()) {
+            out[filled..][..run.len()].copy_from_slice(run);
+            filled += run.len();
         }
     }
 }

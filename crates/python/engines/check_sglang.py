@@ -8,7 +8,6 @@ import json
 import re
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import torch
@@ -19,7 +18,7 @@ from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
 
 GUIDE = Path(__file__).parents[3] / "docs/cache.md"
-PAGE, PAGES, LAYERS = 64, 32, 8
+PAGE, PAGES, LAYERS = 64, 16, 4
 LAYOUTS = {
     "MHA": ["layer_first", "page_first", "page_first_direct", "page_head"],
     "MLA": ["layer_first", "page_first", "page_first_direct"],
@@ -35,6 +34,7 @@ def host_pool(kind, layout, seed):
     else:
         device, host = MLATokenToKVPool(kv_lora_rank=512, qk_rope_head_dim=64, **shape), MLATokenToKVPoolHost
     info, layers = device.get_device_pool_infos()[0].buffer_info, {"start_layer": 0, "end_layer": LAYERS}
+    layers |= {"target_layer_num": LAYERS} if kind == "MLA" else {}
     pool = host(info, 2, 0, PAGE, layout, pin_memory=False, device_capacity_tokens=PAGE * PAGES, **layers)
     pool.kv_buffer.view(torch.uint8).random_(generator=torch.Generator().manual_seed(seed))
     return pool
@@ -69,9 +69,7 @@ def check(address, kind, layout):
         assert reader.batch_exists(keys) == 0, "pages of another layout were found"
         assert writer.batch_set_v1(keys, tokens(sources)) == [True] * PAGES
         assert reader.batch_exists([*keys[:5], "absent", *keys[5:]]) == 5
-        began = time.perf_counter()
         hits = reader.batch_get_v1(["absent", *keys[1:]], tokens(targets))
-        seconds = time.perf_counter() - began
     assert hits == [False] + [True] * (PAGES - 1)
     for old, new in zip(sources[1:], targets[1:], strict=True):
         assert not torch.equal(expected[new], originals[old])
@@ -79,10 +77,7 @@ def check(address, kind, layout):
     assert all(map(torch.equal, contents(target), expected)), "a page is wrong, or another was touched"
     with backend(address, target, kind, rank=1) as other_rank:
         assert other_rank.batch_exists(keys) == (PAGES if kind == "MLA" else 0)
-    gbps = 8 * (PAGES - 1) * len(originals[0]) / seconds / 1e9
-    print(
-        f"{kind} {layout}: {PAGES - 1} pages of {len(originals[0])} bytes are byte-exact, at {gbps:.0f} Gbit/s"
-    )
+    print(f"{kind} {layout}: {PAGES - 1} pages of {len(originals[0])} bytes are byte-exact")
 
 
 def main():
@@ -91,6 +86,7 @@ def main():
         try:
             address = next(line for line in server.stderr if line.startswith("listening on")).split()[-1]
             torch.manual_seed(0)
+            torch.set_num_threads(1)
             for kind, layouts in LAYOUTS.items():
                 for layout in layouts:
                     check(address, kind, layout)

@@ -1,5 +1,6 @@
 """Real processes to test against, all holding one key."""
 
+import asyncio
 import itertools
 import os
 import re
@@ -10,6 +11,13 @@ from pathlib import Path
 import pytest
 
 import lanebreak
+
+if sys.version_info < (3, 11):
+    # Only the tests use these. `scripts/check-wheels` installs them.
+    from async_timeout import timeout
+    from backports.asyncio.runner import Runner
+
+    asyncio.timeout, asyncio.Runner = timeout, Runner
 
 BINARY = os.environ.get("LANEBREAK_BINARY", "target/debug/lanebreak")
 PEER = str(Path(__file__).with_name("peer.py"))

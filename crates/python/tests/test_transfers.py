@@ -74,7 +74,7 @@ def test_a_cancelled_transfer_frees_its_buffer_and_shows_nothing(tmp_path, start
     with lanebreak.Endpoint("127.0.0.1:0", link_gbps=0.05) as client, pytest.raises(InterruptedError):
         client.push(server.address, "slow", source, progress=give_up)
     assert can_resize(source)
-    with pytest.raises(TimeoutError):
+    with pytest.raises(asyncio.TimeoutError):
         asyncio.run(push_briefly())
     assert can_resize(source) and not (tmp_path / "slow").exists()
 

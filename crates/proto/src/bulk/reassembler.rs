@@ -15,7 +15,7 @@ use super::partition::Context;
 use crate::Stall;
 use crate::config::Config;
 use crate::handoff::{PeersMessage, Report};
-use crate::memory::{Buffer, Memory, fetch_ahead};
+use crate::memory::{Buffer, Memory, ahead_of};
 use crate::path::Path;
 use crate::units::{Chunk, Chunks, Tag, Time};
 use crate::wire::bulk::{Header, Packet};
@@ -178,8 +178,10 @@ impl Message {
         }
         // A forgery scribbles only on a chunk that is still missing, and so will be written again.
         let range = layout.bytes(chunk);
+        if let Storage::Buffer(buffer) = &mut self.storage {
+            buffer.prefetch(ahead_of(&range, layout.length));
+        }
         let place = self.storage.window(range.clone(), layout.length, memory).ok_or(Dropped::Malformed)?;
-        fetch_ahead(place);
         if place.len() == range.len() {
             packet.open(&self.identity.data, place)?;
         } else if let Storage::Buffer(buffer) = &mut self.storage {

@@ -19,7 +19,7 @@ use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::crypto::ReplayWindow;
 use crate::handoff::{PeersMessage, Report};
-use crate::memory::fetch_ahead;
+use crate::memory::{ahead_of, fetch};
 use crate::payload::Payload;
 use crate::units::{Chunk, Priority, Tag, Time};
 use crate::wire::bulk::{BARE_BYTES, Grant, Header, Packet};
@@ -286,8 +286,7 @@ impl Outbound {
             let Some(chunk) = held.grant.chunks.pop_first() else { break };
             let (range, header) =
                 (layout.bytes(chunk), Header::data(*tag, &held.grant, chunk, now - held.since));
-            let run = self.data.run_at(range.start);
-            fetch_ahead(&run[..range.len().min(run.len())]);
+            self.data.runs(ahead_of(&range, layout.length)).for_each(fetch);
             let gather = |body: &mut [u8]| self.data.read(range.start, body);
             bytes += header.seal_with(cipher, range.len(), gather, &mut buffer[bytes..]);
             self.sent_to = self.sent_to.max(Chunk(chunk.0 + 1));

@@ -95,6 +95,8 @@ impl Buffer for Paged {
         self.room.window(range)
     }
 
+    fn prefetch(&mut self, _: Range<usize>) {}
+
     fn finish(self: Box<Self>, length: usize) -> Bytes {
         self.room.finish(length)
     }
@@ -113,6 +115,8 @@ impl Buffer for Sink {
         self.0.resize(range.len(), 0);
         &mut self.0
     }
+
+    fn prefetch(&mut self, _: Range<usize>) {}
 
     fn finish(self: Box<Self>, length: usize) -> Bytes {
         // Never touched, so it takes no memory.
