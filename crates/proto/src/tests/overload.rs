@@ -112,7 +112,7 @@ fn a_link_that_keeps_changing_its_rate_finishes_nearly_all_that_fits() {
             part
         };
         let (finished, _) = send(&mut network(None), FLOOD, wandering);
-        assert!(finished as f64 >= 0.8 * fitting, "seed {seed}");
+        assert!(finished as f64 >= 0.85 * fitting, "seed {seed}");
     }
 }
 

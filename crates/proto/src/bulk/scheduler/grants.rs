@@ -131,6 +131,12 @@ impl Scheduler {
         let active = self.candidates.iter().take(places).enumerate().take_while(may_go);
         let choice = active.map(|(_, best)| best).find_map(|best| {
             let message = &self.messages[&best.tag];
+            // The queue may be on this flow's own path or at its sender, and then the others can use the credit.
+            let most_bytes = if self.flows[&message.flow].is_queued {
+                most_bytes.min(INITIAL_BYTES.max(cap_bytes / ACTIVE_FLOWS))
+            } else {
+                most_bytes
+            };
             let window_bytes = self.window_bytes(message.flow).min(most_bytes).min(self.socket_bytes);
             let chunk_bytes = message.chunk_bytes();
             // A grant is at most half a window, so that the other half keeps the path busy meanwhile.

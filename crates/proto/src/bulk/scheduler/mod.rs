@@ -2,11 +2,12 @@
 //!
 //! This file owns the messages and their flows, and takes the partitions' news. [`grants`] writes the three kinds of
 //! grant, and [`admission`] plans and finds memory. Each policy is a piece of its own: the [`scoreboard`] finds losses,
-//! a [`window`] limits a flow, and the [`pacer`] the endpoint.
+//! a [`window`] limits a flow, and the [`pacer`] the endpoint, by what it learns of the [`bottleneck`].
 //!
 //! Whatever changes a message ends by calling [`Scheduler::rebook`], which brings lists, totals and timer up to date.
 
 mod admission;
+mod bottleneck;
 mod buffers;
 mod flow;
 mod grants;
@@ -172,7 +173,7 @@ impl Scheduler {
         (message.progress_at, message.unanswered_turns) = (now, 0);
         self.planner.on_carried(bytes);
         let heeded_marks = self.pacer.heeds_marks();
-        self.pacer.on_arrival(now, arrival.at, bytes, is_scheduled && arrival.marked < count);
+        self.pacer.on_arrival(arrival.at, bytes, is_scheduled && arrival.marked < count);
         if heeded_marks && !self.pacer.heeds_marks() {
             // The cuts were for somebody else's queue.
             self.flows.values_mut().for_each(|flow| flow.window = None);
@@ -197,12 +198,10 @@ impl Scheduler {
         let (Some(flow), Answer { issued, is_first }) = (self.flows.get_mut(&key), answer) else { return };
         if is_first && let Some(round_trip) = flow.time_round_trip(now, issued, arrival) {
             self.pacer.on_round_trip(round_trip);
+            flow.is_queued = round_trip.queued > self.pacer.target();
         }
         let bytes = arrival.chunks.len() * chunk_bytes;
         let marked_bytes = if self.pacer.heeds_marks() { arrival.marked * chunk_bytes } else { 0 };
-        if marked_bytes > 0 {
-            self.pacer.on_congestion();
-        }
         let queued = (arrival.at - issued).saturating_sub(arrival.held + flow.base_rtt);
         if flow.congestion.on_arrival(now, issued, (arrival.chunks.len(), arrival.marked), queued) {
             flow.trial = flow.steering.on_congestion(&mut self.paths);
@@ -293,7 +292,6 @@ impl Scheduler {
             flow.congestion.on_loss();
             self.counters.chunks_lost += loss.chunks as u64;
             self.reordering = MIN_REORDERING.max(self.reordering * 15 / 16);
-            self.pacer.on_congestion();
             let least_bytes = flow.least_window_bytes(message.chunk_bytes());
             flow.window
                 .iter_mut()

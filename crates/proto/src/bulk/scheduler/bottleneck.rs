@@ -1,0 +1,225 @@
+//! What a receiver believes about the network before it: the rate, and the delay that is not its own doing (rule B2).
+//!
+//! Delay over a target lowers the rate, as in Swift. But a receiver cannot see whether delay is its own queue, or jitter,
+//! or TCP's queue, so it goes by what its own changes of rate do. Delay that remains when the rate has been cut, or that
+//! does not keep the rate from growing, is *ambient*, and the target lies above it. So ambient delay does not starve us,
+//! and a deep buffer is not filled on its account.
+
+use std::time::Duration;
+
+use crate::units::Rate;
+
+/// The pace lies between these parts of the rate. The upper is also what counts as a change in a rate or a delay.
+const MIN_GAIN: f64 = 0.5;
+const MAX_GAIN: f64 = 1.25;
+/// BBR's startup: the pace is doubled until the rate has not grown for so many intervals.
+const STARTUP_GAIN: f64 = 2.0;
+const STARTUP_INTERVALS: u32 = 3;
+/// While messages are short of time, startup is repeated after so many.
+const RESTART_INTERVALS: u32 = 16;
+/// A queue of our own falls to this part by the time that the rate does.
+const RELIEF: f64 = 0.5;
+/// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
+const AMBIENT_INTERVALS: u32 = 128;
+/// The queue that is aimed at. It keeps the link busy while a thread is that late.
+const TARGET_QUEUE: Duration = Duration::from_micros(55);
+/// As in Swift, the target also has a packet's time for each hop, and a part that is longer for a slower receiver, which
+/// makes those behind one port share it. That part is how much longer so many packets take than at the
+/// best rate seen, up to a limit.
+const HOPS: usize = 4;
+const SHARE_PACKETS: usize = 8;
+const MAX_SHARE_PACKETS: usize = 128;
+/// The rate goes no lower. On a slower link the windows decide.
+const LEAST_GBPS: f64 = 0.01;
+
+/// What one interval showed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    pub rate: Rate,
+    /// The mean time that a grant and its chunks cannot but take, and what they queued on top of that.
+    pub base: Duration,
+    pub delay: Duration,
+    /// There was at times nothing to grant, so the rate is not the network's limit (BBR's "application-limited").
+    pub was_idle: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    /// `rate` and `delay` are of the interval in which the rate last grew.
+    Startup {
+        rate: Option<Rate>,
+        delay: Duration,
+        flat_intervals: u32,
+    },
+    Steady,
+    /// `rate` and `delay` are of when the delay went over the target. Our own cuts have left the part `kept` of it.
+    Draining {
+        rate: Rate,
+        delay: Duration,
+        kept: f64,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Bottleneck {
+    known: Option<Rate>,
+    packet_bytes: usize,
+    rate: Option<Rate>,
+    fastest: Option<Rate>,
+    ambient: Duration,
+    phase: Phase,
+    last: Option<Sample>,
+    /// In intervals.
+    since_startup: u32,
+    ambient_age: u32,
+}
+
+impl Bottleneck {
+    /// `known` is the most that the host's own link carries.
+    pub fn new(known: Option<Rate>, packet_bytes: usize) -> Self {
+        let (ambient, last, since_startup, ambient_age) = Default::default();
+        let phase = known.map_or(Phase::startup(None, ambient), |_| Phase::Steady);
+        Self {
+            known,
+            packet_bytes,
+            rate: known,
+            fastest: known,
+            ambient,
+            phase,
+            last,
+            since_startup,
+            ambient_age,
+        }
+    }
+
+    pub fn rate(&self) -> Option<Rate> {
+        self.rate
+    }
+
+    /// The delay that we put up with as not our own. Startup takes all that it began with for such.
+    pub fn ambient(&self) -> Duration {
+        match self.phase {
+            Phase::Startup { delay, .. } => self.ambient.max(delay),
+            _ => self.ambient,
+        }
+    }
+
+    /// How far the target lies above the ambient delay. On a long or noisy path a short queue cannot be seen.
+    pub fn margin(&self) -> Duration {
+        let time_for = |packets, rate: Option<Rate>| {
+            rate.map_or(Duration::ZERO, |rate| rate.time_for(packets * self.packet_bytes))
+        };
+        let share = time_for(SHARE_PACKETS, self.rate).min(time_for(MAX_SHARE_PACKETS, self.fastest));
+        let queue = TARGET_QUEUE
+            + time_for(HOPS, self.fastest)
+            + share.saturating_sub(time_for(SHARE_PACKETS, self.fastest));
+        queue.max(self.ambient.max(self.last.map_or(Duration::ZERO, |last| last.base)) / 4)
+    }
+
+    pub fn is_starting(&self) -> bool {
+        matches!(self.phase, Phase::Startup { .. })
+    }
+
+    /// How fast to grant while chunks meet this `delay`, if there is anything to go by.
+    pub fn pace(&self, delay: Duration) -> Option<Rate> {
+        let gain = if self.is_starting() { STARTUP_GAIN } else { self.gain(delay) };
+        self.rate.map(|rate| rate.times(gain)).into_iter().chain(self.known).reduce(Rate::min)
+    }
+
+    /// The most at the ambient delay, and 1 at the target.
+    fn gain(&self, delay: Duration) -> f64 {
+        let margins = delay.saturating_sub(self.ambient).div_duration_f64(self.margin());
+        MIN_GAIN.max(MAX_GAIN - (MAX_GAIN - 1.0) * margins)
+    }
+
+    /// No message is left. What shared the link with the last ones says little of the next.
+    pub fn pause(&mut self) {
+        self.rate = self.known.or(self.rate);
+        if !self.is_starting() {
+            self.phase = Phase::Steady;
+        }
+    }
+
+    /// `is_pressed` says that some message is running out of time.
+    pub fn on_sample(&mut self, sample: Sample, is_pressed: bool) {
+        let earlier = self.last.replace(sample).map_or(Duration::ZERO, |last| last.delay);
+        let rate =
+            if self.is_starting() { self.start_up(sample, earlier) } else { self.follow(sample, earlier) };
+        self.rate = Some(rate.max(Rate::from_gbps(LEAST_GBPS)));
+        self.fastest = Some(self.fastest.map_or(sample.rate, |fastest| fastest.max(sample.rate)));
+
+        self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
+        let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
+        if is_pressed && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+            self.phase = Phase::startup(self.rate, sample.delay);
+        }
+        self.ambient_age += 1;
+        if self.ambient_age > AMBIENT_INTERVALS {
+            self.set_ambient(Duration::ZERO);
+        }
+    }
+
+    fn start_up(&mut self, sample: Sample, earlier_delay: Duration) -> Rate {
+        let highest = self.rate.map_or(sample.rate, |rate| rate.max(sample.rate));
+        if let Phase::Startup { rate, flat_intervals, .. } = &mut self.phase {
+            if rate.is_none_or(|rate| sample.rate >= rate.times(MAX_GAIN)) {
+                // The link had room, so the delay before was no queue of ours.
+                self.set_ambient(self.ambient.max(sample.delay.min(earlier_delay)));
+                self.phase = Phase::startup(Some(highest), sample.delay);
+            } else {
+                *flat_intervals += u32::from(!sample.was_idle);
+                if *flat_intervals == STARTUP_INTERVALS {
+                    self.phase = Phase::Steady;
+                }
+            }
+        }
+        highest
+    }
+
+    fn follow(&mut self, sample: Sample, earlier_delay: Duration) -> Rate {
+        let (gain, before) = (self.gain(sample.delay), self.rate.unwrap_or(sample.rate));
+        let after = if gain >= 1.0 {
+            self.ambient -= self.ambient.saturating_sub(sample.delay) / 8;
+            before.max(sample.rate)
+        } else if gain > MIN_GAIN || sample.was_idle {
+            before.min(sample.rate.max(before.times(gain)))
+        } else {
+            before.min(sample.rate)
+        };
+        let Phase::Draining { rate, delay, kept } = self.phase else {
+            if gain < 1.0 {
+                self.phase = Phase::Draining { rate: before, delay: sample.delay, kept: 1.0 };
+            }
+            return after;
+        };
+        // A fall beyond the gain was the network's doing, and proves nothing about the delay.
+        let kept = kept * gain.min(1.0).max(after.gbps() / before.gbps());
+        self.phase = Phase::Draining { rate, delay, kept };
+        if sample.delay > delay.mul_f64(MAX_GAIN) {
+            // The queue is still growing, so the cuts have yet to begin to tell.
+            self.phase = Phase::Draining { rate, delay: sample.delay, kept: 1.0 };
+        } else if gain >= 1.0 && (kept >= 1.0 || sample.delay < delay.mul_f64(RELIEF)) {
+            self.phase = Phase::Steady;
+        } else if kept <= RELIEF && sample.delay.mul_f64(MAX_GAIN) >= earlier_delay {
+            // The cuts were in vain, and are undone.
+            self.set_ambient(sample.delay);
+            self.phase = Phase::Steady;
+            return rate.max(after);
+        }
+        after
+    }
+
+    fn set_ambient(&mut self, delay: Duration) {
+        (self.ambient, self.ambient_age) = (delay, 0);
+    }
+}
+
+impl Phase {
+    fn startup(rate: Option<Rate>, delay: Duration) -> Self {
+        Self::Startup { rate, delay, flat_intervals: 0 }
+    }
+}
+
+#[cfg(test)]
+#[path = "bottleneck_tests.rs"]
+mod tests;
