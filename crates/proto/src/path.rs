@@ -8,7 +8,6 @@
 //! et al., 2022). A drawn path is only on trial until an answer has come by it. Drawing sends no packet of its own.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use crate::units::Time;
 
@@ -17,13 +16,8 @@ const FIRST_CREDIT: u8 = 8;
 const FULL_CREDIT: u8 = 64;
 /// PLB leaves a path after this many rounds in which most chunks were congested, beyond those in which they were not.
 const CONGESTED_ROUNDS: u32 = 12;
-/// So many rounds with a loss are enough, however long the wait has grown. They soon leave too small a window to see more.
-const LOSSY_ROUNDS: u32 = 3;
-/// Each draw doubles the wait for the next, so many times, since congestion at the last hop is on every path.
-const MAX_DOUBLINGS: u32 = 2;
-/// A chunk is congested if it is marked, or has queued for this long. Windows that heed marks leave too few of them to
-/// go by alone. Both constants were chosen in `uplink-path-cut`.
-const CONGESTED_DELAY: Duration = Duration::from_micros(300);
+/// A round with a loss counts for this many. Losses soon leave too small a window to see more of them.
+const LOSS_WEIGHT: u32 = 4;
 
 /// One of an endpoint's pairs of source ports. Path `k` of the endpoint at port P is P + 2k and P + 2k + 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -213,42 +207,31 @@ impl Steering {
 /// Whether a flow's congestion has lasted long enough to try another path (rule P4).
 #[derive(Debug, Default)]
 pub(crate) struct Congestion {
-    /// When the present round trip began, and its chunks: all, the congested and whether any was lost.
-    round: (Time, usize, usize, bool),
+    round_began: Time,
+    /// This round's congested chunks, less its others.
+    balance: isize,
+    has_loss: bool,
     rounds: u32,
-    draws: u32,
 }
 
 impl Congestion {
     pub fn on_loss(&mut self) {
-        self.round.3 = true;
+        self.has_loss = true;
     }
 
-    /// Takes `chunks` that were granted at `issued`, and have `queued` in the network. Returns whether to draw.
-    pub fn on_arrival(
-        &mut self,
-        now: Time,
-        issued: Time,
-        (chunks, marked): (usize, usize),
-        queued: Duration,
-    ) -> bool {
-        let (began, all, congested, has_loss) = &mut self.round;
-        *all += chunks;
-        *congested += if queued > CONGESTED_DELAY { chunks } else { marked };
-        if issued <= *began {
+    /// Takes `chunks` that were granted at `issued`, of which some were `congested`. Returns whether to draw.
+    pub fn on_arrival(&mut self, now: Time, issued: Time, chunks: usize, congested: usize) -> bool {
+        self.balance += 2 * congested as isize - chunks as isize;
+        if issued <= self.round_began {
             return false;
         }
-        let enough = CONGESTED_ROUNDS << self.draws.min(MAX_DOUBLINGS);
-        self.rounds = match (*has_loss, 2 * *congested > *all) {
-            (true, _) => self.rounds + enough / LOSSY_ROUNDS,
+        let rounds = match (self.has_loss, self.balance > 0) {
+            (true, _) => self.rounds + LOSS_WEIGHT,
             (false, true) => self.rounds + 1,
             (false, false) => self.rounds.saturating_sub(1),
         };
-        self.round = (now, 0, 0, false);
-        let draws = self.rounds >= enough;
-        if draws {
-            (self.rounds, self.draws) = (0, self.draws + 1);
-        }
+        let draws = rounds >= CONGESTED_ROUNDS;
+        *self = Self { round_began: now, rounds: if draws { 0 } else { rounds }, ..Self::default() };
         draws
     }
 }

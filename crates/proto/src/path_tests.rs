@@ -55,22 +55,16 @@ fn trials_that_keep_failing_at_a_live_peer_become_rare_until_one_succeeds() {
 }
 
 #[test]
-fn congestion_must_last_and_a_draw_doubles_the_wait_for_the_next() {
-    let rounds_that_draw = |signal: fn(u64) -> (usize, u64)| {
+fn congestion_must_be_in_most_chunks_and_must_last() {
+    let rounds_that_draw = |congested_of_ten: fn(u64) -> usize| {
         let mut congestion = Congestion::default();
-        Vec::from_iter((1..150).filter(|&round| {
-            let (marked, queued_us) = signal(round);
-            congestion.on_arrival(
-                Time(2 * round),
-                Time(2 * round - 1),
-                (10, marked),
-                Duration::from_micros(queued_us),
-            )
+        Vec::from_iter((1..50).filter(|&round| {
+            congestion.on_arrival(Time(2 * round), Time(2 * round - 1), 10, congested_of_ten(round))
         }))
     };
-    assert_eq!(rounds_that_draw(|_| (6, 0)), [12, 36, 84, 132]);
-    assert_eq!(rounds_that_draw(|_| (0, 350)), [12, 36, 84, 132]);
-    assert_eq!(rounds_that_draw(|round| (if round % 10 < 5 { 10 } else { 0 }, 250)), [0; 0]);
+    assert_eq!(rounds_that_draw(|_| 6), [12, 24, 36, 48]);
+    assert_eq!(rounds_that_draw(|_| 5), [0; 0]);
+    assert_eq!(rounds_that_draw(|round| if round % 10 < 5 { 10 } else { 0 }), [0; 0]);
 }
 
 #[test]

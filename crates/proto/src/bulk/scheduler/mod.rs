@@ -203,7 +203,9 @@ impl Scheduler {
         let bytes = arrival.chunks.len() * chunk_bytes;
         let marked_bytes = if self.pacer.heeds_marks() { arrival.marked * chunk_bytes } else { 0 };
         let queued = (arrival.at - issued).saturating_sub(arrival.held + flow.base_rtt);
-        if flow.congestion.on_arrival(now, issued, (arrival.chunks.len(), arrival.marked), queued) {
+        // The pacer keeps queues too short for marks to last, so delay counts too.
+        let congested = if queued > self.pacer.target() { arrival.chunks.len() } else { arrival.marked };
+        if flow.congestion.on_arrival(now, issued, arrival.chunks.len(), congested) {
             flow.trial = flow.steering.on_congestion(&mut self.paths);
         }
         let Some(window) = &mut flow.window else { return };
