@@ -189,7 +189,9 @@ impl<'a> Link<'a> {
 
     fn check_ping(&mut self) -> Result<(), TransferError> {
         if self.ping.is_none() && self.heard_at.elapsed() >= PING_AFTER {
-            self.ping = Some((self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, ""), Instant::now()));
+            // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
+            let ping = self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, "").detached();
+            self.ping = Some((ping, Instant::now()));
         }
         let Some((ping, sent_at)) = &mut self.ping else { return Ok(()) };
         let Poll::Ready(result) = Pin::new(ping).poll(&mut Context::from_waker(&self.waker)) else {
