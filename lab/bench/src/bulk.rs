@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use lanebreak::Bytes;
+use lanebreak::{Bytes, Lane};
 use lanebreak_udp::{Ecn, Envelope, Options, Socket};
 
 use crate::cores::{self, Seat};
@@ -16,6 +16,8 @@ pub const MESSAGE_BYTES: usize = 64_000_000;
 const PACKET_BYTES: usize = 1_452;
 const BATCH_PACKETS: usize = 45;
 const MANY_SENDERS: usize = 12;
+/// A message is cut into so many calls, which is also the most bulk threads that an endpoint has by default.
+pub const PARTS: usize = 8;
 
 pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     let message = Bytes::from(pattern(MESSAGE_BYTES));
@@ -25,6 +27,9 @@ pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> an
     let bare = bare(remote, span, &message)?;
     line("bare GSO stream", bare, (bare, "bare"));
     line("one message at a time", endpoints(remote, span, &message, 1, 1)?, (bare, "bare"));
+    let one = in_parts(remote, span, &message, 1)?;
+    line("eight calls, one thread", one, (bare, "bare"));
+    line("eight calls, eight threads", in_parts(remote, span, &message, PARTS)?, (one, "one thread"));
     let senders = MANY_SENDERS.min(cores::count());
     let one = endpoints(remote, span, &message, senders, 1)?;
     line("many senders", one, (bare, "bare"));
@@ -49,6 +54,27 @@ fn bare(remote: &Remote, span: Duration, message: &[u8]) -> anyhow::Result<f64> 
     }
     Seat::Anywhere.take();
     Ok(gbps(remote.status()?.received_bytes, span))
+}
+
+/// One peer sends each message as calls that start together. Threads sleep and are not pinned, as by default.
+fn in_parts(remote: &Remote, span: Duration, message: &Bytes, threads: usize) -> anyhow::Result<f64> {
+    let server = remote.show(Subject::Endpoint { style: Style::SleepingBulk, threads })?;
+    let builder = Style::SleepingBulk.builder(remote.keys.clone(), Seat::Near);
+    let (sender, part) =
+        (builder.threads(Lane::Bulk, threads).bind(remote.local())?, message.slice(..message.len() / PARTS));
+    let send_for = |span| {
+        let (began, mut bytes) = (Instant::now(), 0);
+        while bytes == 0 || began.elapsed() < span {
+            let calls = [(); PARTS].map(|()| sender.call(server, SINK, part.clone()));
+            calls.into_iter().try_for_each(|call| call.wait().map(drop))?;
+            bytes += message.len() as u64;
+        }
+        anyhow::Ok(gbps(bytes, began.elapsed()))
+    };
+    send_for(span / 2)?;
+    let rate = send_for(span)?;
+    ensure!(remote.status()?.wrong_messages == 0, "a message arrived wrong");
+    Ok(rate)
 }
 
 fn endpoints(

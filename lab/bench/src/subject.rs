@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use crate::cores::{self, Seat};
 
 pub const ECHO: Method = Method::named("echo");
-/// Takes a message that should be a [`pattern`](crate::pattern), and answers before comparing it.
+/// Takes a message that should be a [`pattern`](crate::pattern) or its first part, and answers before comparing it.
 pub const SINK: Method = Method::named("sink");
 
 /// How an endpoint is run.
@@ -27,6 +27,8 @@ pub enum Style {
     PollingBulk,
     /// The default settings, with inline handlers.
     Sleeping,
+    /// The same, but for the number of bulk threads.
+    SleepingBulk,
     /// The default settings, with `async` handlers.
     Tokio,
 }
@@ -43,7 +45,7 @@ impl Style {
         match self {
             Self::PollingExpress => builder.polling(Lane::Express, polling),
             Self::PollingBulk => builder.polling(Lane::Bulk, polling),
-            Self::Sleeping | Self::Tokio => builder,
+            Self::Sleeping | Self::SleepingBulk | Self::Tokio => builder,
         }
     }
 }
@@ -61,7 +63,7 @@ pub enum Subject {
     BareSink,
     Endpoint {
         style: Style,
-        /// Of the lane that polls, if one does.
+        /// Of the lane that the style names, if it names one.
         threads: usize,
     },
 }
@@ -87,7 +89,7 @@ impl Subject {
         if let Self::Endpoint { style, threads } = self {
             let builder = match (style, style.builder(keys, Seat::Far)) {
                 (Style::PollingExpress, builder) => builder.threads(Lane::Express, threads),
-                (Style::PollingBulk, builder) => builder.threads(Lane::Bulk, threads),
+                (Style::PollingBulk | Style::SleepingBulk, builder) => builder.threads(Lane::Bulk, threads),
                 (Style::Sleeping | Style::Tokio, defaults) => defaults,
             };
             let (endpoint, runtime) = start_endpoint(builder, style, address, &counts)?;
@@ -162,12 +164,18 @@ fn start_endpoint(
         }
         None => Handler::inline(|request| Ok(request.into_body())),
     };
-    let (counts, expected) =
-        (counts.clone(), (style == Style::PollingBulk).then(|| crate::pattern(crate::bulk::MESSAGE_BYTES)));
+    let (counts, expected) = (
+        counts.clone(),
+        matches!(style, Style::PollingBulk | Style::SleepingBulk)
+            .then(|| crate::pattern(crate::bulk::MESSAGE_BYTES)),
+    );
     let sink = Handler::deferred(move |request, responder| {
         responder.respond(Ok(Bytes::new()));
         counts.bytes.fetch_add(request.body().len() as u64, Relaxed);
-        counts.wrong_messages.fetch_add(u64::from(expected.as_deref() != Some(request.body())), Relaxed);
+        let sent =
+            expected.as_ref().map(|pattern| [&pattern[..], &pattern[..pattern.len() / crate::bulk::PARTS]]);
+        let is_right = sent.is_some_and(|sent| sent.contains(&&request.body()[..]));
+        counts.wrong_messages.fetch_add(u64::from(!is_right), Relaxed);
     });
     Ok((builder.handle(ECHO, echo).handle(SINK, sink).bind(address)?, runtime))
 }
