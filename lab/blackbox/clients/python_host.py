@@ -163,7 +163,7 @@ def copy_in_place(rng):
 
 
 async def open_async_endpoint():
-    return lanebreak.AsyncEndpoint(address(HOST, 17420))
+    return lanebreak.AsyncEndpoint(address(HOST, 17440))
 
 
 endpoint = lanebreak.Endpoint(address(HOST, 17400), {"serve": serve}, aliases=[address(HOST)])
