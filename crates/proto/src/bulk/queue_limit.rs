@@ -13,6 +13,8 @@ const MOST_BYTES: usize = USUAL_BYTES * 4;
 /// It grows by one part in the first, and shrinks by one in the second. So about one waking in nine is too late.
 const GROW_PARTS: usize = 4;
 const SHRINK_PARTS: usize = 36;
+/// It also grows after so many times its bytes have been sent without reaching it. With 4, `shuffle` had twice the P99.
+const UNUSED_LIMITS: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct QueueLimit {
@@ -42,7 +44,7 @@ impl QueueLimit {
     /// A limit that is never reached keeps no queue short, and its small bursts cost work.
     pub fn on_sent(&mut self, bytes: usize) {
         self.sent_bytes = self.sent_bytes.saturating_add(bytes);
-        if self.bytes < USUAL_BYTES && self.sent_bytes > SHRINK_PARTS * self.bytes {
+        if self.bytes < USUAL_BYTES && self.sent_bytes > UNUSED_LIMITS * self.bytes {
             (self.bytes, self.sent_bytes) = (USUAL_BYTES.min(self.bytes + self.bytes / GROW_PARTS), 0);
         }
     }

@@ -3,7 +3,6 @@
 use super::window::{INITIAL_BYTES, Window};
 use super::{FlowKey, Scheduler};
 use crate::bulk::fairness::{FAIRNESS_AFTER, FAIRNESS_BURST, fairness_gap};
-use crate::bulk::plan::Rank;
 use crate::units::{Chunk, Chunks, Priority, Tag, Time};
 use crate::wire::Transmit;
 use crate::wire::bulk::{BARE_BYTES, Grant};
@@ -41,9 +40,8 @@ impl Scheduler {
         while now >= self.fairness.empty_at() {
             let tag = self.fairness_timers.pop(now, |tag| Some(self.messages.get(&tag)?.fairness_due))?;
             let message = self.messages.get_mut(&tag)?;
-            // One whose chunk is lost keeps its lead over those that have waited less, once the answer is overdue.
-            let ready_at =
-                (message.progress_at + FAIRNESS_AFTER).max(message.turn_at + FAIRNESS_AFTER * 3 / 4);
+            // One whose chunk is lost keeps its lead over those that have waited less.
+            let ready_at = message.progress_at.max(message.turn_at) + FAIRNESS_AFTER;
             let is_starved = now >= ready_at && message.fairness_due >= message.progress_at + FAIRNESS_AFTER;
             let next_turn = if is_starved { message.fairness_due + FAIRNESS_AFTER } else { ready_at };
             self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
@@ -116,26 +114,23 @@ impl Scheduler {
         let cap_bytes =
             self.pacer.cap_bytes().min(self.socket_bytes * self.partitions.min(self.candidates.len()));
         // No flow gets all of the cap while another could use it, so that a slow sender does not hold the link.
-        let most_bytes = match self.candidates.len() {
-            _ if self.may_be_shut_out => 0,
-            1 => cap_bytes,
-            _ => cap_bytes / 2,
-        };
-        // On a swamped link a deferred message would only take an equal share, and equal shares finish nothing.
-        let is_swamped = self.pacer.is_swamped();
-        let may_go = |&(place, best): &(usize, &Rank)| place == 0 || !is_swamped || !best.is_deferred();
-        // One sender's flows never take every place, or a member that only announces messages would keep all others out.
-        let mut peers = self.candidates.iter().take(ACTIVE_FLOWS).map(|best| self.messages[&best.tag].flow.0);
-        let places =
-            ACTIVE_FLOWS + usize::from(peers.next().is_some_and(|first| peers.all(|peer| peer == first)));
-        let active = self.candidates.iter().take(places).enumerate().take_while(may_go);
-        let choice = active.map(|(_, best)| best).find_map(|best| {
+        let has_others = self.candidates.len() > 1;
+        let share_bytes = if has_others { cap_bytes / 2 } else { cap_bytes };
+        // Equal shares finish nothing, so only one deferred message is tried, and with little credit. If it gets
+        // through quickly, the measured rate rises and the next plan takes it in. The best of all is never held back.
+        let others = self.candidates.iter().take(ACTIVE_FLOWS).skip(1);
+        let (on_time, trial_bytes) =
+            (1 + others.take_while(|best| !best.is_deferred()).count(), cap_bytes / ACTIVE_FLOWS);
+        let mut active = self.candidates.iter().take(ACTIVE_FLOWS.min(on_time + 1)).enumerate();
+        let choice = active.find_map(|(place, best)| {
             let message = &self.messages[&best.tag];
-            // The queue may be on this flow's own path or at its sender, and then the others can use the credit.
-            let most_bytes = if self.flows[&message.flow].is_queued {
-                most_bytes.min(INITIAL_BYTES.max(cap_bytes / ACTIVE_FLOWS))
-            } else {
-                most_bytes
+            let most_bytes = match on_time {
+                _ if self.may_be_shut_out => 0,
+                _ if place == on_time => trial_bytes,
+                1 if has_others => cap_bytes - trial_bytes,
+                // The queue may be on this flow's own path or at its sender, and then the others can use the credit.
+                _ if self.flows[&message.flow].is_queued => share_bytes.min(INITIAL_BYTES.max(trial_bytes)),
+                _ => share_bytes,
             };
             let window_bytes = self.window_bytes(message.flow).min(most_bytes).min(self.socket_bytes);
             let chunk_bytes = message.chunk_bytes();

@@ -301,14 +301,11 @@ impl Scheduler {
         }
         let timeout = probe_timeout(flow, self.fixed_probe_timeout);
         if message.board.in_flight() > 0 && now >= message.probing.due(timeout) {
-            // The answer may have to wait for a few packets, and on a link of unknown rate that may be long.
-            let slack =
-                self.pacer.estimate().map_or(MAX_REORDERING, |rate| rate.time_for(2 * message.chunk_bytes()));
             let probing = &mut message.probing;
             if probing.unanswered_since.is_some() {
                 flow.steering.on_timeout(now, probing.since, &self.paths);
             }
-            let is_silent = now >= *probing.unanswered_since.get_or_insert(now) + timeout.max(slack);
+            let is_silent = now >= *probing.unanswered_since.get_or_insert(now) + timeout;
             if is_silent && !probing.is_silent {
                 self.counters.silences += 1;
                 self.may_be_shut_out = true;

@@ -106,11 +106,6 @@ impl Pacer {
         self.marked_intervals < MARKED_INTERVALS
     }
 
-    /// Whether the latest grants queued for long: the link is full beyond doubt.
-    pub fn is_swamped(&self) -> bool {
-        self.delay() > INTERVAL.max(self.target())
-    }
-
     /// When the next grant is due.
     pub fn due(&self) -> Time {
         self.shaper.empty_at()
