@@ -1,4 +1,4 @@
-"""Stock `vllm serve` engines on CPU, joined by LanebreakConnector, against one engine alone.
+"""Stock vLLM servers on CPU, joined by LanebreakConnector, against one engine alone.
 
 `scripts/check-vllm` installs what this needs, and runs it in a network namespace of its own. This program is the
 proxy. The model is a small Llama of seeded random weights, and sampling is greedy, so right KV means equal tokens.
@@ -52,7 +52,7 @@ class Engine:
         self.port = next(PORTS)
         self.log = FOLDER / f"{self.port}.log"
         self.command = [
-            *(sys.executable, "-m", "vllm.entrypoints.cli.main", "serve", FOLDER / "model", "--port", self.port),
+            *(sys.executable, "-m", "vllm.entrypoints.openai.api_server", "--model", FOLDER / "model", "--port", self.port),
             *"--host 127.0.0.1 --skip-tokenizer-init --enforce-eager --dtype float32".split(),
             *("--tensor-parallel-size", ranks, *options),
         ]

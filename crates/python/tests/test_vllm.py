@@ -8,11 +8,11 @@ import sys
 import threading
 from types import SimpleNamespace
 
-import engines
+import stand_ins
 import numpy
 import pytest
 from conftest import own_address
-from engines import BLOCK_TOKENS, LAYERS, OFFERED, PAGE_BYTES, PROMPT, SlowDevice, Watched, in_place, request, staged
+from stand_ins import BLOCK_TOKENS, LAYERS, OFFERED, PAGE_BYTES, PROMPT, SlowDevice, Watched, in_place, request, staged
 from support import eventually
 
 from lanebreak.vllm import _pools
@@ -34,7 +34,7 @@ def start_engine():
     started = []
 
     def start(address=None, **options):
-        started.append(engines.FakeEngine(address or own_address(), seed=100 + len(started), **options))
+        started.append(stand_ins.FakeEngine(address or own_address(), seed=100 + len(started), **options))
         return started[-1]
 
     yield start
@@ -195,7 +195,7 @@ def test_an_address_that_cannot_be_called_fails_the_load(prefill, decode, change
 def test_a_read_cannot_reach_beyond_its_offer(prefill, client):
     params = prefill.prefill()
     signature = Offer.from_params(params).signature.encode()
-    assert not client.call(prefill.address, OPEN, json.dumps([params, engines.LAYOUT | {"rank": "0"}]).encode())
+    assert not client.call(prefill.address, OPEN, json.dumps([params, stand_ins.LAYOUT | {"rank": "0"}]).encode())
 
     def read(*what):
         return len(client.call(prefill.address, READ, READ_REQUEST.pack(*what)))
@@ -269,7 +269,7 @@ def test_a_restarted_engine_refuses_an_old_offer_with_the_same_ids_and_blocks(st
 @either_pool
 def test_a_prefill_process_that_is_killed_in_mid_transfer_fails_the_load_once(start_engine, prefill, pool):
     decode = start_engine(prefills=False, pool=pool)
-    command = [sys.executable, engines.__file__, own_address()]
+    command = [sys.executable, stand_ins.__file__, own_address()]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as doomed:
         params = json.loads(doomed.stdout.readline())
         decode.decode(params, MINE)
