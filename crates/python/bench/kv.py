@@ -1,4 +1,4 @@
-"""Pulls of 64 MiB in 2,048 scattered pages: the vLLM connector, NIXL and Mooncake, in turn. docs/vllm.md has the command.
+"""Pulls of 64 MiB in 2,048 scattered pages: the vLLM connector, NIXL and Mooncake, in turn. See docs/vllm.md.
 
 On the rack one host pulls from twelve, over and over. Meanwhile it reads 1 KB each millisecond in two ways: *shared*,
 on the agent that pulls and from a host that it pulls from; and *apart*, between processes that do nothing else.
@@ -69,7 +69,9 @@ class Host:
             small = threads.submit(self.read_small, seconds) if with_small else None
             pulls, ends = zip(*threads.map(keep_pulling, [pull for pull, _ in self.reads]), strict=True)
         self.check()
-        return sum(pulls) * LAYERS * BLOCKS * PAGE_BYTES * 8e-9 / (max(ends) - began), small and small.result()
+        return sum(pulls) * LAYERS * BLOCKS * PAGE_BYTES * 8e-9 / (
+            max(ends) - began
+        ), small and small.result()
 
     def read_small(self, seconds):
         end, delays_ms = time.monotonic() + seconds, []
@@ -97,9 +99,12 @@ class Process:
 
 def obey(pipe):
     host = Host()
-    while True:
-        method, *arguments = pipe.recv()
-        pipe.send(getattr(host, method)(*arguments))
+    try:
+        while True:
+            method, *arguments = pipe.recv()
+            pipe.send(getattr(host, method)(*arguments))
+    except EOFError:
+        os._exit(0)
 
 
 def on_loopback(transport, options):
@@ -122,9 +127,15 @@ def on_the_rack(transport, options):
         # As in the lab, the hub has six cores and the others two, if there are so many.
         cores = sorted(os.sched_getaffinity(0))
         mine = range(4 + 2 * number, 6 + 2 * number) if number else range(6)
-        return host.begin("start", transport, rack.address(number), "eth0", {cores[n % len(cores)] for n in mine}, peers)
+        return host.begin(
+            "start", transport, rack.address(number), "eth0", {cores[n % len(cores)] for n in mine}, peers
+        )
 
-    started = [start(reader, 0, options.senders), start(aside, 0), *map(start, hosts[1:], range(1, len(hosts)))]
+    started = [
+        start(reader, 0, options.senders),
+        start(aside, 0),
+        *map(start, hosts[1:], range(1, len(hosts))),
+    ]
     _, _, *sources, quiet_source = (wait() for wait in started)
     reader.begin("connect", sources)()
     aside.begin("connect", [quiet_source])()
@@ -143,7 +154,9 @@ def main():
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--senders", type=int, default=12)
-    parser.add_argument("--tcp", default="congctl cubic rto_min 1ms", help="options for each host's `ip route`")
+    parser.add_argument(
+        "--tcp", default="congctl cubic rto_min 1ms", help="options for each host's `ip route`"
+    )
     options = parser.parse_args()
     if len(os.listdir("/proc/sys/net/ipv4/conf")) > 3:
         parser.error("run this in a network namespace of its own: unshare -Urn")

@@ -44,7 +44,9 @@ class Lanebreak:
         handlers["small"] = lambda _: memory[0, 0, :SMALL_BYTES]
         self.endpoint = lanebreak.AsyncEndpoint(f"{ip}:0", handlers, fail_fast=True, key=os.environ["KV_KEY"])
         self.loads, self.ids = {}, itertools.count()
-        self.decode = _decode.Decode(self.endpoint, pool, {}, 5, lambda id, ok: self.loads.pop(id).set_result(ok))
+        self.decode = _decode.Decode(
+            self.endpoint, pool, {}, 5, lambda id, ok: self.loads.pop(id).set_result(ok)
+        )
         self.card = self.endpoint.address, _offer.Offer(1, tuple(offered), 0, "").signed(leases.secret)
 
     def connect(self, card, blocks):
@@ -67,14 +69,20 @@ class Nixl:
     """READ on UCX over TCP, with descriptors prepared beforehand, as vLLM's are."""
 
     def __init__(self, _ip, device, memory, offered):
-        defaults = dict(UCX_TLS="tcp", UCX_NET_DEVICES=device, UCX_TCP_TX_SEG_SIZE="1M", UCX_TCP_RX_SEG_SIZE="1M")
+        defaults = dict(
+            UCX_TLS="tcp", UCX_NET_DEVICES=device, UCX_TCP_TX_SEG_SIZE="1M", UCX_TCP_RX_SEG_SIZE="1M"
+        )
         os.environ |= defaults | {"NIXL_LOG_LEVEL": "ERROR"} | os.environ
         import nixl
 
         threads, locking = int(os.environ.get("NIXL_THREADS", 0)), nixl.nixl_thread_sync_t.NIXL_THREAD_SYNC_RW
-        self.agent = nixl.nixl_agent(str(os.getpid()), nixl.nixl_agent_config(num_threads=threads, sync_mode=locking))
+        self.agent = nixl.nixl_agent(
+            str(os.getpid()), nixl.nixl_agent_config(num_threads=threads, sync_mode=locking)
+        )
         self.memory, self.room = memory, numpy.ones(SMALL_BYTES, numpy.uint8)
-        self.agent.register_memory([(part.ctypes.data, part.nbytes, 0, "") for part in [memory, self.room]], "DRAM")
+        self.agent.register_memory(
+            [(part.ctypes.data, part.nbytes, 0, "") for part in [memory, self.room]], "DRAM"
+        )
         self.card = self.agent.get_agent_metadata(), page_addresses(memory, offered)
 
     def connect(self, card, blocks):
@@ -108,7 +116,9 @@ class Mooncake:
 
     def __init__(self, ip, _device, memory, offered):
         defaults = dict(MC_FORCE_TCP="1", MC_TCP_BIND_ADDRESS=ip, MC_TCP_ENABLE_CONNECTION_POOL="1")
-        os.environ |= defaults | {"MC_LOG_LEVEL": "ERROR", "GLOG_minloglevel": "2"} | os.environ
+        # With less, a pull of 2,048 pages can be refused.
+        defaults |= dict(MC_TCP_MAX_QUEUED_TRANSFERS_PER_PEER="16384", MC_TCP_ADMISSION_TIMEOUT_MS="60000")
+        os.environ |= defaults | {"MC_LOG_LEVEL": "ERROR"} | os.environ
         from mooncake.engine import TransferEngine
 
         self.engine, self.memory, self.room = TransferEngine(), memory, numpy.ones(SMALL_BYTES, numpy.uint8)

@@ -52,7 +52,9 @@ def _queues(device, priorities):
         commands.append(f"qdisc add dev {device} parent 1:{queue:x} bfifo limit {BUFFER_BYTES}")
         if priority:
             selector = f"u32 match ip dsfield {priority << 5:#x} 0xe0"
-            commands.append(f"filter add dev {device} parent 1: protocol ip prio 1 {selector} flowid 1:{queue:x}")
+            commands.append(
+                f"filter add dev {device} parent 1: protocol ip prio 1 {selector} flowid 1:{queue:x}"
+            )
     return commands
 
 

@@ -1,4 +1,4 @@
-"""The vLLM connector's path for KV on a GPU, with real endpoints on loopback. It needs PyTorch and a GPU, but not vLLM."""
+"""The vLLM connector's path for KV on a GPU, with endpoints on loopback. It needs PyTorch and a GPU, but not vLLM."""
 
 import itertools
 import random
@@ -33,10 +33,15 @@ class Side:
             tensors = {f"layer {number}": layer.view(dtype) for number, layer in enumerate(self.bytes)}
             layers = as_layers(tensors, SHAPE["B"], layout)
             self.gpu = Cuda(layers) if device == "cuda" else None
-        pool, engine = StagedPool(self.gpu) if self.gpu else HostPool(layers), Engine("127.0.0.1", next(PORTS), 1)
+        pool, engine = (
+            StagedPool(self.gpu) if self.gpu else HostPool(layers),
+            Engine("127.0.0.1", next(PORTS), 1),
+        )
         self.scheduler = Scheduler(engine, "id", SHAPE["N"], prefills=prefills, decodes=not prefills)
         source, destination = (pool, None) if prefills else (None, pool)
-        self.worker = Worker(engine, 0, {}, source=source, destination=destination, lease_s=60, settings={"key": KEY})
+        self.worker = Worker(
+            engine, 0, {}, source=source, destination=destination, lease_s=60, settings={"key": KEY}
+        )
         self.step()
 
     def step(self):
@@ -98,7 +103,9 @@ def report_rates(prefill, decode):
         return time.monotonic() - began
 
     hosts = Side(True, device="cpu"), Side(False, device="cpu")
-    print("4,096 tokens, 512 MiB, from GPU to GPU:", gbps(lambda: load(prefill, decode, some(256), some(256))))
+    print(
+        "4,096 tokens, 512 MiB, from GPU to GPU:", gbps(lambda: load(prefill, decode, some(256), some(256)))
+    )
     print("  the same from host to host:", gbps(lambda: load(*hosts, some(256), some(256))))
     print("  the copies alone, one at a time:", gbps(copy_alone))
 
@@ -106,7 +113,9 @@ def report_rates(prefill, decode):
 @torch.inference_mode()
 def main():
     print(torch.cuda.get_device_name(), "with PyTorch", torch.__version__)
-    for layout, dtype in itertools.product(["LBHNC", "LBNHC", "BLHNC", "BLNHC"], [torch.bfloat16, torch.float8_e4m3fn]):
+    for layout, dtype in itertools.product(
+        ["LBHNC", "LBNHC", "BLHNC", "BLNHC"], [torch.bfloat16, torch.float8_e4m3fn]
+    ):
         prefill, decode = Side(True, layout, dtype), Side(False, layout, dtype)
         for blocks in [1, 37, 700]:
             check(prefill, decode, blocks)

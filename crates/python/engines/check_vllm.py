@@ -25,14 +25,14 @@ LAYERS, HIDDEN, WORDS, PROMPT_TOKENS, NEW_TOKENS = 4, 256, 1_000, 2_000, 16
 KV_BYTES = PROMPT_TOKENS * LAYERS * 2 * HIDDEN * 4
 FOLDER = Path(tempfile.mkdtemp(prefix="check-vllm-"))
 PORTS, SEEDS = itertools.count(8000, 10), itertools.count()
-CORES = itertools.cycle(sorted(os.sched_getaffinity(0)))
 running = ExitStack()
 
 
 def make_model():
     import torch
-    from transformers import LlamaConfig, LlamaForCausalLM
+    from transformers import LlamaConfig, LlamaForCausalLM, logging
 
+    logging.disable_progress_bar()
     torch.manual_seed(0)
     # Wide weights make attention sharp, so that every token depends on the KV.
     config = LlamaConfig(
@@ -48,11 +48,19 @@ def make_model():
 
 
 class Engine:
-    def __init__(self, role=None, *options, ranks=1, connector="lanebreak.vllm:LanebreakConnector", **environment):
+    def __init__(self, role=None, *options, ranks=1, connector="lanebreak.vllm:LanebreakConnector"):
         self.port = next(PORTS)
         self.log = FOLDER / f"{self.port}.log"
         self.command = [
-            *(sys.executable, "-m", "vllm.entrypoints.openai.api_server", "--model", FOLDER / "model", "--port", self.port),
+            *(
+                sys.executable,
+                "-m",
+                "vllm.entrypoints.openai.api_server",
+                "--model",
+                FOLDER / "model",
+                "--port",
+                self.port,
+            ),
             *"--host 127.0.0.1 --skip-tokenizer-init --enforce-eager --dtype float32".split(),
             *("--tensor-parallel-size", ranks, *options),
         ]
@@ -61,15 +69,15 @@ class Engine:
             # A restarted engine has the same id.
             transfer = dict(kv_connector=name, kv_connector_module_path=module, kv_role=role, engine_id=role)
             self.command += ["--kv-transfer-config", json.dumps(transfer)]
-        self.environment = os.environ | environment
-        self.environment["VLLM_NIXL_SIDE_CHANNEL_PORT"] = str(self.port)
-        self.environment["VLLM_CPU_OMP_THREADS_BIND"] = "|".join(str(next(CORES)) for _ in range(ranks))
+        self.environment = os.environ | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(self.port)}
         self.start()
 
     def start(self):
         with self.log.open("a") as log:
             command = list(map(str, self.command))
-            self.process = subprocess.Popen(command, env=self.environment, stdout=log, stderr=log, process_group=0)
+            self.process = subprocess.Popen(
+                command, env=self.environment, stdout=log, stderr=log, process_group=0
+            )
         running.callback(self.kill)
 
     def kill(self):
@@ -148,18 +156,27 @@ def slow_loopback():
 def check_same_tokens(alone, prefill, decode):
     """Several at once, with last blocks that are full, partly full, and all there is."""
     prompts = [new_prompt(tokens) for tokens in [PROMPT_TOKENS, PROMPT_TOKENS, 2_048, 1_025, 5]]
-    failures, loaded, sent = decode.failures(), decode.metric("external_prefix_cache_hits_total"), loopback_bytes()
+    failures, loaded, sent = (
+        decode.failures(),
+        decode.metric("external_prefix_cache_hits_total"),
+        loopback_bytes(),
+    )
     with ThreadPoolExecutor() as threads:
         outputs = list(threads.map(lambda prompt: decode.tokens(prompt, prefill.prefill(prompt)), prompts))
     assert loopback_bytes() - sent > 3 * KV_BYTES and decode.failures() == failures
     assert outputs == [alone.tokens(prompt) for prompt in prompts]
-    wait_until(lambda: decode.metric("external_prefix_cache_hits_total") - loaded == sum(map(len, prompts)), 15)
+    wait_until(
+        lambda: decode.metric("external_prefix_cache_hits_total") - loaded == sum(map(len, prompts)), 15
+    )
     prefill.wait_until_it_holds_no_blocks()
 
 
 def tokens():
     alone, prefill, decode, spoiler = ready(
-        Engine(), Engine("kv_producer"), Engine("kv_consumer"), Engine("kv_consumer", connector="spoiler:Spoiler")
+        Engine(),
+        Engine("kv_producer"),
+        Engine("kv_consumer"),
+        Engine("kv_consumer", connector="spoiler:Spoiler"),
     )
     check_same_tokens(alone, prefill, decode)
     yield "five prompts give the same tokens as one engine alone, and the prefill engine frees their blocks"
@@ -193,7 +210,11 @@ def deaths():
         wait_until(lambda: loopback_bytes() - sent > KV_BYTES / 4, 30)
         prefill.kill()
         killed = time.monotonic()
-        output, took_s, share = output.result(), time.monotonic() - killed, (loopback_bytes() - sent) / KV_BYTES
+        output, took_s, share = (
+            output.result(),
+            time.monotonic() - killed,
+            (loopback_bytes() - sent) / KV_BYTES,
+        )
     assert output == alone.tokens(prompt) and share < 1 and len(decode.failures()) == 1
     yield f"with the prefill engine killed after {share:.0%} of the KV, the right tokens came {took_s:.1f} s later"
 
@@ -205,7 +226,9 @@ def deaths():
     yield "restarted, with the same blocks offered for another prompt, it refuses an old offer; the tokens are right"
 
     prompt = new_prompt()
-    assert decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt) and len(decode.failures()) == 2
+    assert (
+        decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt) and len(decode.failures()) == 2
+    )
     yield "and it serves the same decoder again"
 
 
@@ -215,14 +238,17 @@ def ranks():
 
 
 def refusals():
-    pipelined = Engine("kv_producer", "--pipeline-parallel-size", 2, VLLM_CPU_OMP_THREADS_BIND="nobind")
+    pipelined = Engine("kv_producer", "--pipeline-parallel-size", 2)
     prefill, decode = ready(Engine("kv_producer"), Engine("kv_consumer", "--block-size", 32))
     prompt = new_prompt()
     output = decode.tokens(prompt, prefill.prefill(prompt))
     assert output == prefill.tokens(prompt) and "block_size is 128 there and 32 here" in decode.failures()[0]
     yield "engines with different block sizes say so, and the tokens are right"
 
-    assert pipelined.process.wait(900) and "does not support pipeline_parallel_size=2" in pipelined.log.read_text()
+    assert (
+        pipelined.process.wait(900)
+        and "does not support pipeline_parallel_size=2" in pipelined.log.read_text()
+    )
     yield "pipeline parallelism is refused at start, by name"
 
 
@@ -234,6 +260,8 @@ def main():
         "VLLM_HOST_IP": "127.0.0.1",
         "GLOO_SOCKET_IFNAME": "lo",
         "VLLM_CPU_KVCACHE_SPACE": "1",
+        "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+        "OMP_NUM_THREADS": "1",
         "LD_PRELOAD": f"{sys.prefix}/lib/libiomp5.so",
         "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), *sys.path]),
         "VLLM_NIXL_SIDE_CHANNEL_HOST": "127.0.0.1",

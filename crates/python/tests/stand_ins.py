@@ -102,7 +102,9 @@ class FakeEngine:
         for rank, kv in enumerate(self.kv):
             source, destination = (pool(kv), None) if prefills else (None, pool(kv))
             self.workers.append(
-                Worker(engine, rank, layout, source=source, destination=destination, lease_s=lease_s, settings={})
+                Worker(
+                    engine, rank, layout, source=source, destination=destination, lease_s=lease_s, settings={}
+                )
             )
         self.reports = {}
         self.step()
@@ -157,6 +159,8 @@ if __name__ == "__main__":
         if reads == 3:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    doomed = FakeEngine(sys.argv[1], prefills=True, seed=1, pool=lambda kv: Watched(in_place(kv), die_at_the_third))
+    doomed = FakeEngine(
+        sys.argv[1], prefills=True, seed=1, pool=lambda kv: Watched(in_place(kv), die_at_the_third)
+    )
     print(json.dumps(doomed.prefill()), flush=True)
     sys.stdin.read()

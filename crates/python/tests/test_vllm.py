@@ -8,11 +8,22 @@ import sys
 import threading
 from types import SimpleNamespace
 
-import stand_ins
 import numpy
 import pytest
+import stand_ins
 from conftest import own_address
-from stand_ins import BLOCK_TOKENS, LAYERS, OFFERED, PAGE_BYTES, PROMPT, SlowDevice, Watched, in_place, request, staged
+from stand_ins import (
+    BLOCK_TOKENS,
+    LAYERS,
+    OFFERED,
+    PAGE_BYTES,
+    PROMPT,
+    SlowDevice,
+    Watched,
+    in_place,
+    request,
+    staged,
+)
 from support import eventually
 
 from lanebreak.vllm import _pools
@@ -109,7 +120,10 @@ def test_an_offer_is_served_before_the_step_that_announces_it(prefill, decode):
 
 def test_blocks_in_the_decoders_prefix_cache_are_left_alone(prefill, decode):
     right = expected(decode, prefill, first=4)
-    assert decode.decode(prefill.prefill(), MINE, cached_tokens=4 * BLOCK_TOKENS) == len(PROMPT) - 4 * BLOCK_TOKENS
+    assert (
+        decode.decode(prefill.prefill(), MINE, cached_tokens=4 * BLOCK_TOKENS)
+        == len(PROMPT) - 4 * BLOCK_TOKENS
+    )
     assert decode.wait("d") == "loaded"
     assert numpy.array_equal(decode.kv, right)
 
@@ -117,7 +131,9 @@ def test_blocks_in_the_decoders_prefix_cache_are_left_alone(prefill, decode):
 def test_only_what_was_computed_is_offered(prefill):
     params = prefill.prefill(num_computed_tokens=40, num_in_flight_tokens=8)
     assert (params["remote_num_tokens"], params["remote_block_ids"]) == (32, [OFFERED[:2]])
-    assert prefill.scheduler.finished(request("q", {"do_remote_decode": True}), OFFERED, completed=False) is None
+    assert (
+        prefill.scheduler.finished(request("q", {"do_remote_decode": True}), OFFERED, completed=False) is None
+    )
     assert prefill.scheduler.finished(request("r", None), OFFERED, completed=True) is None
 
 
@@ -195,7 +211,9 @@ def test_an_address_that_cannot_be_called_fails_the_load(prefill, decode, change
 def test_a_read_cannot_reach_beyond_its_offer(prefill, client):
     params = prefill.prefill()
     signature = Offer.from_params(params).signature.encode()
-    assert not client.call(prefill.address, OPEN, json.dumps([params, stand_ins.LAYOUT | {"rank": "0"}]).encode())
+    assert not client.call(
+        prefill.address, OPEN, json.dumps([params, stand_ins.LAYOUT | {"rank": "0"}]).encode()
+    )
 
     def read(*what):
         return len(client.call(prefill.address, READ, READ_REQUEST.pack(*what)))
@@ -238,7 +256,10 @@ def test_a_lease_that_expires_under_a_read_keeps_its_blocks_until_the_read_ends(
 
 @either_pool
 def test_blocks_that_are_reused_at_any_moment_never_make_a_wrong_load(start_engine, pool):
-    prefill, decode = start_engine(prefills=True, lease_s=0, pool=pool), start_engine(prefills=False, pool=pool)
+    prefill, decode = (
+        start_engine(prefills=True, lease_s=0, pool=pool),
+        start_engine(prefills=False, pool=pool),
+    )
     for turn in range(60):
         right = expected(decode, prefill)
         decode.decode(prefill.prefill(f"p{turn}"), MINE, f"d{turn}")
@@ -306,7 +327,9 @@ def test_a_late_response_does_not_reach_blocks_that_the_decoder_has_freed(start_
 
 def test_an_aborted_load_is_not_reported_while_a_copy_to_the_gpu_is_under_way(start_engine, prefill):
     with Gate() as gate:
-        decode = start_engine(prefills=False, pool=lambda kv: _pools.StagedPool(SlowDevice(kv, before_copy=gate)))
+        decode = start_engine(
+            prefills=False, pool=lambda kv: _pools.StagedPool(SlowDevice(kv, before_copy=gate))
+        )
         decode.decode(prefill.prefill(), MINE)
         eventually(gate.reached.is_set)
         decode.abort()
@@ -341,7 +364,9 @@ def test_copies_from_the_gpu_overlap_with_sending(start_engine, decode):
         if next(copies) == 0:
             eventually(lambda: not numpy.array_equal(decode.kv[0], before))
 
-    prefill = start_engine(prefills=True, pool=lambda kv: _pools.StagedPool(SlowDevice(kv, 2, hold_the_first)))
+    prefill = start_engine(
+        prefills=True, pool=lambda kv: _pools.StagedPool(SlowDevice(kv, 2, hold_the_first))
+    )
     right = expected(decode, prefill)
     decode.decode(prefill.prefill(), MINE)
     assert decode.wait("d") == "loaded"

@@ -19,11 +19,11 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
-from ._tensors import Cuda, as_layers
 from ._layout import Layout, check_engine, unsupported
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
+from ._tensors import Cuda, as_layers
 from ._worker import Worker
 
 # NixlConnector's.
@@ -50,7 +50,11 @@ class LanebreakConnector(KVConnectorBase_V1):
         super().__init__(vllm_config, role, kv_cache_config)
         check_engine(vllm_config, kv_cache_config)
         transfer, parallel = vllm_config.kv_transfer_config, vllm_config.parallel_config
-        self._config, self._cache, self._extra = vllm_config, kv_cache_config, transfer.kv_connector_extra_config
+        self._config, self._cache, self._extra = (
+            vllm_config,
+            kv_cache_config,
+            transfer.kv_connector_extra_config,
+        )
         self._prefills, self._decodes = transfer.is_kv_producer, transfer.is_kv_consumer
         self._block_tokens = kv_cache_config.kv_cache_groups[0].kv_cache_spec.block_size
         ranks = parallel.tensor_parallel_size
@@ -60,7 +64,11 @@ class LanebreakConnector(KVConnectorBase_V1):
         self._receiving_gpu: Cuda | None = None
         if role == KVConnectorRole.SCHEDULER:
             self._scheduler = Scheduler(
-                self._engine, transfer.engine_id, self._block_tokens, prefills=self._prefills, decodes=self._decodes
+                self._engine,
+                transfer.engine_id,
+                self._block_tokens,
+                prefills=self._prefills,
+                decodes=self._decodes,
             )
             # vLLM's default is to fail the request, and a default cannot be told from a choice.
             if self._extra.get("recompute", True):
@@ -155,7 +163,9 @@ class LanebreakConnector(KVConnectorBase_V1):
 
     def _layout(self, tensors: dict[str, Any]) -> Layout:
         model, first = self._config.model_config, next(iter(tensors.values()))
-        pages = [(name, tensor.dtype, tensor.shape[1:], tensor.stride()[1:]) for name, tensor in tensors.items()]
+        pages = [
+            (name, tensor.dtype, tensor.shape[1:], tensor.stride()[1:]) for name, tensor in tensors.items()
+        ]
         facts = {
             "vLLM's version": vllm.__version__,
             "model": model.model,
@@ -165,7 +175,9 @@ class LanebreakConnector(KVConnectorBase_V1):
             "kv_cache_dtype": self._config.cache_config.cache_dtype,
             "block_size": self._block_tokens,
             "tensor_parallel_size": self._engine.ranks,
-            "the attention backend": [backend.get_name() for backend in get_current_attn_backends(self._config)],
+            "the attention backend": [
+                backend.get_name() for backend in get_current_attn_backends(self._config)
+            ],
             "the KV cache layout": self._cache.kv_cache_layout,
             "the device": first.device.type,
             "the hash of all layers' shapes": hashlib.sha256(repr(pages).encode()).hexdigest()[:16],

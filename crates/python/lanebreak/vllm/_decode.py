@@ -27,7 +27,13 @@ from ._scheduler import Load, log
 READS_TO_A_PEER = READS_IN_FLIGHT // 2
 # Every method may be repeated. A silent peer is suspect after one try, and the others fail at once.
 TRIES = 3
-_PASSING = (errors.Overloaded, errors.Expired, errors.ResponseRefused, errors.Interrupted, errors.OutcomeUnknown)
+_PASSING = (
+    errors.Overloaded,
+    errors.Expired,
+    errors.ResponseRefused,
+    errors.Interrupted,
+    errors.OutcomeUnknown,
+)
 
 
 @dataclass
@@ -106,7 +112,9 @@ class Decode:
             log.warning("The KV of %s did not load from %s: %s", load.request_id, claim.peer, claim.failure)
         else:
             length, took_ms = sum(self._pool.page_bytes) * len(load.blocks), 1e3 * (time.monotonic() - began)
-            log.debug("Loaded %d bytes for %s from %s in %.1f ms", length, load.request_id, claim.peer, took_ms)
+            log.debug(
+                "Loaded %d bytes for %s from %s in %.1f ms", length, load.request_id, claim.peer, took_ms
+            )
 
     async def _read_some(self, claim: _Claim, load: Load, reads: Iterator[tuple[range, range]]) -> None:
         # The peer's places are kept until the load ends: a request is of use only when whole, so the oldest goes first.

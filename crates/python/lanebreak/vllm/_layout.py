@@ -26,7 +26,9 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
         if (degree := getattr(config.parallel_config, name)) != 1:
             raise unsupported(f"{name}={degree}")
     if config.speculative_config and config.speculative_config.uses_draft_kv_cache():
-        raise unsupported(f"speculative decoding by {config.speculative_config.method}, which has KV of its own")
+        raise unsupported(
+            f"speculative decoding by {config.speculative_config.method}, which has KV of its own"
+        )
     if config.kv_transfer_config.kv_connector_extra_config.get("bidirectional_kv_xfer"):
         raise unsupported("bidirectional_kv_xfer")
     groups = kv_cache_config.kv_cache_groups
@@ -59,7 +61,12 @@ def page_geometry(name: str, tensor: Any, blocks: int, layout_name: str) -> tupl
             raise refusal
         items *= length
     parts, left_over = divmod(shape[0], blocks)
-    if left_over or strides[0] % items or (parts > 1 and strides[0] != items) or items * item_bytes % _WORD_BYTES:
+    if (
+        left_over
+        or strides[0] % items
+        or (parts > 1 and strides[0] != items)
+        or items * item_bytes % _WORD_BYTES
+    ):
         raise refusal
     return parts * items * item_bytes, strides[0] // items
 

@@ -44,7 +44,9 @@ class Offer:
     def from_params(params: dict[str, Any]) -> "Offer":
         serial, prompt, signature = str(params["remote_request_id"]).split(".")
         (blocks,) = params["remote_block_ids"]
-        return Offer(int(serial), tuple(map(int, blocks)), int(params["remote_num_tokens"]), prompt, signature)
+        return Offer(
+            int(serial), tuple(map(int, blocks)), int(params["remote_num_tokens"]), prompt, signature
+        )
 
 
 @dataclass(frozen=True)

@@ -35,7 +35,10 @@ def plan_reads(page_bytes: Sequence[int], blocks: int) -> Iterator[tuple[range, 
     layers_each, blocks_each = max(pages // blocks, 1), min(pages, blocks)
     for layer in range(0, len(page_bytes), layers_each):
         for block in range(0, blocks, blocks_each):
-            yield range(len(page_bytes))[layer : layer + layers_each], range(blocks)[block : block + blocks_each]
+            yield (
+                range(len(page_bytes))[layer : layer + layers_each],
+                range(blocks)[block : block + blocks_each],
+            )
 
 
 class Pool(Protocol):
@@ -43,7 +46,7 @@ class Pool(Protocol):
     """For each layer."""
 
     async def lend(self, layers: range, blocks: Sequence[int], done: Callable[[], None]) -> Lent:
-        """The pages as a response. `done` is called once, when nothing reads the blocks any more, even if this raises."""
+        """The pages as a response. `done` is called once nothing reads the blocks any more, even if this raises."""
 
     def fill(self, layers: range, blocks: Sequence[int]) -> AbstractAsyncContextManager[Any]:
         """Room for a response. It is in the blocks unless the body raises. Either way nothing writes to them after."""

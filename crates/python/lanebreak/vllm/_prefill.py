@@ -47,7 +47,9 @@ class Prefill:
             return None
         done = partial(self._leases.end_read, signature)
         exist = end_layer <= len(self._pool.page_bytes) and len(blocks) == end_block - first_block
-        if not (exist and 0 < size(self._pool, layers, len(blocks)) <= max(READ_BYTES, *self._pool.page_bytes)):
+        if not (
+            exist and 0 < size(self._pool, layers, len(blocks)) <= max(READ_BYTES, *self._pool.page_bytes)
+        ):
             done()
             return None
         return await self._pool.lend(layers, blocks, done)

@@ -1,4 +1,4 @@
-"""The connector's half in vLLM's scheduler. It touches no network: it gives orders, which each step takes to the workers.
+"""The connector's half in vLLM's scheduler. It touches no network: each step takes its orders to the workers.
 
 Every `Claim` is followed by exactly one `Load` or `Drop`, and an `Abort` comes only after a `Load`. Every worker
 answers each `Hold` and each `Load` exactly once, and vLLM keeps the request's blocks until all have.
@@ -108,7 +108,9 @@ class Scheduler:
             return
         if tokens_to_load:
             first = (offer.tokens - tokens_to_load) // self._block_tokens
-            self._orders.append(Load(request.request_id, first, blocks[first : self._blocks_for(offer.tokens)]))
+            self._orders.append(
+                Load(request.request_id, first, blocks[first : self._blocks_for(offer.tokens)])
+            )
             self._loaded.add(request.request_id)
         else:
             self._orders.append(Drop(request.request_id))

@@ -15,7 +15,9 @@ def as_layers(tensors: Mapping[str, Any], blocks: int, layout_name: str) -> list
     for name, tensor in tensors.items():
         page_bytes, stride = page_geometry(name, tensor, blocks, layout_name)
         items = ((blocks - 1) * stride + 1) * page_bytes // tensor.element_size()
-        layers[tensor.data_ptr()] = Layer(tensor.as_strided([items], [1]).view(torch.uint8), page_bytes, stride)
+        layers[tensor.data_ptr()] = Layer(
+            tensor.as_strided([items], [1]).view(torch.uint8), page_bytes, stride
+        )
     return list(layers.values())
 
 

@@ -46,7 +46,12 @@ class Worker:
     ) -> None:
         """A worker that prefills has a `source`, and one that decodes a `destination`."""
         self._engine, self._rank, self._layout = engine, rank, {**layout, "rank": str(rank)}
-        self._source, self._destination, self._lease_s, self._settings = source, destination, lease_s, settings
+        self._source, self._destination, self._lease_s, self._settings = (
+            source,
+            destination,
+            lease_s,
+            settings,
+        )
         self._leases = Leases(lease_s)
         self._ended_loads: deque[tuple[str, bool]] = deque()
         self._closing = asyncio.Event()
@@ -101,7 +106,9 @@ class Worker:
             await endpoints.enter_async_context(server)
         if self._destination:
             anywhere = "[::]:0" if ":" in self._engine.host else "0.0.0.0:0"
-            client = await endpoints.enter_async_context(AsyncEndpoint(anywhere, fail_fast=True, **self._settings))
+            client = await endpoints.enter_async_context(
+                AsyncEndpoint(anywhere, fail_fast=True, **self._settings)
+            )
             renew_every_s = self._lease_s / RENEWALS_PER_LEASE
             self._decode = Decode(client, self._destination, self._layout, renew_every_s, self._report)
 
