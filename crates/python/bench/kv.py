@@ -3,6 +3,7 @@
 On the rack one host pulls from twelve, over and over. Meanwhile it reads 1 KB each millisecond in two ways: *shared*,
 on the agent that pulls and from a host that it pulls from; and *apart*, between processes that do nothing else.
 On loopback one process pulls from another. Every page is checked, before and after the timing.
+No process is pinned: the peers' threads spin while they wait, and on six cores they lose half their rate.
 """
 
 import argparse
@@ -20,7 +21,7 @@ import rack
 from kv_transports import TRANSPORTS
 
 LAYERS, BLOCKS, PAGE_BYTES = 16, 128, 32_768
-CLONE_NEWNET = 0x4000_0000
+CLONE_NEWNET, CLONE_NEWNS = 0x4000_0000, 0x2_0000
 
 
 class Host:
@@ -28,12 +29,18 @@ class Host:
 
     def isolate(self):
         assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+        self.mount_sysfs()
 
     def join(self, pid):
         assert ctypes.CDLL(None).setns(os.open(f"/proc/{pid}/ns/net", os.O_RDONLY), CLONE_NEWNET) == 0
+        self.mount_sysfs()
 
-    def start(self, transport, ip, device, cores, peers):
-        os.sched_setaffinity(0, cores)
+    def mount_sysfs(self):
+        """Transports look there for their devices."""
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+        subprocess.run("mount --make-rprivate / && mount -t sysfs sysfs /sys", shell=True, check=True)
+
+    def start(self, transport, ip, device, peers):
         # Every other block, in any order, so that no two pages adjoin.
         self.blocks = random.sample(range(0, 2 * BLOCKS * peers, 2), BLOCKS * peers)
         self.memory = numpy.full((LAYERS, 2 * BLOCKS * peers, PAGE_BYTES), 1, numpy.uint8)
@@ -75,9 +82,8 @@ class Host:
 
     def read_small(self, seconds):
         end, delays_ms = time.monotonic() + seconds, []
-        while (began := time.monotonic()) < end:
-            self.reads[0][1]()
-            delays_ms.append(1e3 * (time.monotonic() - began))
+        while time.monotonic() < end:
+            delays_ms.append(1e3 * self.reads[0][1]())
             time.sleep(0.001)
         return "{:.2f} / {:.2f} ms of {}".format(*numpy.percentile(delays_ms, [50, 99]), len(delays_ms))
 
@@ -108,9 +114,8 @@ def obey(pipe):
 
 
 def on_loopback(transport, options):
-    cores = os.sched_getaffinity(0)
     source, reader = Process(), Process()
-    started = [host.begin("start", transport, "127.0.0.1", "lo", cores, 1) for host in [source, reader]]
+    started = [host.begin("start", transport, "127.0.0.1", "lo", 1) for host in [source, reader]]
     reader.begin("connect", [wait() for wait in started][:1])()
     return f"{reader.begin('pull', options.seconds, False)()[0]:5.1f} Gbit/s"
 
@@ -120,16 +125,11 @@ def on_the_rack(transport, options):
     reader, aside = hosts[0], Process()
     for number, host in enumerate(hosts):
         host.begin("isolate")()
-        rack.plug_in(number, host.process.pid, options.tcp)
+        rack.plug_in(number, host.process.pid, options.tcp or TRANSPORTS[transport].TCP)
     aside.begin("join", reader.process.pid)()
 
     def start(host, number, peers=1):
-        # As in the lab, the hub has six cores and the others two, if there are so many.
-        cores = sorted(os.sched_getaffinity(0))
-        mine = range(4 + 2 * number, 6 + 2 * number) if number else range(6)
-        return host.begin(
-            "start", transport, rack.address(number), "eth0", {cores[n % len(cores)] for n in mine}, peers
-        )
+        return host.begin("start", transport, rack.address(number), "eth0", peers)
 
     started = [
         start(reader, 0, options.senders),
@@ -154,9 +154,7 @@ def main():
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--senders", type=int, default=12)
-    parser.add_argument(
-        "--tcp", default="congctl cubic rto_min 1ms", help="options for each host's `ip route`"
-    )
+    parser.add_argument("--tcp", help="options for each host's `ip route`, in place of the transport's")
     options = parser.parse_args()
     if len(os.listdir("/proc/sys/net/ipv4/conf")) > 3:
         parser.error("run this in a network namespace of its own: unshare -Urn")

@@ -1,7 +1,8 @@
 """Three ways to read scattered pages from another process, for `kv.py`.
 
 Each is made on `memory`, an array of layers by blocks by bytes, and gives out a `card` with which others `connect`.
-That returns two functions: one reads the peer's offered blocks into `blocks`, and one reads 1 KB.
+That returns two functions: one reads the peer's offered blocks into `blocks`, and one times a read of 1 KB.
+`TCP` has options for the hosts' routes. journal/kv-for-vllm.md has what else was tried for the peers.
 """
 
 import asyncio
@@ -21,8 +22,19 @@ def page_addresses(memory, blocks):
     return (memory.ctypes.data + rows.ravel()).tolist()
 
 
+def timing(function):
+    def timed():
+        began = time.monotonic()
+        function()
+        return time.monotonic() - began
+
+    return timed
+
+
 class Lanebreak:
     """The connector's own server and reader, with the default settings."""
+
+    TCP = ""
 
     def __init__(self, ip, _device, memory, offered):
         self.loop = asyncio.new_event_loop()
@@ -62,11 +74,19 @@ class Lanebreak:
             self.loop.call_soon_threadsafe(self.decode.load, Load(request_id, 0, blocks))
             assert loaded.result()
 
-        return pull, lambda: self.run(self.endpoint.call_into(peer, "small", b"", room))
+        async def read_small():
+            began = time.monotonic()
+            await self.endpoint.call_into(peer, "small", b"", room)
+            return time.monotonic() - began
+
+        return pull, lambda: self.run(read_small())
 
 
 class Nixl:
     """READ on UCX over TCP, with descriptors prepared beforehand, as vLLM's are."""
+
+    # Twelve such windows fit in the switch's buffer.
+    TCP = "congctl cubic rto_min 1ms window 70000"
 
     def __init__(self, _ip, device, memory, offered):
         defaults = dict(
@@ -75,7 +95,8 @@ class Nixl:
         os.environ |= defaults | {"NIXL_LOG_LEVEL": "ERROR"} | os.environ
         import nixl
 
-        threads, locking = int(os.environ.get("NIXL_THREADS", 0)), nixl.nixl_thread_sync_t.NIXL_THREAD_SYNC_RW
+        threads = int(os.environ.get("NIXL_THREADS", 0 if device == "lo" else 4))
+        locking = nixl.nixl_thread_sync_t.NIXL_THREAD_SYNC_RW
         self.agent = nixl.nixl_agent(
             str(os.getpid()), nixl.nixl_agent_config(num_threads=threads, sync_mode=locking)
         )
@@ -107,17 +128,22 @@ class Nixl:
 
             return read
 
-        pull = reader(page_addresses(self.memory, blocks), there, self.memory.shape[2], 0.000_5)
-        return pull, reader([self.room.ctypes.data], there[:1], SMALL_BYTES, 0)
+        # Each look takes the agent's lock, so together the pulls look only twice a millisecond.
+        peers = self.memory.shape[1] // (2 * len(blocks))
+        pull = reader(page_addresses(self.memory, blocks), there, self.memory.shape[2], 0.000_5 * peers)
+        return pull, timing(reader([self.room.ctypes.data], there[:1], SMALL_BYTES, 0))
 
 
 class Mooncake:
     """The transfer engine's TCP transport, with its pool of connections."""
 
-    def __init__(self, ip, _device, memory, offered):
+    TCP = "congctl cubic rto_min 1ms"
+
+    def __init__(self, ip, device, memory, offered):
         defaults = dict(MC_FORCE_TCP="1", MC_TCP_BIND_ADDRESS=ip, MC_TCP_ENABLE_CONNECTION_POOL="1")
         # With less, a pull of 2,048 pages can be refused.
         defaults |= dict(MC_TCP_MAX_QUEUED_TRANSFERS_PER_PEER="16384", MC_TCP_ADMISSION_TIMEOUT_MS="60000")
+        defaults["MC_TCP_LANES_PER_PEER"] = "16" if device == "lo" else "4"
         os.environ |= defaults | {"MC_LOG_LEVEL": "ERROR"} | os.environ
         from mooncake.engine import TransferEngine
 
@@ -137,7 +163,7 @@ class Mooncake:
         def read_small():
             assert self.engine.transfer_sync_read(peer, self.room.ctypes.data, there[0], SMALL_BYTES) == 0
 
-        return pull, read_small
+        return pull, timing(read_small)
 
 
 TRANSPORTS = {"lanebreak": Lanebreak, "nixl": Nixl, "mooncake": Mooncake}

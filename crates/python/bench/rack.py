@@ -4,6 +4,7 @@ The calling process's network namespace is the switch. `lab/runner/src/kernel` h
 """
 
 import subprocess
+import time
 
 LINK_GBPS, BUFFER_BYTES, MTU, PRIORITIES = 10, 1_000_000, 1_500, 8
 NEXT_HOP, MAC = "169.254.0.1", "02:00:00:00:00:01"
@@ -24,6 +25,8 @@ def plug_in(host, pid, tcp_options):
     own = ["link set lo up", f"address add {address(host)}/32 dev eth0"]
     _batch([*inside, "ip"], own + _route("eth0", "default", tcp_options))
     _batch([*inside, "tc"], _queues("eth0", 1))
+    while b"state UP" not in subprocess.check_output([*inside, "ip", "link", "show", "eth0"]):
+        time.sleep(0.05)
 
 
 def _route(device, destination, options=""):
