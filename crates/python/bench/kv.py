@@ -12,6 +12,7 @@ import multiprocessing
 import os
 import random
 import subprocess
+import threading
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -56,6 +57,13 @@ class Host:
         for pull, read_small in self.reads:
             pull(), pull(), read_small()
         self.check()
+
+    def hog_the_interpreter(self):
+        def compute():
+            while True:
+                sum(range(1_000))
+
+        threading.Thread(target=compute, daemon=True).start()
 
     def check(self):
         for blocks, crc in self.sums:
@@ -117,6 +125,8 @@ def on_loopback(transport, options):
     source, reader = Process(), Process()
     started = [host.begin("start", transport, "127.0.0.1", "lo", 1) for host in [source, reader]]
     reader.begin("connect", [wait() for wait in started][:1])()
+    for host in [source, reader] if options.busy else []:
+        host.begin("hog_the_interpreter")()
     return f"{reader.begin('pull', options.seconds, False)()[0]:5.1f} Gbit/s"
 
 
@@ -155,6 +165,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--senders", type=int, default=12)
     parser.add_argument("--tcp", help="options for each host's `ip route`, in place of the transport's")
+    parser.add_argument("--busy", action="store_true", help="on loopback, a thread at each end wants the GIL")
     options = parser.parse_args()
     if len(os.listdir("/proc/sys/net/ipv4/conf")) > 3:
         parser.error("run this in a network namespace of its own: unshare -Urn")

@@ -18,7 +18,7 @@ from lanebreak.vllm._worker import Worker
 
 # Llama 3 8B's, in the order that vLLM calls LBHNC: layers, blocks, heads, tokens, and K and V.
 SHAPE = dict(L=32, B=1_024, H=8, N=16, C=256)
-KEY, PORTS, REQUESTS = lanebreak.generate_key(), itertools.count(17_400, 2), itertools.count()
+KEY, PORTS, REQUESTS = lanebreak.generate_key(), itertools.count(17_400, 16), itertools.count()
 
 
 class Side:

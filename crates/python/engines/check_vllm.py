@@ -24,7 +24,7 @@ import lanebreak
 LAYERS, HIDDEN, WORDS, PROMPT_TOKENS, NEW_TOKENS = 4, 256, 1_000, 2_000, 16
 KV_BYTES = PROMPT_TOKENS * LAYERS * 2 * HIDDEN * 4
 FOLDER = Path(tempfile.mkdtemp(prefix="check-vllm-"))
-PORTS, SEEDS = itertools.count(8000, 10), itertools.count()
+PORTS, SEEDS = itertools.count(8000, 100), itertools.count()
 running = ExitStack()
 
 
@@ -76,7 +76,7 @@ class Engine:
         with self.log.open("a") as log:
             command = list(map(str, self.command))
             self.process = subprocess.Popen(
-                command, env=self.environment, stdout=log, stderr=log, process_group=0
+                command, env=self.environment, stdout=log, stderr=log, start_new_session=True
             )
         running.callback(self.kill)
 

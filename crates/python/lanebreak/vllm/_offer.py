@@ -12,8 +12,8 @@ from array import array
 from dataclasses import dataclass, replace
 from typing import Any
 
-# An endpoint takes a port and the next.
-PORTS_PER_RANK = 2
+# An endpoint listens on two ports, and needs the next fourteen to have all its paths.
+PORTS_PER_RANK = 16
 
 
 @dataclass(frozen=True)
