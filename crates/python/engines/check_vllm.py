@@ -16,7 +16,8 @@ import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 
 import lanebreak
@@ -198,6 +199,19 @@ def tokens():
     assert decode.tokens(prompt, prefill.prefill(new_prompt())) == alone.tokens(prompt)
     assert decode.failures() == ["its blocks were offered for another prompt"]
     yield "given another prompt's parameters, the decoder recomputes"
+
+    prompt = new_prompt()
+    body = dict(prompt=prompt, kv_transfer_params=prefill.prefill(prompt))
+    with slow_loopback(), closing(HTTPConnection("127.0.0.1", decode.port)) as client:
+        sent = loopback_bytes()
+        client.request("POST", "/v1/completions", json.dumps(body), {"Content-Type": "application/json"})
+        wait_until(lambda: loopback_bytes() - sent > KV_BYTES / 8, 30)
+        client.close()
+        wait_until(lambda: decode.failures()[1:] == ["the request was aborted"], 30)
+    prefill.wait_until_it_holds_no_blocks()
+    decode.wait_until_it_holds_no_blocks()
+    assert decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt)
+    yield "when a client hangs up in mid-transfer, both engines free the blocks and go on"
 
 
 def deaths():

@@ -90,9 +90,11 @@ class Scheduler:
         self._orders.append(Claim(request_id, engine, offer))
         if 0 < offer.tokens <= request.num_tokens and offer.prompt == prompt_digest(request, offer.tokens):
             self._claimed[request_id] = offer
-        else:
+            return
+        self._orders.append(Drop(request_id))
+        # vLLM's server makes such a request, with no real prompt, only to have an offer given back.
+        if not request.abort_immediately:
             log.warning("Recomputing %s: its blocks were offered for another prompt", request_id)
-            self._orders.append(Drop(request_id))
 
     def tokens_to_load(self, request: Any, computed_tokens: int) -> int:
         """Beyond those in the local prefix cache, which vLLM gives in whole blocks."""
