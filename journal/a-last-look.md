@@ -13,7 +13,7 @@ spared then fails late.
 A message that an overload has spared is judged again between 37.5% and 45% of its time, by the lower quartile of the last 600 ms. On a steady link that is
 the same rate, and nothing more is refused: `overload` still finishes 32 and refuses the rest at 111 ms. A load that has met no refusal is never judged so.
 
-    audit/run.py overload --seed 5
+    lab/blackbox/run.py overload --seed 5
 
 | | The machine | Finished | Refused after 1 s |
 |---|---|---|---|

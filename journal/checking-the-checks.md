@@ -1,6 +1,6 @@
 # Checking the checks
 
-A check that cannot fail proves nothing, so each of these was made to fail. `docs/testing.md` has the commands and figures.
+A check that cannot fail proves nothing, so each of these was made to fail. [Testing](../docs/testing.md) has the commands, and [the long checks](the-first-versions-long-checks.md) the figures.
 
 **The model** keeps every packet ever sent in a set, from which any may be delivered at any time. That is loss,
 duplication, delay and replay in one, and needs no bound on the network. Probes and timers are left out: a server

@@ -1,6 +1,6 @@
 # What the long fault runs changed
 
-The results are in [testing.md](../docs/testing.md#faults-and-overload-on-real-processes).
+The results are in [the long checks](the-first-versions-long-checks.md#faults-and-overload-on-real-processes).
 
 ## A trickle on an idle link
 

@@ -4,7 +4,7 @@
 cores. A step waits for the slowest of 36 calls, so one badly placed thread sets the result. The lab must also run
 traces that nobody has seen, so the placement has to come from the trace and not from a table.
 
-**The design** (`crates/lab/src/placement`). Add up the calls and bulk bytes through each thread. Heavy bulk threads
+**The design** (`lab/runner/src/placement`). Add up the calls and bulk bytes through each thread. Heavy bulk threads
 get a core each. Threads on the path of short calls poll on the express cores, and yield if they share. All else
 sleeps in a pool. It is fixed for the run, so lone, quiet and flood are alike.
 

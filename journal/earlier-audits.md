@@ -1,6 +1,6 @@
 # Earlier audits
 
-[The promises](../docs/promises.md) has the latest audit. This is what those before it found, as they wrote it then. The first two were
+[The first version's last audit](audit-of-the-first-version.md) has an entry of its own. This is what those before it found, as they wrote it then. The first two were
 at `065bf52` and `b772d35`. "Rule 9" is `no_needless_errors`.
 
 ## Findings of the first two
@@ -102,7 +102,7 @@ rules, seed, length and number of cores. A light soak test ran on four other cor
 
 ### On separate machines
 
-The audit also judged, with a script of its own, the merged files of a [fault run on 17 VMs](../docs/scale.md) at `acd7e33`: 2,242,647 calls among 51 hosts, with kills,
+The audit also judged, with a script of its own, the merged files of a [fault run on 17 VMs](the-first-version-at-scale.md) at `acd7e33`: 2,242,647 calls among 51 hosts, with kills,
 power cuts, pauses, partitions and stepped clocks. None was corrupt or hung, and every outcome agrees with its executions. The longest took 1.977 s, but for one whose
 caller was paused, which ended 5 ms after it woke. Each of the 62,233 errors overlaps a fault at or between its two hosts, or the second after a restart. Away from faults the slowest call
 took 1.23 s. Those files are the lab's own account: the audit did not see the bytes, and they do not show stalls.
@@ -166,7 +166,7 @@ No message had a wrong byte, no call ran twice or ended late, and no outcome was
    at the timer. The other's request of 33 KB left about 3 ms before the timer, and never ran. The rule was not changed. Since `4f0d638` a call with under 1/32 of its time left never leaves,
    and that layer then passed with the same seed. A response that needs longer than the time left can still be cut off.
 2. **A lone response that fitted was refused**, in 6 runs of 12 of the scene [below](#three-more-changes-to-tests). Since `4c7bc98` a receiver with no stated rate waits half a second before it refuses every message.
-   The scene then passed 12 runs of 12, while a caller from before the change refused in 10 of 12. That moved the limit and did not remove it: [the promises](../docs/promises.md#findings) say where it lies.
+   The scene then passed 12 runs of 12, while a caller from before the change refused in 10 of 12. That moved the limit and did not remove it: [the promises](audit-of-the-first-version.md#findings) say where it lies.
 
 The floods finished 50 to 77% of what fitted, and typically 67%. With no faults the latest of 756 refusals came at 0.85 s; in `tuned-surge` 50 of 394 took over a second.
 The `grpc` layer, which failed at `4f0d638`, passed this run. A seed fixes the faults, but not which calls are under way when one begins.
@@ -210,7 +210,7 @@ No message had a wrong byte, no call ran twice or ended late, and no outcome was
 
 One transfer of 24 broke `silence_is_noticed`. For 1.3 s, half of the packets of a host that was pulling 47 MB were held for up to 3 s. Then its server was muted, and the pull failed, truthfully, 2.27 s later.
 It needed no load. In a separate trial 18 such pulls of 48 took over 2 s, and up to 2.28 s. So did 5 of 24 at `bc48525`, and none of 12 after a good link. The rule was not changed.
-`f428694` and `70918bd` [mended it](transfers-resume-by-hash.md#an-old-answer-is-no-sign-of-life), and later audits [tried it again](../docs/promises.md#silent-peers).
+`f428694` and `70918bd` [mended it](transfers-resume-by-hash.md#an-old-answer-is-no-sign-of-life), and later audits [tried it again](audit-of-the-first-version.md#silent-peers).
 
 The floods finished 58 to 78% of what fitted. With no faults the latest of 748 refusals came at 0.88 s; in `tuned-surge` 50 of 383 took over a second. Each of 110,705 errors had the cause that it named.
 An extra run of `tuned-overload` beside busy loops kept every rule: its 13 floods finished 57% or more, and the latest of 414 refusals came at 0.91 s.
@@ -238,7 +238,7 @@ The rule was not changed. `200650f` [mended it](saying-goodbye.md#a-hello-that-c
 An earlier attempt to audit `4830598` was cut off by a restart of the machine about when it was launched, and left no record or result.
 
 The floods finished 60 to 76% of what fitted. With no faults the latest of 708 refusals came at 0.85 s; in `tuned-surge` 47 of 315 took over a second.
-No transfer took over 1.71 s to notice a silence, but after a bad link 58 of 96 gave up in under the 1.5 s that a restart was allowed. That promise was then [narrowed, not mended](../docs/promises.md#findings).
+No transfer took over 1.71 s to notice a silence, but after a bad link 58 of 96 gave up in under the 1.5 s that a restart was allowed. That promise was then [narrowed, not mended](audit-of-the-first-version.md#findings).
 
 ## Three more changes to tests
 

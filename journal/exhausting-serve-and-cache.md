@@ -3,7 +3,7 @@
 ## The problem
 
 A review found, by reading, that any push request stored its name for 30 s, and that empty objects on a `Shelf` cost nothing. A test that floods real processes
-(`crates/cli/tests/exhaustion`) confirmed the first and found more. With `--memory 16MiB`, on a busy 32-core machine, peak resident memory in MiB:
+(`lab/cli/tests/exhaustion`) confirmed the first and found more. With `--memory 16MiB`, on a busy 32-core machine, peak resident memory in MiB:
 
 | The member sends | Before, one run | After, worst seen | What changed |
 |---|---|---|---|

@@ -61,3 +61,17 @@ The slowest run was not traced.
 
 Any handler or caller that allocates large buffers could stall the lane so. The cure was therefore moved from gRPC into the library (`lanebreak/src/loans.rs`), for
 requests, responses and a step's mail. It leaves alone a message that is static or that someone else holds.
+
+## The first version's last runs
+
+`lanebreak lab incast --hosts tuned --tun --warm --transport grpc-lanebreak`, and then `grpc`, runs the same tonic service over Lanebreak and over HTTP/2, on the same cores of a 32-core VM. The aim is a short P99
+five times lower. These pairs were run in turn, and give the flood P99 of the slowest size and rack:
+
+| Seed | Over Lanebreak | Over HTTP/2 | | Gbit/s, likewise |
+|---|---|---|---|---|
+| 1 | 168 us | 1,155 us | 6.9x | 8.83, 8.99 |
+| 2 | 186 us | 1,293 us | 7.0x | 8.56, 8.87 |
+| 3 | 163 us | 1,189 us | 7.3x | 8.85, 8.88 |
+
+So the aim is met on a calm machine, and HTTP/2 carries up to 4% more bulk in these pairs ([another series](the-first-versions-figures.md#against-other-transports) gave it less, 8.42). Both sides vary widely on a busy one: at 4f0d638 three pairs gave
+16.7x, **3.0x** and **3.5x**, and the series above from 0.6x to 10.6x.

@@ -34,7 +34,7 @@ These are floods of 70 shards at a link that can carry 44, in virtual time, as i
 
 The fourth row is what remains: a link that is near its stated rate at the look, and then loses much of it.
 
-    taskset -c 0-15 audit/run.py overload tuned-overload --seed 202 --seconds 45
+    taskset -c 0-15 lab/blackbox/run.py overload tuned-overload --seed 202 --seconds 45
 
 | Seed | Beside it | Finished of 600: `overload`, tuned | Late refusals | The latest |
 |---|---|---|---|---|
@@ -86,7 +86,7 @@ The share of what fitted that finished, with 5 to 12 fitting and no stated rate:
 | simulated, 200 seeds, one bulk thread | 70%, 60% | 70%, 60% |
 | two | 66%, 50% | 69%, 57% |
 | four | 63%, 40% | 68%, 57% |
-| `audit/run.py tuned-overload`, seeds 301 to 303: 45 floods on 8 cores, beside 10 processes that spin at random | 63%, **43%** twice | 67%, 50% |
+| `lab/blackbox/run.py tuned-overload`, seeds 301 to 303: 45 floods on 8 cores, beside 10 processes that spin at random | 63%, **43%** twice | 67%, 50% |
 
 No refusal was late in any of them.
 

@@ -1,6 +1,6 @@
 # Scale before the release
 
-[scale.md](../docs/scale.md) gives the final code's figures. These older ones are kept for what they show that it cannot:
+[The first version at scale](the-first-version-at-scale.md) gives that version's final figures. These older ones are kept for what they show that it cannot:
 51 machines under faults and beside TCP, and what happens on a slow or crowded machine. `git show ea77a6f:docs/scale.md` has them all.
 
 ## Separate machines

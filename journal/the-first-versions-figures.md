@@ -78,7 +78,7 @@ The direct figures are from `lanebreak bench --milliseconds 500`, and the others
 
     sudo lanebreak figures incast --runs 3 -- --warm --hosts tuned
 
-![Short calls' latency under a 50-to-1 incast](../docs/incast.svg)
+![Short calls' latency under a 50-to-1 incast](the-first-versions-incast.svg)
 
 All cross the same TUN ports, with the same cores. [The peers](../docs/peers.md) says how each was tuned. `incast` gives the slowest size and rack, in the median
 run of three. `steps` is `lanebreak lab steps --hosts tuned --warm --tun --transport T --seed N`. No call failed.

@@ -4,7 +4,25 @@
 and at most 8 cores. Only the simulator had tried. `lanebreak bench --only hot-host` now does, on one VM of 32 cores: 16 for the host, and 16 for its peers.
 
 **All three are missed.** It takes 14 to 17 cores, and calls queue for tens or hundreds of milliseconds. Runs of about a second had no errors, but in the one run of four seconds 235 calls of 5 million failed.
-[The guide](../docs/scale.md) has the figures. The host keeps up to about 300,000 each way.
+The host keeps up to about 300,000 each way.
+
+## The figures
+
+    lanebreak bench --only hot-host --milliseconds 1200
+
+One endpoint on 16 cores issues steps of 36 calls of 100 B to 2 KB to 2,400 peers, chosen by Zipf's law, and serves as many calls from them. It runs on Tokio with no settings, and every
+answer is checked. Times are from when a step or call was due. Each range is of three runs on a 32-core VM; one of the Xeon's lasted four seconds.
+
+| Calls a second, each way | Processor | Step P99, ms | Served P99, ms | Cores | Errors |
+|---|---|---|---|---|---|
+| 150,000 | Xeon | 1.5 to 1.6 | 0.4 | 5.2 to 5.6 | none |
+| | Zen 3 | 20 to 39 | 4 to 5 | 5.2 to 5.7 | none |
+| 300,000 | Xeon | 1.2 to 5.2 | 1.2 to 8.7 | 9.0 to 9.9 | none |
+| | Zen 3 | 10 to 24 | 18 to 93 | 10.6 | none |
+| 450,000 | Xeon | 22 to 225 | 55 to 849 | 13.5 to 16.6 | **235** in the long run |
+| | Zen 3 | 198 to 646 | 613 to 693 | 16.1 to 17.4 | none |
+
+At 450,000 the peers, which share the machine, are near their limit too.
 
 ## The first runs measured the peers
 

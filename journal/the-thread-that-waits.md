@@ -68,7 +68,7 @@ little else. Three more ideas, tried within three runs as above (2,150 quiet ste
 | Quiet P50 / P90; flood P50 / P90 | The waiter sleeps | It polls for 600 us |
 |---|---|---|
 | As it is | 504 / 768; 585 / 928 | 491 / 762; 578 / 925 |
-| The helper is woken before sealing | 504 / 763; 580 / 910 | 479 / 741; 568 / 909 |
+| The helping thread is woken before sealing | 504 / 763; 580 / 910 | 479 / 741; 568 / 909 |
 | Three Tokio tasks help too | 502 / 745; 586 / 913 | 472 / 717; 563 / 900 |
 
 ## What a review found

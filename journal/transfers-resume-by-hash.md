@@ -67,3 +67,16 @@ Two writes of 250 ms would have made it 2.1 s. A ping now vouches for the time a
 
 The review also found that only pieces had the limit of 30 s, so a store that hung while opening an object held its transfer for ever. The limit now covers every call.
 A commit had to be the exception, since a sync of many gigabytes can take longer and failing it would throw a finished push away. The server now answers a repeated commit with "busy", where each had taken a thread to wait on the lock.
+
+## Fifty at once, on the first version
+
+`cargo run --release --example checkpoints`. Three runs, on a 32-core virtual machine:
+
+| | |
+|---|---|
+| Finished, byte-exact | 50 of 50 each time, at 8.93, 8.85 and 8.94 Gbit/s, with no packet dropped by a switch |
+| Longest that a transfer went without finishing a piece | 384, 383 and 364 ms |
+| Peak memory, the objects apart | 50, 52 and 50 MB at the receiver, and 7 MB at the one sender that was watched |
+| Short calls' P99 over the unloaded median, for the worst caller and size | 3.3 times in each (57, 66 and 54 us); the aim is 10. None of 2 million a run failed |
+
+That tail needs a calm machine: [one run](#fifty-at-once-on-a-disturbed-machine) on what was probably a disturbed one missed the aim by far.

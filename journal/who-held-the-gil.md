@@ -2,14 +2,14 @@
 
 ## The problem
 
-The [audit](../docs/promises.md)'s Python layer twice failed `timeouts_are_kept`, which allows 50 ms. The second time, a call with a timeout
+The [audit](audit-of-the-first-version.md)'s Python layer twice failed `timeouts_are_kept`, which allows 50 ms. The second time, a call with a timeout
 of 2 ms returned after 62, and its process recorded nothing for 32 ms and then for 22. The GIL was suspected both times. The first
 mend, made on that guess, changed one of the lines below and left the others.
 
 ## How it was found
 
 A scratch thread in C, which never takes the GIL, read the interpreter's state every 0.5 ms: who holds it, on which line, and that
-thread's CPU time. These are the unbroken holds of over 2 ms, in one run each of `audit/run.py python --seconds 45` with seeds 47 and 101.
+thread's CPU time. These are the unbroken holds of over 2 ms, in one run each of `lab/blackbox/run.py python --seconds 45` with seeds 47 and 101.
 
 | Held by | Holds | Over 10 ms | Longest (ms) |
 |---|---|---|---|
@@ -32,7 +32,7 @@ The audit stamps each after writing out the one before, so those seven had retur
 
 ## What changed
 
-The audit does the same to the same bytes through `memset`, `memmove` and `memcmp`, without the GIL (`audit/clients/buffers.py`). It makes fewer temporary
+The audit does the same to the same bytes through `memset`, `memmove` and `memcmp`, without the GIL (`lab/blackbox/clients/buffers.py`). It makes fewer temporary
 copies. Its rules, limits, seeds and messages are as they were. Sampled again, no hold was over 6 ms.
 
 Reading the package found one fault, which is not what failed the audit. A waiting thread takes the GIL every 20 ms to look for signals. If its call ended
