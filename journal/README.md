@@ -81,7 +81,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [One member against `serve` and `cache`](exhausting-serve-and-cache.md) | The same for the two commands that serve | |
 | [Metadata, key files and fallbacks](metadata-keys-and-fallbacks.md) | Metadata outside the protocol, following the key file, and refused socket options | |
 
-## Streams, transfers, gRPC and the cache
+## Streams, transfers, gRPC and KV caches
 
 | Entry | About | Overtaken by |
 |---|---|---|
@@ -92,6 +92,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [Transfers resume by comparing bytes](transfers-resume-by-hash.md) | How much of a draft to believe | |
 | [Fencing pushes](fencing-pushes.md) | A stalled push must not replace a later one | |
 | [The cache's calls](cache-calls.md) | Tickets, several endpoints, and cold memory | |
+| [Moving KV between vLLM's engines](kv-for-vllm.md) | The connector between prefill and decode engines | |
 
 ## Python
 
@@ -118,7 +119,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [Which thread runs on which core](core-placement.md) | Seats for tuned hosts' threads | |
 | [Cores that lie near each other](near-cores.md) | A VM that lies on two sockets | |
 | [Turns on a shared core](turns-on-a-shared-core.md) | Many polling hosts on one core | |
-| [Who ends a service time](service-times.md) | Handlers that take time | |
+| [Who ends a service time](service-times.md) | Handlers that take time | the hook that it added is gone |
 | [A simulator that can carry 2,400 hosts](simulator-event-loop.md) | One event for a hop, and racks in parallel | |
 | [The simulator's threads](the-simulators-threads.md) | Simulated hosts with the library's partitions | |
 | [Late hosts in the simulator](late-hosts.md) | The measured costs of waking, sending and faulting | in part, [the simulator's threads](the-simulators-threads.md) |
