@@ -47,6 +47,22 @@ Gbit/s on loopback, one run each, as MiB in a read by reads in flight. A single 
 
 More reads use more of the lane's threads. But on the rack 2 x 32 had a 1 KB P99 of 0.88 and 1.27 ms against 0.61 and 0.93 for 4 x 16, with no more goodput, and 4 x 32 doubles the pinned memory.
 
+On the rack, tuned NIXL is about 1% ahead, so other shapes were tried there, twice each:
+
+| | 4 x 4 (once) | **4 x 16** | 4 x 32 | 8 x 16 | 16 x 8 |
+|---|---|---|---|---|---|
+| Gbit/s | 8.82 | 9.05, 9.16 | 9.03, 9.17 | 9.12, 9.19 | 9.24, 9.29 |
+
+Few long reads draw level with NIXL's 9.19 to 9.29. But they have the lowest rate on loopback, and would double the pinned memory, so the miss stands. I did not find where the last 1% goes.
+
+Three runs in turn before the bulk lane's pacer was replaced, with the guide's command. The guide's figures for loopback are from then too; one run after it gave 47 Gbit/s.
+
+| | Gbit/s | 1 KB P99, shared, ms | apart |
+|---|---|---|---|
+| Lanebreak | 9.07, 9.27, 9.15 | 1.24, 0.67, 0.82 | 1.02, 0.62, 0.72 |
+| NIXL | 9.19, 9.26, 9.26 | 4.13, 2.80, 2.54 | 4.33, 3.48, 2.98 |
+| Mooncake | 8.70, 8.04, 8.79 | 744, 839, 687 | 0.83, 1.01, 1.22 |
+
 ## Setting the peers up
 
 My first rack gave the reader six cores and each sender two, as the lab does. NIXL then had 3.9 to 4.3 Gbit/s and Mooncake 2.0 to 3.6, and I nearly blamed incast. Their threads spin while they wait, and
