@@ -42,7 +42,48 @@ The pacer keeps queues below the marking threshold, so marks are too rare to las
 At first a lossy round counted four, whatever the wait had grown to. A flow that had drawn before then stayed on a lossy path, with a window
 too small to see losses often.
 
-## Results
+### Then the pacer's own target
+
+Once the pacer had a target delay that follows the network, 300 us was a second opinion on the same question. In the simulator these are the worst and the best of the 18 waves after the
+fault, on seeds 1 to 3 of both uplink scenarios. On the kernel rack they are of the three in one run of `uplink-path-cut`.
+
+| A round is congested if most is marked, or has queued | The wait doubles | Simulator | Kernel rack |
+|---|---|---|---|
+| for 300 us, with the old pacer | twice | 11.0 to 12.5 | 10.1 to 10.4 |
+| for 300 us | twice | 11.2 to 12.5 | 10.8 to 12.1 |
+| for 300 us | never | | 11.8 to 12.3 |
+| for 150 us | twice | 11.2 to 12.5 | 10.2 to 12.0 |
+| beyond the target | twice | 10.5 to 12.6 | 10.7 to 11.7 |
+| **beyond the target** | **never** | 11.4 to 12.7 | 11.2 to 11.9 |
+| the same, for 6 rounds in place of 12 | never | | 10.4 to 11.7 |
+
+The doubling was there because congestion at the last hop is on every path. Without it, no fault-free row of the simulator's table changed, so it went, and two constants with it.
+Most of the kernel rack's gain is the pacer's, and has a price: 160,000 to 270,000 chunks of 3.5 million were lost there, where the old pacer lost 37,000. `tcp-dscp` gets 10.0 before the cut and 3.8 after it, and fails 16 calls.
+
+## A suspect that returns behind a cut path
+
+About one swarm seed in 10,000 of those with paths fails so. A host is away for long enough to be suspect, and returns while one path is cut. A call that fails fast is owed success
+a second later, but the probes of that second all took the cut path, one way or the other. Such a seed reports "may not be not_executed (after 0 ms)".
+
+What is wrong is that a verdict on a *host* is drawn from two or three *paths*. **Two tests conflict here, and no design can pass both.**
+
+- One packet tries one path, and to its sender a dead host looks exactly like a live one behind a cut.
+- The host may return at any moment, and after a restart it does not know whom to tell. So to be sure, every second must hold a probe from each port that might be the only one that works.
+- `probes_back_off_however_many_calls_fail_and_stop_when_the_calls_have` allows a dead host 26 packets in ten seconds. So most seconds hold two or three, however they are spread.
+  With one path in eight cut both ways, a port is lost 23% of the time, and three in a row 1.3%.
+- Other peers teach nothing about which port to take, since their addresses go into the hash too.
+
+| Probes | Of seeds 30002000000 to 30002059999, failed | The four that first failed | A lone dead host draws, in 10 s |
+|---|---|---|---|
+| Every 400 ms, every other one by the path that last worked (kept) | 6 | fail | 25 |
+| Every 400 ms, three in four by the other paths in turn | 3 | one fails | 25 |
+| In that order every 100 ms, slowing to 400 ms with over 30 suspects | **0** | pass | 100 |
+
+The second differs from the first by chance as much as by design, and behind a firewall it tries the open port only every 1.6 s. The third is the cure, and a dead rack draws no more with it than now. A call that waits
+already sends 25 hellos a second. It is the commit "Try probing every path of a suspect within a second", which the next commit takes back: it needs the limit of 26 packets raised, and a fault test's limit is not ours to raise. Both tests stand as they were, and **those seeds still fail**.
+They are 30000003408, 30000020011, 30000020446 and 30000020489, among others.
+
+## The first results
 
 One run each, plain hosts. "After" begins when every pair has made 10 calls since the cut, or 50 since the loss began: 44 and 137 ms.
 
@@ -63,14 +104,10 @@ One run each, plain hosts. "After" begins when every pair has made 10 calls sinc
 No fault-free row of the simulator's table of scenarios changed. On real racks the step's P99 before the fault was 1,790 to 2,312 us with paths and
 1,957 to 2,013 without, which single runs cannot tell apart.
 
+[The present figures](dead-and-slow-hosts.md#every-row-measured-again) are beside those for dead hosts.
+
 ## What is missed
 
-- **Three quarters of a full uplink's sound paths**, which is 10.5 Gbit/s. The kernel rack gives 49 to 59% of 14, and only 54 to 63% of 16 before the fault.
-  The simulator gives 79 to 92% in nearly every wave, but seed 1 has one of 10.17, and with the earlier threshold one of 7.40.
-  A trace of that showed the receiver's estimate at 1.8 Gbit/s throughout: it has one pace and one cap, takes its best message's path for the
-  bottleneck, and so never fills a second path. The cure is a pace for each path. The test is kept, and ignored until then.
+- **A suspect that returns while its path is cut**, as above.
 - **A message that waits its turn** tries one path with each fairness grant, 48 ms apart. Its first stall behind a cut was 385 ms at worst
   (`steps-path-cut` at a twentieth of its size), where the aim is 100 and the limit 500.
-- **A suspect that returns while its path is cut** can take over a second to be served, since it is probed every 400 ms, by one path at a time.
-  Swarm seeds 30000003408, 30000020011, 30000020446 and 30000020489 fail for that, of 21,000, and no other does. Only eight probes
-  a second to every dead host would make it certain.
