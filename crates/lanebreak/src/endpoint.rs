@@ -182,17 +182,9 @@ impl Endpoint {
             let span = spans::call(peer, &call);
             let addressed = lanes.address_call(address, Ending::new(slot.clone()));
             together.extend(addressed.map(|(peer, ending)| (NewCall { peer, ..call }, ending)));
-            let partition = if x!("SPLIT") { lanes.caller_for(address) } else { partition.clone() };
-            Call::new(slot, partition, name, |response, _| response).within(span)
+            Call::new(slot, partition.clone(), name, |response, _| response).within(span)
         };
         let step = calls.map(start).collect();
-        if x!("SPLIT") {
-            for part in lanes.callers() {
-                let is_its = |(call, _): &mut (NewCall, Ending)| lanes.caller_for(call.peer).is(&part);
-                part.post(Command::Step(together.extract_if(.., is_its).collect()));
-            }
-            return step;
-        }
         partition.start(Command::Step(together));
         step
     }

@@ -32,27 +32,6 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(all(feature = "metrics", feature = "tokio")), allow(dead_code))]
 
-/// Which set of switches is in force. Steps change it, by their method.
-static TRIAL: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-
-/// A switch for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUES: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-            let value = |set: &str| {
-                set.split(',')
-                    .find_map(|one| one.strip_prefix(concat!($name, "=")))
-                    .map_or($default, |value| value.parse().unwrap())
-            };
-            std::env::var("X_ALL").unwrap_or_default().split(';').map(value).collect()
-        });
-        VALUES[crate::TRIAL.load(std::sync::atomic::Ordering::Relaxed) % VALUES.len()]
-    }};
-    ($name:literal) => {
-        x!($name, 0) != 0
-    };
-}
-
 mod arrivals;
 mod builder;
 mod bulk;

@@ -24,7 +24,7 @@ pub use group::{Sorting, can_sort, shard_of};
 pub use link::{Link, link_of, link_toward, links_of_wildcard};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use receive::{Batch, Inbox};
-pub use scheduling::{Cores, lengthen_time_slice, shorten_time_slice, tighten_timers};
+pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use socket::{Options, Socket};
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

@@ -28,33 +28,6 @@ pub fn lengthen_time_slice() {
     set_time_slice(LONG_SLICE);
 }
 
-/// A thread, and the cores that it may use.
-pub struct Cores(libc::pid_t, libc::cpu_set_t, std::sync::atomic::AtomicI32);
-
-impl Cores {
-    /// This thread's.
-    pub fn of_this_thread() -> Self {
-        // SAFETY: the set is all integers, and the kernel writes no more than its size.
-        unsafe {
-            let mut set = std::mem::zeroed();
-            libc::sched_getaffinity(0, size_of_val(&set), &raw mut set);
-            Self(libc::gettid(), set, (-1).into())
-        }
-    }
-
-    /// Has the thread run anywhere but on the core of whoever calls this.
-    pub fn keep_off_this_core(&self) {
-        // SAFETY: the set is as long as is said.
-        unsafe {
-            let (core, mut set) = (libc::sched_getcpu(), self.1);
-            if self.2.swap(core, std::sync::atomic::Ordering::Relaxed) != core {
-                libc::CPU_CLR(core as usize, &mut set);
-                libc::sched_setaffinity(self.0, size_of_val(&set), &raw const set);
-            }
-        }
-    }
-}
-
 fn set_time_slice(slice: Duration) {
     let Some(mut attributes) = attributes().filter(|now| now.sched_policy == libc::SCHED_OTHER as u32) else {
         return;

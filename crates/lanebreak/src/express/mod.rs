@@ -158,14 +158,6 @@ impl Lanes {
         self.partition(ORDINAL.with(|ordinal| *ordinal) % self.express.callers_in_use.load(Relaxed))
     }
 
-    pub fn caller_for(self: &Arc<Self>, peer: SocketAddr) -> Partition {
-        let std::net::IpAddr::V4(ip) = peer.ip() else { return self.partition(0) };
-        self.partition(
-            ip.octets().iter().map(|&octet| usize::from(octet)).sum::<usize>()
-                % self.express.threads.running(),
-        )
-    }
-
     /// Passes on what the bulk lane has to say. A bulk thread gives way to any other, so it takes no turn itself.
     pub fn report(self: &Arc<Self>, report: ToExpress) {
         self.partition(report.destination().partition(self.express.each)).post(Command::FromBulk(report));

@@ -86,10 +86,7 @@ impl OwnThread {
 
     fn run_sleeping(&mut self) {
         // A short time slice gets a thread its core as soon as it wakes.
-        if !x!("NOSHORT") {
-            lanebreak_udp::shorten_time_slice();
-        }
-        self.lanes.express.threads.first.get_or_init(lanebreak_udp::Cores::of_this_thread);
+        lanebreak_udp::shorten_time_slice();
         let (lanes, mut load) = (self.lanes.clone(), ThreadLoad::default());
         let mut known_threads = 1;
         while !lanes.is_closed() {
@@ -171,12 +168,7 @@ impl OwnThread {
 
     fn balance_callers(&mut self, now: Time) {
         let lane = &self.lanes.express;
-        let busy_ns = || {
-            lane.partitions[..lane.each]
-                .iter()
-                .map(|caller| caller.busy_ns.load(Relaxed) / x!("FEWER", 1))
-                .sum()
-        };
+        let busy_ns = || lane.partitions[..lane.each].iter().map(|caller| caller.busy_ns.load(Relaxed)).sum();
         if self.number == 0
             && let Some(in_use) = self.caller_load.balance(now, lane.each, busy_ns)
         {

@@ -67,7 +67,6 @@ pub(super) struct Shared {
     due: AtomicU64,
     pub busy_ns: AtomicU64,
     has_open_calls: AtomicBool,
-    pub unsealed: AtomicU64,
 }
 
 impl Shared {
@@ -84,7 +83,6 @@ impl Shared {
             latencies,
             due: Time::NEVER.0.into(),
             busy_ns: 0.into(),
-            unsealed: 0.into(),
             has_open_calls: false.into(),
         }
     }
@@ -99,10 +97,7 @@ impl Shared {
 
     /// Whether work lies here that no turn has taken up.
     pub fn has_backlog(&self) -> bool {
-        !self.mail.is_empty()
-            || !self.jobs.is_empty()
-            || self.sender.has_backlog()
-            || self.unsealed.load(Relaxed) > 0
+        !self.mail.is_empty() || !self.jobs.is_empty() || self.sender.has_backlog()
     }
 }
 
@@ -167,25 +162,12 @@ impl Partition {
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
         if let Command::Step(calls) = &command {
-            calls.first().inspect(|(call, _)| crate::TRIAL.store(call.method.0 as usize / 2048, Relaxed));
-            if x!("EARLY", 0) == 2 && self.shares_sends(calls.len()) {
-                self.leave_signs(WANTED);
-            }
             self.give_way_before(calls.len());
-            if x!("POST") {
-                return self.post(command);
-            }
         }
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is
         // trusted to it.
         if !self.shared().has_open_calls() && !self.lanes.express.polls() {
             self.read();
-        }
-        if let Command::Step(calls) = &command
-            && x!("EARLY", 0) == 1
-            && self.shares_sends(calls.len())
-        {
-            self.leave_signs(WANTED);
         }
         self.submit(command);
     }
@@ -215,9 +197,7 @@ impl Partition {
     /// Reads the socket once, fires the timers that are due, and starts the handlers of what has arrived.
     /// Returns how many batches it read, and whether that was all.
     pub(super) fn read(&self) -> (usize, bool) {
-        if !x!("NOHELP") {
-            self.send_shared();
-        }
+        self.send_shared();
         let (shared, began) = (self.shared(), self.lanes.clock.now());
         let kept = INBOX.try_with(Cell::take).ok().flatten();
         let mut inbox = kept.unwrap_or_else(|| Inbox::eager(BATCHES_PER_READ));
@@ -249,20 +229,9 @@ impl Partition {
 
     /// Does the work that others have left, and leaves the socket to its reader.
     pub(super) fn help(&self) {
-        if x!("EARLY") && !self.serves() {
-            self.take().map(|held| self.turns(held, Read::Skipped, |_, _| ()));
-        }
         self.send_shared();
         self.flush();
         self.run_jobs();
-    }
-
-    pub(super) fn seal_more(&self) {
-        if self.shared().unsealed.load(Relaxed) > 0
-            && let Some(held) = self.take()
-        {
-            self.turns(held, Read::Skipped, |_, _| ());
-        }
     }
 
     /// Hands in a packet that came by another socket.
@@ -315,13 +284,8 @@ impl Partition {
     fn turns(&self, held: Held<'_, Result<State, Stats>>, read: Read, work: impl FnOnce(&mut State, Time)) {
         let mut output = OUTPUT.try_with(Cell::take).ok().flatten().unwrap_or_default();
         let mut again = self.turn(held, read, work, &mut output);
-        for _ in 0..if x!("LATE") { 2 * MAX_TURNS } else { MAX_TURNS } {
-            let Some(held) = again
-                .then(|| {
-                    x!("LATE").then(|| self.take()).flatten().or_else(|| self.shared().state.take_or_ask())
-                })
-                .flatten()
-            else {
+        for _ in 0..MAX_TURNS {
+            let Some(held) = again.then(|| self.shared().state.take_or_ask()).flatten() else {
                 again = false;
                 break;
             };
@@ -353,12 +317,7 @@ impl Partition {
         // Mail first: a route or a drain that was asked for before a packet was sent must apply to that packet.
         self.take_mail(state, now);
         work(state, now);
-        output.sends.limit = if x!("LATE") { x!("LATE", 0) as usize } else { 32 };
         let more = state.finish_turn(now, read, self, output);
-        let unsealed = state.unsealed() as u64;
-        let calls_help = shared.unsealed.swap(unsealed, Relaxed) < unsealed
-            && x!("LATE")
-            && self.shares_sends(unsealed as usize);
         // A longer turn lost its core, which says nothing of the load.
         state.busy += (clock.now() - now).min(8 * LOCK_SPIN);
         shared.busy_ns.store(state.busy.as_nanos() as u64, Relaxed);
@@ -368,9 +327,6 @@ impl Partition {
         let asked = held.release();
         // A thread that only came to call or to answer runs no handlers, though the mail may have held requests.
         if std::mem::take(&mut output.has_accepted) && matches!(read, Read::Skipped) {
-            self.leave_signs(WANTED);
-        }
-        if calls_help {
             self.leave_signs(WANTED);
         }
         self.deliver(output);

@@ -13,7 +13,6 @@ use lanebreak_proto::driver::POLL_FOR;
 /// Steps overlap, and each of their waiters needs a seat. Pollers never get more than half of the cores.
 const MAX_SEATS: usize = 3;
 /// A poll in vain costs one credit, and one that succeeds earns this many.
-#[allow(dead_code)]
 const EARNED: u8 = 2;
 /// A server that loses its core for a time slice fails several polls in a row, which this must outlast.
 const MAX_CREDIT: u8 = 32;
@@ -42,9 +41,7 @@ impl Pollers {
     /// For a waiter that still waits. Returns whether it should poll once more.
     pub fn go_on(&self, polls: &mut Polls, now: Time, cores: usize) -> bool {
         *polls = match *polls {
-            Polls::NotBegun if self.take_seat(now, cores) => {
-                Polls::Until(now + POLL_FOR * x!("POLL", 1) as u32)
-            }
+            Polls::NotBegun if self.take_seat(now, cores) => Polls::Until(now + POLL_FOR),
             Polls::Until(until) if now < until => *polls,
             Polls::Until(_) => {
                 self.credit.store(self.credit.load(Relaxed).saturating_sub(1), Relaxed);
@@ -59,7 +56,7 @@ impl Pollers {
     pub fn end(&self, polls: &mut Polls) {
         if let Polls::Until(until) = std::mem::replace(polls, Polls::Over) {
             self.seats.iter().any(|seat| seat.compare_exchange(until.0, 0, Relaxed, Relaxed).is_ok());
-            self.credit.store((self.credit.load(Relaxed) + x!("EARN", 2) as u8).min(MAX_CREDIT), Relaxed);
+            self.credit.store((self.credit.load(Relaxed) + EARNED).min(MAX_CREDIT), Relaxed);
         }
     }
 
@@ -69,13 +66,13 @@ impl Pollers {
     }
 
     fn take_seat(&self, now: Time, cores: usize) -> bool {
-        let lease = |until| (until <= now.0).then_some((now + POLL_FOR * x!("POLL", 1) as u32).0);
+        let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
         let is_trial = || self.waits_without_credit.fetch_add(1, Relaxed).is_multiple_of(TRY_EVERY);
-        (x!("ALWAYS") || self.credit.load(Relaxed) > 0 || is_trial())
+        (self.credit.load(Relaxed) > 0 || is_trial())
             && self
                 .seats
                 .iter()
-                .take((cores / 2).min(x!("SEATS", 3) as usize))
+                .take(cores / 2)
                 .any(|seat| seat.fetch_update(Relaxed, Relaxed, lease).is_ok())
     }
 }

@@ -74,12 +74,7 @@ impl Partition {
         let (pollers, lanes) = (&self.shared().readers.pollers, self.lanes());
         let goes_on = pollers.go_on(polls, lanes.clock.now(), lanes.express.cores);
         match lanes.settings.express_polling {
-            Polling::Briefly if goes_on => {
-                if x!("PY") {
-                    self.shared().sender.courtesy.give_way(lanes.clock)
-                }
-                self.attend();
-            }
+            Polling::Briefly if goes_on => _ = self.attend(),
             Polling::Yielding => std::thread::yield_now(),
             _ => {}
         }
@@ -94,8 +89,6 @@ impl Partition {
     /// Reads the socket on behalf of the application. Returns whether it is empty now.
     pub(super) fn attend(&self) -> bool {
         self.leave_signs(ATTENDED | VISITED);
-        thread_local!(static SHORT: () = if x!("SLICE") { lanebreak_udp::shorten_time_slice() });
-        SHORT.with(|_| ());
         let emptied = self.read().1;
         if emptied && self.serves() {
             self.put_off_look();

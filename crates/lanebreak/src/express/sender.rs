@@ -30,7 +30,7 @@ pub(super) struct Sender {
     shared: SegQueue<(Transmit, Box<[u8]>)>,
     /// A moving average of the time that one send takes.
     send_ns: AtomicU64,
-    pub courtesy: Courtesy<COURTESY_PARTS>,
+    courtesy: Courtesy<COURTESY_PARTS>,
     pub failed_sends: AtomicU64,
 }
 
@@ -43,40 +43,28 @@ impl Sender {
 impl Partition {
     /// Offers this thread's core to others, if a step of so many `calls` may keep it for long.
     pub(super) fn give_way_before(&self, calls: usize) {
-        let shared = self.shared();
-        let is_recent =
-            (self.lanes().clock.now() - shared.port.read_at()).as_micros() < u128::from(x!("RECENT", 0));
-        if (!x!("NOY") || (x!("OPEN") && (shared.has_open_calls() || is_recent)))
-            && self.shares_sends(calls)
-            && !self.lanes().express.polls
-        {
+        if self.shares_sends(calls) && !self.lanes().express.polls {
             self.shared().sender.courtesy.give_way(self.lanes().clock);
         }
     }
 
-    pub(super) fn shares_sends(&self, sends: usize) -> bool {
+    fn shares_sends(&self, sends: usize) -> bool {
         let (lane, send_ns) = (&self.lanes().express, self.shared().sender.send_ns.load(Relaxed));
         lane.cores > 1 && shares_sends(sends, Duration::from_nanos(send_ns), lane.polls)
     }
 
     pub(super) fn send_all(&self, sends: &mut Sends) {
         let (sender, sends) = (&self.shared().sender, sends.drain());
-        if x!("LATE") || x!("NOSHARE") || !self.shares_sends(sends.len()) {
+        if !self.shares_sends(sends.len()) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));
-        if x!("AWAY")
-            && let Some(helper) = self.lanes().express.threads.first.get()
-        {
-            helper.keep_off_this_core();
-        }
         self.leave_signs(WANTED);
         self.send_shared();
     }
 
     /// Helps with the sends that have been shared, until there are none.
     pub(super) fn send_shared(&self) {
-        self.seal_more();
         while let Some((transmit, bytes)) = self.shared().sender.shared.pop() {
             self.send(&transmit, &bytes);
         }

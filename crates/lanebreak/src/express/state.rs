@@ -149,10 +149,6 @@ impl State {
         self.express.poll_timeout().into_iter().chain(self.drain.due()).min().unwrap_or(Time::NEVER)
     }
 
-    pub fn unsealed(&self) -> usize {
-        self.express.unsealed()
-    }
-
     pub fn has_open_calls(&self) -> bool {
         self.express.unfinished_calls() > 0
     }

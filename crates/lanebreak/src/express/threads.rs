@@ -23,21 +23,13 @@ pub(crate) struct Threads {
     /// Threads that poll need no waking.
     polls: bool,
     stopping: AtomicBool,
-    pub(super) first: OnceLock<lanebreak_udp::Cores>,
     handles: Mutex<Vec<JoinHandle<()>>>,
 }
 
 impl Threads {
     pub(super) fn new(most: usize, running: usize, polls: bool) -> Self {
         let doorbells = (0..most).map(|_| OnceLock::new()).collect();
-        Self {
-            first: OnceLock::new(),
-            doorbells,
-            running: running.into(),
-            polls,
-            stopping: false.into(),
-            handles: Mutex::default(),
-        }
+        Self { doorbells, running: running.into(), polls, stopping: false.into(), handles: Mutex::default() }
     }
 
     pub fn start(&self, lanes: &Arc<Lanes>) -> io::Result<()> {

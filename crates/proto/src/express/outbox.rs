@@ -159,11 +159,6 @@ impl Outbox {
         Some(transmit)
     }
 
-    /// How many frames and handshake packets wait, at most.
-    pub fn len(&self) -> usize {
-        self.frames.iter().map(Queue::len).sum::<usize>() + self.handshakes.len()
-    }
-
     /// The session of the next frame.
     pub fn next_session(&self) -> Option<(Side, SessionId)> {
         let priority = self.next_priority()?;

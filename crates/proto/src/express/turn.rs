@@ -38,8 +38,6 @@ pub trait Sink<T> {
 
 /// The packets that a turn has sealed. They can be sent after the state machine has passed to another thread.
 pub struct Sends {
-    /// The most that one turn seals.
-    pub limit: usize,
     bytes: Box<[u8]>,
     /// Each with where it starts in `bytes`.
     transmits: Vec<(Transmit, usize)>,
@@ -47,11 +45,7 @@ pub struct Sends {
 
 impl Default for Sends {
     fn default() -> Self {
-        Self {
-            limit: SENDS_PER_TURN,
-            bytes: vec![0; 2 * MAX_BATCH_BYTES].into(),
-            transmits: Vec::with_capacity(SENDS_PER_TURN),
-        }
+        Self { bytes: vec![0; 2 * MAX_BATCH_BYTES].into(), transmits: Vec::with_capacity(SENDS_PER_TURN) }
     }
 }
 
@@ -81,18 +75,13 @@ impl<T> Express<T> {
             sink.order(order);
         }
         let mut start = 0;
-        while sends.transmits.len() < sends.limit
+        while sends.transmits.len() < SENDS_PER_TURN
             && let Some(room) = sends.bytes[start..].first_chunk_mut()
         {
             let Some(transmit) = self.poll_transmit(room) else { return false };
             sends.transmits.push((transmit, start));
             start += transmit.bytes;
         }
-        self.unsealed() > 0
-    }
-
-    /// At most so many sends have yet to be sealed.
-    pub fn unsealed(&self) -> usize {
-        self.shared.outbox.len()
+        true
     }
 }

@@ -39,9 +39,9 @@ pub fn run(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow
 
 /// Lesser loads come first, to show how far a machine gets that cannot carry the whole.
 pub fn run_hot(keys: &Keys, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
-    (1..=3).filter(|n| std::env::var("THIRDS").map_or(true, |v| v.contains(&n.to_string()))).try_for_each(
-        |thirds| measure(keys, PEERS, HOT_RATE * f64::from(thirds) / 3.0, span).map(&mut *print),
-    )
+    (1..=3).try_for_each(|thirds| {
+        measure(keys, PEERS, HOT_RATE * f64::from(thirds) / 3.0, span).map(&mut *print)
+    })
 }
 
 fn measure(keys: &Keys, peers: usize, rate: f64, span: Duration) -> anyhow::Result<String> {
@@ -53,12 +53,9 @@ fn measure(keys: &Keys, peers: usize, rate: f64, span: Duration) -> anyhow::Resu
         let Exchange { steps, served, .. } = exchange(&mut town, &host, rate * share, span / 4)?;
         errors += steps.errors + served.errors;
     }
-    let before = host.endpoint.stats();
     let Exchange { mut steps, mut served, cpu_time, busiest_street } =
         exchange(&mut town, &host, rate, span)?;
     errors += steps.errors + served.errors;
-    let after = host.endpoint.stats();
-    print!("hellos {} ", after.counters.hellos_sent - before.counters.hellos_sent);
     let per_second = |calls: usize| calls as f64 / span.as_secs_f64() / 1e3;
     Ok(format!(
         "peers,      {peers:5}: {:3.0} k issued, {:3.0} k served a second  step {}  served {}  {errors} errors  \
