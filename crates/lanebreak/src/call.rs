@@ -123,7 +123,10 @@ impl<T> Call<T> {
         }
         let mut polls_again = false;
         let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
-            while has_time && !self.slot.has_ended() && self.partition.poll_socket(polls) {}
+            while has_time && self.partition.poll_socket(polls) && !self.slot.has_ended() {
+                // A server on this host may have been woken on this very core.
+                self.partition.give_way();
+            }
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
         } else if let Some((goes_on, is_read)) = self.poll_as_task(polls) {
             polls_again = goes_on;

@@ -29,12 +29,18 @@ pub(crate) enum Polls {
 }
 
 /// The pollers of one partition.
-#[derive(Default)]
 pub(super) struct Pollers {
     /// Until when each is taken. A seat is a lease, since a future may never be polled again.
     seats: [AtomicU64; MAX_SEATS],
     credit: AtomicU8,
     waits_without_credit: AtomicU8,
+}
+
+impl Default for Pollers {
+    /// There is credit to begin with, since the first calls wait for their sessions and so fail their polls.
+    fn default() -> Self {
+        Self { seats: Default::default(), credit: (MAX_CREDIT / 2).into(), waits_without_credit: 0.into() }
+    }
 }
 
 impl Pollers {

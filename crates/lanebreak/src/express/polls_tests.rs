@@ -16,7 +16,7 @@ fn count_polling(pollers: &Pollers, waits: Range<u32>, is_quick: impl Fn(u32) ->
 
 #[test]
 fn waiters_go_on_polling_through_runs_of_failures() {
-    assert_eq!(count_polling(&Pollers::default(), 0..1_000, |nth| nth % 20 < 10), 1_000);
+    assert_eq!(count_polling(&Pollers::default(), 0..1_000, |nth| nth % 20 >= 10), 1_000);
 }
 
 #[test]
@@ -33,7 +33,6 @@ fn waiters_for_slow_handlers_seldom_poll_and_begin_again_when_those_are_quick() 
 fn pollers_leave_half_of_the_cores_and_a_forgotten_one_loses_its_seat() {
     for (cores, seats) in [(1, 0), (2, 1), (5, 2), (64, MAX_SEATS)] {
         let pollers = Pollers::default();
-        count_polling(&pollers, 0..1, |_| true);
         for now in [Time(0), Time(0) + POLL_FOR] {
             assert_eq!((0..10).filter(|_| pollers.go_on(&mut Polls::default(), now, cores)).count(), seats);
         }

@@ -43,7 +43,14 @@ impl Sender {
 impl Partition {
     /// Offers this thread's core to others, if a step of so many `calls` may keep it for long.
     pub(super) fn give_way_before(&self, calls: usize) {
-        if self.shares_sends(calls) && !self.lanes().express.polls {
+        if self.shares_sends(calls) {
+            self.give_way();
+        }
+    }
+
+    /// Offers this thread's core to others, unless they have been keeping it for long, or the cores are the lane's own.
+    pub fn give_way(&self) {
+        if !self.lanes().express.polls {
             self.shared().sender.courtesy.give_way(self.lanes().clock);
         }
     }
