@@ -32,8 +32,8 @@ pub fn names() -> Vec<String> {
     let troubles = ["10", "100", "400", "800", "cold", "warm", "burst"];
     let at_70 = ["deep", "shallow", "packets"].map(|limit| troubles.map(|it| format!("{limit}-{it}")));
     let others = "relapse-uplink relapse-switches relapse-small calm paused-140 paused-200 \
-        overload-deep-2 overload-deep-5 overload-shallow-2 overload-shallow-5 overload-port-3 \
-        lossy-peer-5 lossy-peer-2 hot-port hot-socket hot-socket-4 dead-rack dead-rack-loss \
+        overload-deep-2 overload-deep-5 overload-shallow-2 overload-shallow-5 overload-port-25 overload-port-250 \
+        lossy-peer-5 lossy-peer-2 lossy-peer-2-noisy hot-port hot-socket hot-socket-4 dead-rack dead-rack-loss \
         noise-loss noise-dead noise-jitter noise-both noise-handlers";
     others.split_whitespace().map(String::from).chain(at_70.into_iter().flatten()).collect()
 }
@@ -123,11 +123,12 @@ impl Builder {
         Figure::Overload { capacity_per_s: CAPACITY_PER_S * 80.0 / 119.0, crosses }
     }
 
-    /// Some steps also send 2 KB to host 0, whose port holds a millisecond.
-    fn overload_of_a_port(&mut self, times: f64) -> Figure {
-        self.workload.topology = Topology { port_buffer_bytes: 25_000, ..Topology::new(1, 40, 0.2, 10.0) };
+    /// Some steps also send 2 KB to host 0, whose port they fill three times over.
+    fn overload_of_a_port(&mut self, buffer_kb: u64) -> Figure {
+        self.workload.topology =
+            Topology { port_buffer_bytes: 1_000 * buffer_kb, ..Topology::new(1, 40, 0.2, 10.0) };
         let (capacity_per_s, callers) = (11_000.0, [1..20, 20..40]);
-        self.steps(TROUBLE_NS..7 * SECOND, 0, 4.0 * times * capacity_per_s, 4, &callers);
+        self.steps(TROUBLE_NS..7 * SECOND, 0, 4.0 * 3.0 * capacity_per_s, 4, &callers);
         for step in self.workload.trace.chunks_mut(4) {
             (step[0].dst, step[0].request_bytes) = (Host(0), 2_048);
         }
@@ -220,9 +221,13 @@ pub fn build(name: &str, seed: u64) -> Case {
             builder.usual_steps(0..7 * SECOND, SECOND, 70_000.0);
             builder.outage(Action::Pause, (0..120).step_by(3), 800)
         }
-        ["overload", "port", times] => builder.overload_of_a_port(times.parse().unwrap()),
+        ["overload", "port", buffer_kb] => builder.overload_of_a_port(buffer_kb.parse().unwrap()),
         ["overload", limit, times] => builder.overload_of_uplinks(limit, times.parse().unwrap()),
         ["lossy", "peer", peers] => builder.lossy_peer(peers.parse().unwrap()),
+        ["lossy", "peer", peers, "noisy"] => {
+            (1..=2).for_each(|host| builder.fault(Action::Jitter, Target::One(host), 0..9 * SECOND, 500.0));
+            builder.lossy_peer(peers.parse().unwrap())
+        }
         ["hot", "port"] => builder.hot_host(1, 2_048, 4 << 20),
         ["hot", "socket"] => builder.hot_host(1, 100, 212_992),
         ["hot", "socket", _] => builder.hot_host(4, 1_000, 212_992),

@@ -44,10 +44,10 @@ impl Backlog {
         self.admitted.is_empty() && self.steps.is_empty()
     }
 
-    /// How long the oldest call has waited.
-    pub fn wait(&self, now: Time) -> Option<Duration> {
+    /// How long the oldest call has waited, if a call or a retry waits.
+    pub fn wait(&self, now: Time, retry_waits: bool) -> Option<Duration> {
         let fronts = self.admitted.front().into_iter().chain(self.steps.front().map(|(_, entry)| entry));
-        fronts.map(|entry| now - entry.since).max()
+        fronts.map(|entry| now - entry.since).max().or(retry_waits.then_some(Duration::ZERO))
     }
 
     pub fn push_step(&mut self, now: Time, calls: &[CallHandle]) -> StepId {

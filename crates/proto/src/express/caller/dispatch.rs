@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::backlog::StepId;
 use super::flight::Flight;
 use super::peers::{Overdue, PeerKey};
+use super::rto::MAX_RTO;
 use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
 use crate::express::Shared;
 use crate::failure::{Failure, Refusal};
@@ -27,10 +28,10 @@ impl<T> Caller<T> {
             if let Stage::Unsent(unsent) = &mut self.calls[handle].stage {
                 (unsent.step, unsent.step_calls) = (queued, step.len());
             }
-            if is_admitted {
-                self.admit(now, handle, false, shared);
+            match is_admitted {
+                true => self.admit(now, handle, false, shared),
+                false => self.set_timer(handle),
             }
-            self.set_timer(handle);
         }
         self.dispatch(now, shared);
     }
@@ -38,15 +39,15 @@ impl<T> Caller<T> {
     /// Sends a call of an admitted step if it may go, and otherwise queues it ahead of all other steps.
     fn admit(&mut self, now: Time, handle: CallHandle, has_slot: bool, shared: &mut Shared<T>) {
         let bypasses = self.may_bypass(handle);
-        match bypasses || has_slot || self.window.has_room() {
-            true => self.launch(now, handle, bypasses, shared),
-            false => self.backlog.push_admitted(now, handle),
+        if bypasses || has_slot || self.window.has_room() {
+            return self.launch(now, handle, bypasses, shared);
         }
+        self.backlog.push_admitted(now, handle);
+        self.set_timer(handle);
     }
 
-    /// Whether a call's peer is clear of the bottleneck that the window is for. One that was clear before the
-    /// congestion began is tried with one call at a time. A ping or other urgent call always passes, or the backlog
-    /// would hide a dead peer, and make a live one seem dead.
+    /// Whether a call's peer is clear of the bottleneck that the window is for. A ping or other urgent call always
+    /// passes, or the backlog would hide a dead peer, and make a live one seem dead.
     fn may_bypass(&self, call: CallHandle) -> bool {
         let Call { peer, ref stage, .. } = self.calls[call];
         if let Stage::Unsent(Unsent { request: Some(request), .. }) = stage
@@ -56,27 +57,21 @@ impl<T> Caller<T> {
         }
         let peer = &self.peers[peer];
         let session = peer.session.and_then(|id| self.sessions.get(&id)).filter(|_| !peer.is_silent());
-        session.is_some_and(|session| {
-            let is_current = session.proven_at.is_some_and(|at| self.window.is_current(at));
-            self.window.is_clear(session.rtt) && (is_current || session.calls().len() == 0)
-        })
+        session.is_some_and(|session| self.window.lets_pass(session.probation))
     }
 
     /// Sends all that waits and may now go.
     pub(super) fn dispatch(&mut self, now: Time, shared: &mut Shared<T>) {
         loop {
             self.shed_hopeless_steps(now, shared);
+            if self.window.has_room_to_retry() && self.retry_next(now, shared) {
+                continue;
+            }
             if !self.window.has_room() {
                 return;
             }
-            if self.retry_next(now, shared) {
-                continue;
-            }
             let Some(handle) = self.backlog.pop() else { return };
-            if self.calls.contains_key(handle) {
-                self.launch(now, handle, false, shared);
-                self.set_timer(handle);
-            }
+            self.launch(now, handle, false, shared);
         }
     }
 
@@ -87,8 +82,9 @@ impl<T> Caller<T> {
             && let Stage::Unsent(unsent) = &call.stage
         {
             let (waited, timeout) = (now - first.since, unsent.timeout);
-            let is_too_late =
-                waited > timeout / 2 && now + self.rto.timeout() >= unsent.expires_at(call.deadline);
+            let answered_at =
+                now + self.window.time_for(unsent.step_calls).clamp(self.rto.timeout().min(MAX_RTO), MAX_RTO);
+            let is_too_late = waited > timeout / 2 && answered_at >= unsent.expires_at(call.deadline);
             if !is_too_late && !self.backlog.should_shed(waited, timeout) {
                 return;
             }
@@ -96,43 +92,33 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Ends all the calls of a step, unless it has been admitted, or its peers have turned out to be clear of the
-    /// bottleneck.
+    /// Ends all the calls of a step, unless it has been admitted.
     pub(super) fn shed(&mut self, now: Time, step: StepId, timeout: Duration, shared: &mut Shared<T>) {
         let mut calls = self.backlog.shed(now, step, timeout);
         calls.retain(|&call| self.calls.contains_key(call));
-        let may_leave = |&call: &CallHandle| {
-            let Call { stage: Stage::Unsent(unsent), deadline, .. } = &self.calls[call] else { return false };
-            now < unsent.expires_at(*deadline) && self.may_bypass(call)
-        };
-        if calls.iter().all(may_leave) {
-            for call in calls {
-                self.launch(now, call, true, shared);
-                self.set_timer(call);
-            }
-            return;
+        // One slow answer may have sent it here, from a peer that is clear after all.
+        if calls.iter().all(|&call| self.may_bypass(call) && now + timeout / 2 < self.calls[call].deadline) {
+            return calls.into_iter().for_each(|call| self.launch(now, call, true, shared));
         }
         shared.counters.steps_shed += 1;
-        for call in calls {
-            self.end(
-                call,
-                Err(Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER })),
-                shared,
-            );
-        }
+        let failure = Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER });
+        calls.into_iter().for_each(|call| self.end(call, Err(failure.clone()), shared));
     }
 
     /// Sends an admitted call, or has it wait for a session that can be trusted.
     fn launch(&mut self, now: Time, handle: CallHandle, bypasses: bool, shared: &mut Shared<T>) {
-        let call = &mut self.calls[handle];
+        let Some(call) = self.calls.get_mut(handle) else { return };
         let Stage::Unsent(unsent) = &mut call.stage else { return };
         let (key, peer) = (call.peer, &mut self.peers[call.peer]);
         let session = peer.session.and_then(|id| self.sessions.get_mut(&id));
-        let Some(session) = session.filter(|session| session.is_trusted(now, &shared.keys)) else {
+        let congested_at = self.window.congested_at().filter(|_| !peer.is_watched);
+        let Some(session) = session.filter(|session| session.is_trusted(now, congested_at, &shared.keys))
+        else {
             while peer.waiting.front().is_some_and(|&first| !self.calls.contains_key(first)) {
                 peer.waiting.pop_front();
             }
             peer.waiting.push_back(handle);
+            self.set_timer(handle);
             return self.greet(now, key, bypasses, shared);
         };
         session.touch(now, &mut self.timers);
@@ -146,11 +132,11 @@ impl<T> Caller<T> {
         };
         let mut flight =
             Flight::launch(now, handle, request, call.deadline, unsent.step_calls, session, shared);
-        flight.bypassed = bypasses;
         if !bypasses {
             self.window.take(&mut flight.slot);
         }
         call.stage = Stage::Sent(flight);
+        self.set_timer(handle);
     }
 
     /// Lets the calls that waited for a greeting go on. The first takes the place that the hello had in the window.
@@ -159,7 +145,6 @@ impl<T> Caller<T> {
         for handle in std::mem::take(&mut self.peers[peer].waiting) {
             if self.calls.contains_key(handle) {
                 self.admit(now, handle, std::mem::take(&mut is_first), shared);
-                self.set_timer(handle);
             }
         }
     }

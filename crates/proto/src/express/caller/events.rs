@@ -7,16 +7,14 @@
 use std::time::Duration;
 
 use super::budget::Earning;
-use super::flight::Heard;
 use super::peers::Overdue;
-use super::window::Signal;
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
 use crate::failure::{Doubt, Failure, Refusal};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
 use crate::units::{SessionId, Time};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Says};
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 impl<T> Caller<T> {
@@ -64,28 +62,25 @@ impl<T> Caller<T> {
         // Under heavy loss the budget lets few repairs show it. That live peers wait for tokens is then the sign.
         let is_starved = now < self.budget.ready_at(false) && self.peers.first_answering().is_some();
         self.peers.on_answer(call.peer);
-        let Heard { rtt, earning } = flight.hear((now, waited), says, session);
-        let (steering, was_lost) = (&mut self.peers[call.peer].steering, earning == Some(Earning::Repair));
-        shared.counters.paths_changed += u64::from(steering.on_answer(path, was_lost, &mut self.paths));
+        let earning = flight.hear((now, waited), says, session, &mut self.rto);
+        let (steering, is_repair) = (&mut self.peers[call.peer].steering, earning == Some(Earning::Repair));
+        shared.counters.paths_changed += u64::from(steering.on_answer(path, is_repair, &mut self.paths));
         session.channel.path = steering.current();
-        if let Some(rtt) = rtt {
-            self.rto.sample(rtt);
+        earning.inspect(|&earning| self.budget.earn(earning));
+        if is_repair {
+            self.rto.on_loss();
         }
-        if let Some(earning) = earning {
-            self.budget.earn(earning);
-            let lost_at = (earning == Earning::Repair).then_some(flight.timed_out_try_at);
-            if lost_at.is_some() {
-                self.rto.on_loss();
-            }
-            let signal = Signal {
-                rtt: session.rtt,
-                least_rtt: session.channel.least_round_trip(),
-                lost_at: if is_starved { Some(now) } else { lost_at },
-                is_lossy: self.rto.is_lossy(),
-                bypassed: flight.bypassed,
-            };
-            let backlog = self.backlog.wait(now).or(self.peers.first_answering().map(|_| Duration::ZERO));
-            self.window.on_answer(now, signal, backlog);
+        // A full port drops large copies and passes small probes, so the repairs alone would hide most of the losses.
+        let shows_loss =
+            is_repair || matches!(says, Says::Missing(..) | Says::Answered(_)) && !flight.is_parked();
+        if earning.is_some() || shows_loss {
+            let signal = session.signal(shows_loss.then_some(flight.timed_out_try_at), is_starved);
+            self.window.on_answer(
+                now,
+                signal,
+                &mut session.probation,
+                self.backlog.wait(now, self.peers.first_answering().is_some()),
+            );
         }
         let result = flight.handle_frame(now, says, data, session, shared);
         if flight.is_parked() {

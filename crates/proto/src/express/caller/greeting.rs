@@ -11,10 +11,10 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::budget::Earning;
 use super::peers::{Overdue, Peer, PeerKey};
-use super::rto::{MAX_BACKOFF, Rto};
+use super::rto::Rto;
 use super::session::Session;
 use super::window::Slot;
-use super::{Call, Caller, Stage, Timer};
+use super::{Call, Caller, Stage, Timer, Unsent};
 use crate::crypto::KeyId;
 use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
@@ -23,11 +23,6 @@ use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
-
-/// A copy of our hello that comes from another address can reach another of the server's threads, which names
-/// a new session. Believing that would end the old session's calls in doubt. So the right thread gets this long, or the first wait if that
-/// is longer, to vouch for the old session before a welcome to a new one is believed (rule S6).
-const TIME_TO_VOUCH: Duration = Duration::from_millis(10);
 
 /// Whoever forges a reject cannot hold back the true welcome. So a wrong key is believed when none has come for the
 /// longest timeout, and for more hellos than chance would lose.
@@ -49,8 +44,6 @@ pub(super) struct Greeting {
     key: KeyId,
     previous: Option<SessionId>,
     began: Time,
-    /// A welcome to a new session in place of `previous` is ignored until this time.
-    vouch_by: Time,
     sent_at: Time,
     hellos: u32,
     slot: Slot,
@@ -91,7 +84,6 @@ impl<T> Caller<T> {
                     key: cluster_key,
                     previous,
                     began: now,
-                    vouch_by: now + self.rto.timeout().clamp(TIME_TO_VOUCH, MAX_BACKOFF),
                     sent_at: now,
                     hellos: 0,
                     slot: Slot::default(),
@@ -183,7 +175,7 @@ impl<T> Caller<T> {
         let peer = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
         let address = self.peers[peer].address;
         let greeting = self.peers[peer].greeting.as_deref_mut().ok_or(Dropped::Stray)?;
-        let Greeting { key, previous, began, vouch_by, .. } = *greeting;
+        let Greeting { key, previous, began, .. } = *greeting;
         let credential = shared.keys.find(key).filter(|credential| credential.verify(packet));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
         let (path, sent_at) = Path::unpack(welcome.sent_at.get());
@@ -197,20 +189,15 @@ impl<T> Caller<T> {
         // A hello may have found nobody there yet, so its loss says nothing of a firewall.
         shared.counters.paths_changed += u64::from(steering.on_answer(path, false, &mut self.paths));
         let path = steering.current();
-        if previous.is_some_and(|previous| previous != id) && now < vouch_by {
-            // The peer is there, so the hello that follows is no retry of a lost one.
-            self.budget.earn(if sent_at > began { Earning::StillWorking } else { Earning::FirstTry });
-            self.peers.on_answer(peer);
-            // Until the old session is vouched for, the peer seems to have restarted.
-            previous
-                .and_then(|id| self.sessions.get_mut(&id))
-                .into_iter()
-                .for_each(|old| old.proven_at = None);
-            self.stop_watching(now, address);
-            self.dispatch(now, shared);
-            return Ok(());
+        // In a rush of hellos a welcome waits far longer than a later call would.
+        let is_only_connecting = self.peers[peer]
+            .waiting
+            .iter()
+            .filter_map(|&call| self.calls.get(call))
+            .all(|call| matches!(call.stage, Stage::Unsent(Unsent { request: None, .. })));
+        if !is_only_connecting {
+            self.rto.sample(now - sent_at);
         }
-        self.rto.sample(now - sent_at);
         self.budget.earn(if sent_at > began { Earning::Repair } else { Earning::FirstTry });
         self.peers.on_answer(peer);
 
@@ -235,6 +222,15 @@ impl<T> Caller<T> {
             if let Some(lost) = previous {
                 self.lose_session(lost, shared);
             }
+        }
+        if let Some(session) = self.sessions.get_mut(&id) {
+            let backlog = self.backlog.wait(now, self.peers.first_answering().is_some());
+            self.window.on_answer(
+                now,
+                session.signal((sent_at > began).then_some(began), false),
+                &mut session.probation,
+                backlog,
+            );
         }
         self.end_greeting(peer);
         self.release_waiting(now, peer, shared);

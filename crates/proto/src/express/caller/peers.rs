@@ -1,7 +1,7 @@
 //! What a caller keeps for each address that it calls, and whose turn it is to retry (rule R5).
 //!
 //! A peer with something overdue stands in one of two lines. Peers that answer go by earliest deadline. Silent peers
-//! take turns, those with the fewest retries unanswered first. One answer moves a peer, with all of its calls, from
+//! take turns. One answer moves a peer, with all of its calls, from
 //! the second line to the first.
 
 use std::cmp::Reverse;
@@ -19,8 +19,6 @@ use crate::units::{SessionId, Time};
 
 /// A peer is silent once this many retries in a row have had no answer.
 const SILENT_AFTER: u32 = 2;
-/// Beyond this many, one peer is as likely to be dead as another.
-const MAX_RANK: u32 = 8;
 
 slotmap::new_key_type! {
     pub(super) struct PeerKey;
@@ -38,7 +36,7 @@ pub(super) enum Overdue {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     Answering { deadline: Time },
-    Silent { rank: u32, turn: u64 },
+    Silent { turn: u64 },
 }
 
 pub(super) struct Peer {
@@ -123,10 +121,7 @@ impl Peers {
     }
 
     pub fn first_silent(&self) -> Option<PeerKey> {
-        self.lines
-            .range((Place::Silent { rank: 0, turn: 0 }, PeerKey::default())..)
-            .next()
-            .map(|&(_, key)| key)
+        self.lines.range((Place::Silent { turn: 0 }, PeerKey::default())..).next().map(|&(_, key)| key)
     }
 
     pub fn push_overdue(&mut self, key: PeerKey, deadline: Time, overdue: Overdue) {
@@ -160,7 +155,7 @@ impl Peers {
         let peer = &mut self.peers[key];
         self.turns += 1;
         let place = peer.overdue.peek().map(|&Reverse((deadline, _))| match peer.is_silent() {
-            true => Place::Silent { rank: peer.unanswered.min(MAX_RANK), turn: self.turns },
+            true => Place::Silent { turn: self.turns },
             false => Place::Answering { deadline },
         });
         if let Some(old) = std::mem::replace(&mut peer.place, place) {

@@ -19,7 +19,7 @@ pub(super) const MAX_RTO: Duration = Duration::from_millis(250);
 /// Backing off stops here, so that a healed path is noticed soon. It is the retry budget that bounds the load.
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(40);
 /// The network counts as lossy for this many answers after a loss, and for a few before anything is known of it.
-const LOSSY_AFTER_LOSS: u32 = 512;
+pub(super) const LOSSY_AFTER_LOSS: u32 = 512;
 const LOSSY_AT_FIRST: u32 = 32;
 
 pub(super) struct Rto {
@@ -66,21 +66,16 @@ impl Rto {
         self.lossy_for = LOSSY_AFTER_LOSS;
     }
 
-    pub fn is_lossy(&self) -> bool {
-        self.lossy_for > 0
-    }
-
     /// How long an answer may take.
     pub fn timeout(&self) -> Duration {
         self.probe_timeout.max(MIN_RTO)
     }
 
-    /// The first wait of a call, if the latest of its session had this round trip and took so long in all. A far
-    /// peer or a slow handler is slower than most.
-    pub fn timeout_for(&self, rtt: Duration, response_time: Duration) -> Duration {
-        let (shared, own) =
-            if self.is_lossy() { (self.probe_timeout, rtt) } else { (self.timeout(), response_time) };
-        shared.max((2 * own).min(MAX_BACKOFF))
+    /// The first wait of a call, if the latest of its session took so long. A far peer or a slow handler is slower
+    /// than most.
+    pub fn timeout_for(&self, response_time: Duration) -> Duration {
+        let shared = if self.lossy_for > 0 { self.probe_timeout } else { self.timeout() };
+        shared.max((2 * response_time).min(MAX_BACKOFF))
     }
 
     /// The most that the timeout need be for a call that has itself been answered in `rtt`. After a long queue the

@@ -12,11 +12,11 @@ fn after(samples: usize, rtt: Duration) -> Rto {
 #[test]
 fn a_tail_loss_probe_goes_early_only_for_a_while_after_a_loss() {
     let mut rto = after(100, 200 * US);
-    assert_eq!(rto.timeout_for(200 * US, 200 * US), MIN_RTO);
+    assert_eq!(rto.timeout_for(200 * US), MIN_RTO);
     rto.on_loss();
-    assert_eq!(rto.timeout_for(200 * US, 200 * US), 400 * US);
+    assert_eq!(rto.timeout_for(200 * US), 400 * US);
     (0..LOSSY_AFTER_LOSS).for_each(|_| rto.sample(200 * US));
-    assert_eq!(rto.timeout_for(200 * US, 200 * US), MIN_RTO);
+    assert_eq!(rto.timeout_for(200 * US), MIN_RTO);
 }
 
 #[test]
@@ -31,13 +31,12 @@ fn one_late_answer_moves_the_timeout_little_and_a_queue_is_followed_within_twent
 }
 
 #[test]
-fn a_slow_handler_is_waited_for_unless_the_network_is_lossy() {
+fn a_slow_handler_or_a_far_peer_is_waited_for() {
     let mut rto = after(100, 200 * US);
-    assert_eq!(rto.timeout_for(200 * US, 10 * MS), 20 * MS);
-    assert_eq!(rto.timeout_for(200 * US, 900 * MS), MAX_BACKOFF);
+    assert_eq!(rto.timeout_for(10 * MS), 20 * MS);
+    assert_eq!(rto.timeout_for(900 * MS), MAX_BACKOFF);
     rto.on_loss();
-    assert_eq!(rto.timeout_for(200 * US, 10 * MS), 400 * US);
-    assert_eq!(rto.timeout_for(5 * MS, 10 * MS), 10 * MS);
+    assert_eq!(rto.timeout_for(5 * MS), 10 * MS);
 }
 
 #[test]

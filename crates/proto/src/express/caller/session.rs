@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::socket_queue::SocketQueue;
+use super::window::{Probation, Signal};
 use super::{CallHandle, Timer};
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
@@ -34,6 +35,7 @@ pub(super) struct Session {
     timed_at: Time,
     /// How long the latest call that lost nothing took, with its handler.
     pub response_time: Duration,
+    pub probation: Probation,
     pub queue: SocketQueue,
     pub due: Time,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
@@ -56,6 +58,7 @@ impl Session {
             rtt: round_trip,
             timed_at: hello_sent_at,
             response_time: Duration::ZERO,
+            probation: Probation::default(),
             queue: SocketQueue::default(),
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
@@ -67,8 +70,12 @@ impl Session {
         }
     }
 
-    pub fn is_trusted(&self, now: Time, keys: &Keys) -> bool {
-        self.proven_at.is_some_and(|at| now < at + TRUSTED_FOR) && self.channel.key == keys.first().id
+    /// Whether a call may leave without a greeting first (rule S5). Greetings would double the packets of a pair that
+    /// seldom speaks. So under congestion, last seen at `congested_at`, only a session with open calls can lapse.
+    pub fn is_trusted(&self, now: Time, congested_at: Option<Time>, keys: &Keys) -> bool {
+        let since =
+            self.proven_at.max(congested_at.filter(|_| self.proven_at.is_some() && self.open.is_empty()));
+        since.is_some_and(|at| now < at + TRUSTED_FOR) && self.channel.key == keys.first().id
     }
 
     /// The server has answered something that we sent at `sent_at`.
@@ -98,6 +105,11 @@ impl Session {
         self.channel.on_round_trip(whole + drift_over(echo.held));
         self.rtt = whole.saturating_sub(echo.waited + waited.min(Echo::MAX_WAITED));
         whole.saturating_sub(waited)
+    }
+
+    /// What the latest answer tells the window.
+    pub fn signal(&self, lost_at: Option<Time>, is_starved: bool) -> Signal {
+        Signal { rtt: self.rtt, least_rtt: self.channel.least_round_trip(), lost_at, is_starved }
     }
 
     /// Notes that the session is in use, which puts off forgetting it.

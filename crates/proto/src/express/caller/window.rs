@@ -1,26 +1,27 @@
-//! The congestion window (rule R6): how many tries, to all peers together, may be unanswered.
+//! The congestion window (rule R6): how many tries may be unanswered at the peers that lie behind a queue.
 //!
-//! A step should leave at once, so the window binds only under congestion: when a good part of the answers have
-//! been late or repaired, as DCTCP's alpha measures, for a whole interval, as in CoDel. Random loss and a passing
-//! hiccup do neither. From then on it is AIMD by the answer, until the congestion and the backlog are both gone.
+//! **Congestion is a queue.** A loss counts only if what got through had queued, so a link that is merely lossy shuts
+//! no window. **Each peer's own answers say whether it is behind that queue.** One that answers much sooner is not, nor
+//! is one whose answers show no congestion, and the window does not hold up their calls.
 //!
-//! The longer a caller's steps have waited, the less it yields. Thus callers that share a bottleneck share its
-//! backlog, and a delay or loss that a smaller window does not cure stops shrinking the window.
-//!
-//! The window is for the bottleneck. A peer that answers much sooner than the congested ones is not behind it.
+//! A step should leave at once, so the window binds only while a good part of the answers show congestion, as DCTCP's
+//! alpha measures. It is then AIMD by the answer, until the congestion and the backlog are both gone. The target delay
+//! grows with the backlog's wait. Thus callers that share a bottleneck share its backlog, and a delay that a smaller
+//! window does not cure stops shrinking the window.
 
 use std::time::Duration;
 
+use super::rto::LOSSY_AFTER_LOSS;
 use crate::units::Time;
 
 /// The window while there is no congestion, which holds several of the widest steps, and the least window.
 const MAX_TRIES: f32 = 1_024.0;
-const MIN_TRIES: f32 = 4.0;
-/// An answer is late if it has queued for this long. Without loss, less may well be jitter, and does little harm.
+const MIN_TRIES: f32 = 2.0;
+/// An answer is late if it has queued for this long. Less may well be jitter, and does little harm.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
-const LOSSY_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// The target grows by this part of the backlog's wait. Much more would take it past what a port holds, and losses
-/// share a backlog less evenly than delay does.
+/// The target once a buffer has proved too short for that, by overflowing.
+const SHALLOW_TARGET_DELAY: Duration = Duration::from_millis(2);
+/// The target grows by this part of the backlog's wait. Much more would take it past what a port holds.
 const WAIT_PARTS: u32 = 24;
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
@@ -29,15 +30,19 @@ const LOSS_CUT: f32 = 4.0;
 const HALF_CUT_WAIT: Duration = Duration::from_millis(250);
 /// The weight of one answer in the averages.
 const GAIN_PARTS: u32 = 32;
-/// Congestion is this share of answers, for this long.
+/// Congestion is this share of answers.
 const CONGESTED_SHARE: f32 = 0.25;
-const INTERVAL: Duration = Duration::from_millis(10);
-/// The averages start again after this long without a sign of a queue.
-const MEMORY: Duration = Duration::from_millis(250);
+/// With no sign of congestion for this long, the peers that answer quickly speak for the bottleneck too.
+const CALM_AFTER: Duration = Duration::from_millis(20);
 
 /// A try's place in the window, which must be given back.
 #[derive(Debug, Default)]
 pub(super) struct Slot(bool);
+
+/// How many more answers a peer must give without a sign of congestion, before it is taken to have none. Three do,
+/// if they come much sooner than those from behind the queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Probation(u32);
 
 /// What one answer shows of the network.
 #[derive(Clone, Copy, Debug)]
@@ -47,10 +52,8 @@ pub(super) struct Signal {
     pub least_rtt: Duration,
     /// When a try left that is now known to be lost.
     pub lost_at: Option<Time>,
-    /// Some try has been lost lately.
-    pub is_lossy: bool,
-    /// The call went past the window, so only bad news of it concerns the window.
-    pub bypassed: bool,
+    /// Retries wait for the budget, which hides losses. They may be another peer's.
+    pub is_starved: bool,
 }
 
 #[derive(Default)]
@@ -60,14 +63,13 @@ pub(super) struct Window {
     limit: Option<f32>,
     /// When it last began to bind.
     bound_at: Time,
-    /// Holds while it binds. Else the callers that had been spared losses would crowd out the others.
-    is_lossy: bool,
     /// The share of recent answers that showed congestion.
     alpha: f32,
-    /// The latest answer that left `alpha` below [`CONGESTED_SHARE`], and the latest that showed a queue.
-    calm_at: Time,
-    queued_at: Time,
-    /// The mean round trip of the answers that showed a queue.
+    /// For how many more answers the buffer counts as shallow. The count stands still while the window binds, or the
+    /// callers that had been spared losses would crowd out the others.
+    shallow_for: u32,
+    /// The latest answer that showed congestion, and the mean round trip of those.
+    congested_at: Time,
     bottleneck_rtt: Duration,
 }
 
@@ -76,18 +78,28 @@ impl Window {
         self.in_flight < self.limit.unwrap_or(MAX_TRIES) as u32
     }
 
+    /// A call that has left must not stall, so retries have twice the room.
+    pub fn has_room_to_retry(&self) -> bool {
+        self.in_flight < 2 * self.limit.unwrap_or(MAX_TRIES) as u32
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight == 0
     }
 
-    /// Whether calls may go past the window to a peer whose latest round trip was `rtt`.
-    pub fn is_clear(&self, rtt: Duration) -> bool {
-        2 * rtt < self.bottleneck_rtt
+    /// Whether calls to a peer go past the window.
+    pub fn lets_pass(&self, probation: Probation) -> bool {
+        self.limit.is_some() && probation.0 == 0
     }
 
-    /// Whether what left at this time would have met the congestion.
-    pub fn is_current(&self, sent_at: Time) -> bool {
-        sent_at + INTERVAL >= self.bound_at
+    /// The latest sign of congestion, if the window binds.
+    pub fn congested_at(&self) -> Option<Time> {
+        self.limit.map(|_| self.congested_at)
+    }
+
+    /// How long so many calls would take to leave.
+    pub fn time_for(&self, calls: usize) -> Duration {
+        self.bottleneck_rtt * (calls as u32 / self.limit.unwrap_or(MAX_TRIES) as u32)
     }
 
     pub fn take(&mut self, slot: &mut Slot) {
@@ -100,40 +112,54 @@ impl Window {
     }
 
     /// Takes an answer. `backlog` is how long the oldest of what waits for the window has done so.
-    pub fn on_answer(&mut self, now: Time, signal: Signal, backlog: Option<Duration>) {
-        let wait = backlog.unwrap_or_default();
+    pub fn on_answer(
+        &mut self,
+        now: Time,
+        signal: Signal,
+        probation: &mut Probation,
+        backlog: Option<Duration>,
+    ) {
+        let (Signal { rtt, least_rtt, lost_at, is_starved }, wait) = (signal, backlog.unwrap_or_default());
+        // A session that began in the queue has never seen its path empty, and no path in a data centre is longer.
+        let base_rtt = least_rtt.min(SHALLOW_TARGET_DELAY);
+        let target =
+            if self.shallow_for > 0 { base_rtt + SHALLOW_TARGET_DELAY } else { least_rtt + TARGET_DELAY };
+        let (has_queued, is_late) =
+            (rtt >= base_rtt + SHALLOW_TARGET_DELAY / 8, rtt > target + wait / WAIT_PARTS);
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
-        let is_lost = signal.lost_at.is_some_and(|at| self.limit.is_none() || at >= self.bound_at);
-        self.is_lossy = signal.is_lossy || self.is_lossy && self.limit.is_some();
-        let target = signal.least_rtt + if self.is_lossy { LOSSY_TARGET_DELAY } else { TARGET_DELAY };
-        let is_late = signal.rtt > target + wait / WAIT_PARTS;
-        if now > self.queued_at + MEMORY {
-            (self.alpha, self.bottleneck_rtt) = (0.0, Duration::ZERO);
+        let is_lost = has_queued && lost_at.is_some_and(|at| self.limit.is_none() || at >= self.bound_at);
+        let is_quick = 2 * rtt < self.bottleneck_rtt;
+        probation.0 = match probation.0 {
+            _ if is_lost || rtt > target => 2 * GAIN_PARTS,
+            left if is_quick => left / 8,
+            left => left.saturating_sub(1),
+        };
+        let has_overflowed = is_lost || has_queued && is_starved;
+        let is_congested = has_overflowed || is_late;
+        if is_congested {
+            self.congested_at = now;
+            self.bottleneck_rtt = (self.bottleneck_rtt * (GAIN_PARTS - 1) + rtt) / GAIN_PARTS;
+        } else if is_quick && now <= self.congested_at + CALM_AFTER {
+            return;
         }
-        if is_lost || signal.rtt > target {
-            self.queued_at = now;
-            self.bottleneck_rtt = (self.bottleneck_rtt * (GAIN_PARTS - 1) + signal.rtt) / GAIN_PARTS;
+        self.alpha += (f32::from(is_congested) - self.alpha) / GAIN_PARTS as f32;
+        let binds = self.alpha >= CONGESTED_SHARE;
+        self.limit = match self.limit {
+            None if binds => {
+                self.bound_at = now;
+                Some(self.in_flight as f32)
+            }
+            Some(limit) if binds && has_overflowed => {
+                Some(limit - LOSS_CUT / (1.0 + wait.div_duration_f32(HALF_CUT_WAIT)))
+            }
+            Some(limit) if binds && is_late => Some(limit - LATE_CUT),
+            limit => limit.filter(|_| binds || backlog.is_some()).map(|limit| limit + limit.recip()),
         }
-        if is_lost || is_late || !signal.bypassed {
-            self.alpha += (f32::from(is_lost || is_late) - self.alpha) / GAIN_PARTS as f32;
-            // What would not have made the window bind does not keep it shut, or one lossy peer would hold up all.
-            let is_congested = self.alpha >= CONGESTED_SHARE;
-            self.limit = self.limit.map(|limit| {
-                let change = if is_lost && is_congested {
-                    -LOSS_CUT / (1.0 + wait.div_duration_f32(HALF_CUT_WAIT))
-                } else if is_late && is_congested {
-                    -LATE_CUT
-                } else {
-                    limit.recip()
-                };
-                (limit + change).clamp(MIN_TRIES, MAX_TRIES)
-            });
-        }
-        if self.alpha < CONGESTED_SHARE {
-            (self.calm_at, self.limit) = (now, self.limit.filter(|_| backlog.is_some()));
-        } else if self.limit.is_none() && now >= self.calm_at + INTERVAL {
-            (self.bound_at, self.limit) = (now, Some((self.in_flight as f32).max(MIN_TRIES)));
-        }
+        .map(|limit| limit.clamp(MIN_TRIES, MAX_TRIES));
+        self.shallow_for = match has_overflowed {
+            true => LOSSY_AFTER_LOSS,
+            false => self.shallow_for.saturating_sub(self.limit.is_none().into()),
+        };
     }
 }
 

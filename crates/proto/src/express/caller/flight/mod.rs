@@ -11,7 +11,6 @@ mod replies;
 
 use std::time::Duration;
 
-pub(super) use self::replies::Heard;
 use super::session::Session;
 use super::window::Slot;
 use super::{CallHandle, CallResult};
@@ -26,8 +25,6 @@ use crate::wire::frame::{Gap, Says, Stamp};
 pub(super) struct Flight {
     pub session: SessionId,
     pub slot: Slot,
-    /// It left without a slot, since its peer was clear of the bottleneck.
-    pub bypassed: bool,
     /// Its timeout has passed, and it waits for its turn to retry.
     pub is_overdue: bool,
     /// Its retry was put off until then, for the queue in its server's socket.
@@ -93,7 +90,6 @@ impl Flight {
         let flight = Self {
             session: session.channel.id,
             slot: Slot::default(),
-            bypassed: false,
             is_overdue: false,
             put_off_to: now,
             seq,

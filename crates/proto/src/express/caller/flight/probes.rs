@@ -28,7 +28,7 @@ impl Flight {
         if self.is_overdue {
             return Time::NEVER;
         }
-        let timeout = rto.timeout_for(session.rtt, session.response_time).min(self.ceiling);
+        let timeout = rto.timeout_for(session.response_time).min(self.ceiling);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         timeout_at.max(match self.reply {
             Reply::Working if !self.sending => {

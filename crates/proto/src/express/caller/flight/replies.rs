@@ -21,17 +21,16 @@ use crate::units::Time;
 use crate::wire::Dropped;
 use crate::wire::frame::{Echo, Piece, Says, Stamp};
 
-/// What a frame shows beyond its own call.
-pub(in crate::express::caller) struct Heard {
-    /// A sample for the timeout.
-    pub rtt: Option<Duration>,
-    /// `None` if the call has got no further.
-    pub earning: Option<Earning>,
-}
-
 impl Flight {
     /// Restarts the flight's timeout for a frame that has `waited` in the socket, and times the path by it.
-    pub fn hear(&mut self, (now, waited): (Time, Duration), says: Says, session: &mut Session) -> Heard {
+    /// Returns what it earns, if the call has got further.
+    pub fn hear(
+        &mut self,
+        (now, waited): (Time, Duration),
+        says: Says,
+        session: &mut Session,
+        rto: &mut Rto,
+    ) -> Option<Earning> {
         let was_retried = self.probes > u32::from(self.is_parked());
         let earning = match says {
             Says::Response { piece: Piece { again: true, .. }, .. } => {
@@ -51,14 +50,15 @@ impl Flight {
         (self.active_at, self.probes, self.is_overdue) = (now, 0, false);
         self.put_off_to = now;
         session.prove(self.launched_at);
-        let rtt = echo.map(|echo| session.time_round_trip((now, waited), self.sent_at(now, echo), echo));
-        self.ceiling = rtt.map_or(self.ceiling, Rto::ceiling);
+        if let Some(echo) = echo {
+            let rtt = session.time_round_trip((now, waited), self.sent_at(now, echo), echo);
+            self.ceiling = Rto::ceiling(rtt);
+            rto.sample(rtt);
+        }
         if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
             session.response_time = now - waited - self.launched_at;
         }
-        // A server that was paused says nothing of how long the next answer will take.
-        let rtt = rtt.filter(|_| echo.is_some_and(|echo| echo.waited < Echo::MAX_WAITED));
-        Heard { rtt, earning }
+        earning
     }
 
     /// When we sent the frame that `echo` answers.
