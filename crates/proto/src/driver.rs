@@ -46,6 +46,13 @@ pub fn thread_of(partition: usize, each: usize, threads: usize) -> usize {
     partition % each % threads
 }
 
+/// How long the application may leave a socket unread before the own thread takes it, on a host whose sends take
+/// `per_send`. A thread in the midst of one full read and its sends is slow, and not blocked. Reading for it would only
+/// move the queue from the socket to its tasks, and take its core to do so: a receive livelock.
+pub fn patience(per_send: Duration) -> Duration {
+    (per_send * 2 * BATCHES_PER_READ as u32).clamp(LOOK_EVERY, 10 * LOOK_EVERY)
+}
+
 /// Whether other threads should help with a turn's `sends`, which take `per_send` each.
 pub fn shares_sends(sends: usize, per_send: Duration, helpers_poll: bool) -> bool {
     per_send * sends.saturating_sub(1) as u32

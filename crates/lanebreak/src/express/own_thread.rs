@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
-use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY};
+use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY, patience};
 use lanebreak_udp::Inbox;
 
 use super::Partition;
@@ -196,7 +196,9 @@ impl Post {
             self.visited_until = now + LEASE;
         }
         let is_delegated = self.is_delegated(now);
-        let is_neglected = is_look && self.signs & ATTENDED == 0 && (is_delegated || shared.has_backlog());
+        let is_overdue = now + LEASE + LOOK_EVERY >= self.attended_until + patience(shared.sender.per_send());
+        let is_neglected =
+            is_look && self.signs & ATTENDED == 0 && is_overdue && (is_delegated || shared.has_backlog());
         let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;
         let is_wanted = signs & WANTED != 0;
         // A request that is read here costs its runtime a task and a turn of its own. So a runtime that is only busy

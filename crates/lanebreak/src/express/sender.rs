@@ -35,6 +35,10 @@ pub(super) struct Sender {
 }
 
 impl Sender {
+    pub fn per_send(&self) -> Duration {
+        Duration::from_nanos(self.send_ns.load(Relaxed))
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.shared.is_empty()
     }
@@ -56,8 +60,8 @@ impl Partition {
     }
 
     fn shares_sends(&self, sends: usize) -> bool {
-        let (lane, send_ns) = (&self.lanes().express, self.shared().sender.send_ns.load(Relaxed));
-        lane.cores > 1 && shares_sends(sends, Duration::from_nanos(send_ns), lane.polls)
+        let lane = &self.lanes().express;
+        lane.cores > 1 && shares_sends(sends, self.shared().sender.per_send(), lane.polls)
     }
 
     pub(super) fn send_all(&self, sends: &mut Sends) {

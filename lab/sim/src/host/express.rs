@@ -7,7 +7,7 @@
 //! | Fires timers | whoever reads, or the own thread at its next look | the own thread, on time |
 //! | Answers hellos, takes the bulk lane's reports, and helps with sends | the own thread | the own thread |
 //!
-//! On a plain host the own thread also reads a socket that the workers have neglected from one look to the next. Workers
+//! On a plain host the own thread also reads a socket that the workers have neglected for longer than its patience. Workers
 //! that are giving a partition's answers have not neglected it.
 
 use std::time::Duration;
@@ -140,7 +140,7 @@ impl ExpressThread {
         {
             return Some(WANTED);
         }
-        let (patience_ns, every_ns) = if is_plain { (LOOK_NS, LOOK_NS) } else { (0, 1) };
+        let (patience_ns, every_ns) = if is_plain { (lane.patience_ns, LOOK_NS) } else { (0, 1) };
         let neglected_ns = arrived_ns.map(|at_ns| at_ns.max(partition.answered_ns) + patience_ns);
         let due_ns = neglected_ns.into_iter().chain(partition.due_ns).min();
         due_ns.filter(|_| owns).and_then(|due_ns| due_ns.checked_next_multiple_of(every_ns))
