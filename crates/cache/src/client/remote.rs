@@ -165,7 +165,7 @@ impl Remote {
     }
 
     async fn attempt<T>(&self, call: impl FnOnce() -> Call<T>) -> Result<T, CallError> {
-        let probe = || self.streams.impatient.call(&self.name, wire::LOOK_UP, Bytes::new());
+        let probe = || self.streams.impatient.urgent().call(&self.name, wire::LOOK_UP, Bytes::new());
         self.health.admit(probe)?;
         call().await.inspect_err(|error| self.health.note(error, probe))
     }
