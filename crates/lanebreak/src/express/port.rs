@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
@@ -94,10 +95,7 @@ impl Arrivals<'_> {
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
         for batch in self.inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
-            // The kernel's stamp is by the wall clock, which can be stepped.
-            let waited =
-                batch.arrived.and_then(|stamp| wall_clock.duration_since(stamp).ok()).unwrap_or_default();
-            let at = now - waited.min(now - self.since.min(now));
+            let at = arrival_time(batch.arrived, wall_clock, self.since..=now);
             let arrival = Arrival { from: batch.from, to: self.socket.destination_of(&batch), at };
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 take(Destination::of(packet).partition(self.lanes.express.each), arrival, packet);
@@ -105,3 +103,15 @@ impl Arrivals<'_> {
         }
     }
 }
+
+/// The kernel's `stamp` is by the wall clock, which can be stepped. So it counts only `within` the time from when the
+/// socket was last empty until now.
+fn arrival_time(stamp: Option<SystemTime>, wall_clock: SystemTime, within: RangeInclusive<Time>) -> Time {
+    let (since, now) = within.into_inner();
+    let waited = stamp.and_then(|stamp| wall_clock.duration_since(stamp).ok()).unwrap_or_default();
+    now - waited.min(now - since.min(now))
+}
+
+#[cfg(test)]
+#[path = "port_tests.rs"]
+mod tests;

@@ -1,0 +1,32 @@
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+#[test]
+fn a_packet_has_waited_since_its_stamp_but_not_since_before_its_socket_was_empty() {
+    let (wall_clock, now) = (SystemTime::UNIX_EPOCH + 9_000 * MS, Time(0) + 5_000 * MS);
+    let waited = |stamp| now - arrival_time(stamp, wall_clock, now - 80 * MS..=now);
+    assert_eq!(waited(Some(wall_clock - 50 * MS)), 50 * MS);
+    assert_eq!(waited(Some(wall_clock - 3_000 * MS)), 80 * MS);
+    assert_eq!([waited(Some(wall_clock + MS)), waited(None)], [Duration::ZERO; 2]);
+}
+
+#[test]
+fn hellos_wait_in_a_socket_of_their_own_and_hold_up_no_call() {
+    let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
+    let (peer, mut inbox) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::eager(1));
+    for kind in [Route::HELLO, Route::HELLO, Route::FROM_CALLER] {
+        peer.send_to(&[kind; 88], ports[0].socket.local_addr()).unwrap();
+    }
+    let began = Instant::now();
+    for (port, kind) in [(1, Route::FROM_CALLER), (2, Route::HELLO), (2, Route::HELLO)] {
+        while ports[port].socket.receive(&mut inbox).unwrap_or(0) == 0 {
+            assert!(began.elapsed() < Duration::from_secs(60), "socket {port} got nothing");
+            std::thread::yield_now();
+        }
+        assert_eq!(inbox.iter_mut().next().unwrap().bytes[0], kind);
+    }
+}
