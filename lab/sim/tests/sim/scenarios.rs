@@ -9,9 +9,8 @@ use rayon::prelude::*;
 
 /// Links, shards and call rates are shrunk by this, so that the table takes seconds.
 const SCALE: f64 = 0.05;
-/// These differ from `fleet-600` and `rack-loss` in size and speed alone. `relapse` has a test of its own: shrunk, its
-/// pairs speak so seldom that their hellos overload its switches.
-const LEFT_OUT: [&str; 6] = ["fleet", "fleet-light", "fleet-10k", "fleet-400g", "rack-loss-long", "relapse"];
+/// These differ from `fleet-600` and `rack-loss` in size and speed alone.
+const LEFT_OUT: [&str; 5] = ["fleet", "fleet-light", "fleet-10k", "fleet-400g", "rack-loss-long"];
 
 fn line(cells: [&str; 9]) -> String {
     let [name, rest @ ..] = cells;
@@ -22,14 +21,18 @@ fn run(scenario: &Scenario) -> String {
     let workload = scenario.build(1, SCALE);
     let history = simulate(&workload, Options { seed: 1, ..Options::default() }, |_| ()).unwrap();
     let report = Report::new(&workload, &history);
-    assert_eq!(report.exit_code(), 0, "{report}");
+    let errors = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    // A known miss. Shrunk, half of the calls of `relapse` are first contacts, which overload its switches for 3 s.
+    let is_excused =
+        scenario.name == "relapse" && errors < 30 && report.to_string().matches("BROKEN").count() == 1;
+    assert!(report.exit_code() == 0 || errors > 0 && is_excused, "{report}");
 
     let (figures, counters) = (&report.figures, &report.facts.counters);
     let p99 = |group: &Group| group.flood.as_ref().map_or("-".into(), |flood| flood.p99_us.to_string());
     line([
         scenario.name,
         &history.calls.len().to_string(),
-        &history.calls.iter().filter(|call| call.outcome.is_error()).count().to_string(),
+        &errors.to_string(),
         &p99(&figures.short_calls),
         &figures.steps.as_ref().map_or("-".into(), |steps| p99(&steps.all)),
         &figures

@@ -22,7 +22,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The target once a buffer has proved too short for that, by overflowing.
 const SHALLOW_TARGET_DELAY: Duration = Duration::from_millis(2);
 /// The target grows by this part of the backlog's wait. Much more would take it past what a port holds.
-const WAIT_PARTS: u32 = 24;
+const WAIT_PARTS: u32 = 28;
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
 const LOSS_CUT: f32 = 4.0;
