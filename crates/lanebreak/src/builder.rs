@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lanebreak_proto::{Config, Keys, Method, Priority, Rate, Tuning, partitions_for};
+use lanebreak_proto::{Config, Keys, Method, Priority, Rate, partitions_for};
 
 use crate::diagnosis::Watch;
 use crate::key_file::KeyFile;
@@ -76,7 +76,7 @@ enum KeySource {
 /// Makes an [`Endpoint`].
 #[must_use = "nothing happens until `bind`"]
 pub struct Builder {
-    settings: Settings,
+    pub(crate) settings: Settings,
     keys: Option<KeySource>,
     mtu: Option<usize>,
     link_gbps: Option<f64>,
@@ -205,13 +205,6 @@ impl Builder {
     /// Does without the kernel's segmentation and receive offloads, for a driver on which they are broken.
     pub fn without_offloads(mut self) -> Self {
         self.settings.offloads = false;
-        self
-    }
-
-    /// Changes the protocol's policies, for experiments.
-    #[doc(hidden)]
-    pub fn tuning(mut self, tuning: Tuning) -> Self {
-        self.settings.config.tuning = tuning;
         self
     }
 

@@ -1,7 +1,6 @@
 //! The endpoint: one address that both calls and serves.
 
 use std::fmt;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +17,8 @@ use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, Reader, Room, Stats, Step, Target,
-    ToPeer, hedged, metadata, spans,
+    BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, Room, Stats, Step, Target, ToPeer,
+    hedged, metadata, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -31,7 +30,7 @@ pub struct Endpoint {
     inner: Arc<Inner>,
     timeout: Duration,
     fails_fast: bool,
-    is_urgent: bool,
+    pub(crate) is_urgent: bool,
     metadata: Option<Bytes>,
 }
 
@@ -104,13 +103,6 @@ impl Endpoint {
         Self { metadata: Some(metadata.into()).filter(|metadata| !metadata.is_empty()), ..self.clone() }
     }
 
-    /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
-    /// Only for heartbeats: much traffic that passed the congestion window would keep an overload going.
-    #[must_use]
-    pub fn urgent(&self) -> Self {
-        Self { is_urgent: true, ..self.clone() }
-    }
-
     /// The peers that have answered nothing for two seconds of trying, in order. One answer clears a peer.
     pub fn suspects(&self) -> Vec<SocketAddr> {
         self.inner.lanes.suspects()
@@ -122,19 +114,6 @@ impl Endpoint {
     pub fn call(&self, peer: impl Target, method: impl Into<Method>, request: impl Into<Payload>) -> Call {
         let call = self.new_call(method.into(), request.into());
         self.submit_to(&peer, call)
-    }
-
-    /// Like [`call`](Self::call), for a request that is `preface` followed by `body`. A header can so be put
-    /// before a large buffer without copying that. The handler sees one request.
-    #[must_use = "dropping a call cancels it"]
-    pub fn call_with_preface(
-        &self,
-        peer: impl Target,
-        method: impl Into<Method>,
-        preface: &[u8],
-        body: impl Into<Bytes>,
-    ) -> Call {
-        self.call(peer, method, Payload::from_iter([Bytes::copy_from_slice(preface), body.into()]))
     }
 
     /// Like [`call`](Self::call), but the response is written straight into `buffer`, which comes back with
@@ -201,6 +180,12 @@ impl Endpoint {
         self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |_, _| ()).detached()
     }
 
+    /// Sends `payload` to `peer`, which sends it back. Every endpoint answers this, unless it is draining.
+    #[must_use = "dropping a call cancels it"]
+    pub fn ping(&self, peer: impl ToPeer, payload: impl Into<Bytes>) -> Call {
+        self.call(peer, Method::PING, payload)
+    }
+
     /// Opens the session with `peer` now, so that the first call does not pay a round trip for it.
     pub fn connect(&self, peer: impl ToPeer) -> Call<()> {
         self.submit(peer.to_peer(), Slot::new(self.inner.lanes.clock.now()), None, |_, _| ()).detached()
@@ -218,17 +203,6 @@ impl Endpoint {
         let method = method.into();
         self.inner.lanes.servers().for_each(|server| server.submit(Command::Route(method, handler.clone())));
         self.inner.lanes.read_for(&handler);
-    }
-
-    /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
-    /// on it to do so.
-    pub fn reply_reader(&self) -> io::Result<Reader> {
-        Reader::new(self.inner.lanes.callers().collect())
-    }
-
-    /// Lets the event loop or the threads behind a [`Handler::queued`] read the requests.
-    pub fn request_reader(&self) -> io::Result<Reader> {
-        Reader::new(self.inner.lanes.servers().collect())
     }
 
     /// Replaces the keys, with no call lost if each step of a rotation has reached every host before the
@@ -266,10 +240,6 @@ impl Endpoint {
 
     pub(crate) fn lanes(&self) -> &Arc<Lanes> {
         &self.inner.lanes
-    }
-
-    pub(crate) fn settings(&self) -> &Settings {
-        &self.inner.lanes.settings
     }
 
     /// A call whose peer is yet to be filled in.

@@ -19,6 +19,19 @@
 //! # Ok(()) }
 //! ```
 //!
+//! # The API on one page
+//!
+//! | To | Use |
+//! |---|---|
+//! | Start | [`Endpoint::builder`], then [`handle`](Builder::handle) and [`bind`](Builder::bind). Every other setting of the [`Builder`] is optional, but for a [`Key`] |
+//! | Serve | a [`Handler`], which turns a [`Request`] into [`Bytes`] or a [`Status`] |
+//! | Call | [`call`](Endpoint::call), which gives a [`Call`] to await, wait for or drop. [`send`](Endpoint::send) is one-way |
+//! | Call many peers | [`step`](Endpoint::step), which gives a [`Step`]: all results, their [`Arrivals`], or a [`Quorum`] |
+//! | Vary a call | [`with_timeout`](Endpoint::with_timeout), [`with_metadata`](Endpoint::with_metadata), [`fail_fast`](Endpoint::fail_fast), and [`peer.or(backup)`](ToPeer::or) to hedge |
+//! | Avoid copies | a [`Payload`] of many buffers, and [`call_into`](Endpoint::call_into) |
+//! | Handle an error | [`CallError::outcome`] for whether the handler ran, and [`Failure`] for why |
+//! | Operate | [`stats`](Endpoint::stats), [`ping`](Endpoint::ping), [`set_keys`](Endpoint::set_keys), [`drain`](Endpoint::drain), [`close`](Endpoint::close) |
+//!
 //! # Features
 //!
 //! | Feature | Default | Gives |
@@ -38,11 +51,13 @@ mod bulk;
 mod call;
 mod clock;
 mod courtesy;
-pub mod diagnosis;
+mod diagnosis;
 mod endpoint;
 mod error;
 mod express;
 mod hedged;
+#[doc(hidden)]
+pub mod internal;
 mod key_file;
 mod lanes;
 mod link;
@@ -78,11 +93,9 @@ struct FailoverGuide;
 struct CallsGuide;
 
 pub use bytes::Bytes;
-#[doc(hidden)]
-pub use lanebreak_proto::Tuning;
 pub use lanebreak_proto::{
     Counters, Doubt, Failure, Fault, Key, Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, Outcome,
-    ParseKeyError, Path, Payload, Refusal, Status,
+    ParseKeyError, Payload, Refusal, Status,
 };
 pub use lanebreak_udp::Fallback;
 
@@ -91,7 +104,6 @@ pub use self::builder::{Builder, KEY_FILE_VARIABLE, Lane, Polling, Role};
 pub use self::call::Call;
 pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
-pub use self::express::Reader;
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;
 pub use self::memory::{Room, Scatter};
@@ -102,7 +114,6 @@ pub use self::quorum::Quorum;
 pub use self::serve::{Handler, Job, Request, Responder};
 pub use self::stats::Stats;
 pub use self::step::Step;
-pub use self::wait::block_for;
 
 /// Runs the README's program as a test.
 #[cfg(doctest)]

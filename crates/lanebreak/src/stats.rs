@@ -1,7 +1,6 @@
 //! What an endpoint has done, and what it holds.
 
 use std::ops::AddAssign;
-use std::time::Duration;
 
 use lanebreak_proto::Counters;
 
@@ -23,8 +22,6 @@ pub struct Stats {
     pub held_bytes: usize,
     /// How many bytes may be granted at once, as learned so far.
     pub budget_bytes: usize,
-    /// How long the express threads have worked, inline handlers included. Polling in vain does not count.
-    pub express_busy: Duration,
 }
 
 impl AddAssign<&Stats> for Stats {
@@ -36,6 +33,5 @@ impl AddAssign<&Stats> for Stats {
         self.unfinished_calls += other.unfinished_calls;
         self.held_bytes += other.held_bytes;
         self.budget_bytes += other.budget_bytes;
-        self.express_busy += other.express_busy;
     }
 }

@@ -62,7 +62,7 @@ fn a_wait_inside_a_wait_does_not_swallow_its_waking() {
             let _response = second.take().map(|call| call.wait().unwrap());
             polled
         });
-        lanebreak::block_for(pin!(both), Duration::MAX).unwrap().unwrap();
+        lanebreak::internal::block_for(pin!(both), Duration::MAX).unwrap().unwrap();
     }));
 }
 

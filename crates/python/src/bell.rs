@@ -27,7 +27,7 @@ struct State {
 }
 
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Reader(pub ThisProcess<lanebreak::Reader>);
+pub struct Reader(pub ThisProcess<lanebreak::internal::Reader>);
 
 #[pymethods]
 impl Reader {

@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Call, CallError, Handler, Hedged, MAX_TIMEOUT, Step};
 use lanebreak_stream::Client;
 use pyo3::IntoPyObjectExt;

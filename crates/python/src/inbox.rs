@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
-use lanebreak::{Handler, Job, Reader};
+use lanebreak::internal::Reader;
+use lanebreak::{Handler, Job};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;

@@ -47,7 +47,7 @@ impl State {
 
     /// Until it has ended, or for `limit`. Returns whether it has.
     fn wait(&mut self, limit: Duration) -> bool {
-        lanebreak::block_for(pin!(poll_fn(|context| self.poll(context.waker()))), limit).is_some()
+        lanebreak::internal::block_for(pin!(poll_fn(|context| self.poll(context.waker()))), limit).is_some()
     }
 }
 

@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
+use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
 use crate::TransferError;
 use crate::divided::Window;
@@ -115,7 +115,8 @@ impl<'a> Link<'a> {
     }
 
     pub fn call(&self, header: &[u8], data: Bytes) -> Pending {
-        Box::pin(self.endpoint.call_with_preface(self.peer, METHOD, header, data))
+        let request = Payload::from_iter([Bytes::copy_from_slice(header), data]);
+        Box::pin(self.endpoint.call(self.peer, METHOD, request))
     }
 
     /// Its answer lies in `window`.

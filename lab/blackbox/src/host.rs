@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, HandlerError, Method, Outcome, Request};
+use lanebreak::{Bytes, Call, CallError, Endpoint, Handler, HandlerError, Method, Outcome, Payload, Request};
 use lanebreak_transfer::{BuilderExt, Folder};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -119,7 +119,8 @@ async fn call(mut endpoint: Endpoint, peer: u8, class: Class, impatience: Option
         let call = if is_tuned() && rng.bool() {
             let longest = request.len().min(1 << rng.u8(..18));
             let split = rng.usize(..=longest);
-            endpoint.call_with_preface(address, Method(id), &request[..split], request.slice(split..))
+            let pieces = [Bytes::copy_from_slice(&request[..split]), request.slice(split..)];
+            endpoint.call(address, Method(id), Payload::from_iter(pieces))
         } else {
             endpoint.call(address, Method(id), request)
         };

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use lanebreak::diagnosis::Inspection;
+use lanebreak::internal::{EndpointExt, Inspection};
 use lanebreak::{Builder, CallError, Endpoint};
 
 use crate::network::{ClientArguments, resolve};

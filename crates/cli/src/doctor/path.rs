@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lanebreak::diagnosis::Inspection;
-use lanebreak::{CallError, Failure, Path, Refusal, Tuning};
+use lanebreak::internal::{BuilderExt, EndpointExt, Inspection, Path, Tuning};
+use lanebreak::{CallError, Failure, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor, Unclear};
 use super::{PATIENCE, Patient};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use lanebreak::diagnosis::{Inspection, PING};
-use lanebreak::{Bytes, Call};
+use lanebreak::internal::Inspection;
+use lanebreak::{Bytes, Call, Method};
 
 use super::Finding::{self, Good, Poor, Unclear};
 use super::Patient;
@@ -75,7 +75,7 @@ fn median_under_load(patient: &Patient<'_>, mut table: [u8; 8]) -> anyhow::Resul
     let (endpoint, peer) = (patient.endpoint(|builder| builder.dscp(table))?, patient.peer);
     endpoint.connect(peer).wait()?;
     let message = Bytes::from(vec![0; LOAD_MESSAGE_BYTES]);
-    let send = || endpoint.send(peer, PING, message.clone());
+    let send = || endpoint.send(peer, Method::PING, message.clone());
     let mut load: [Call<()>; LOAD_MESSAGES] = std::array::from_fn(|_| send());
     let (began, mut times) = (Instant::now(), Vec::new());
     while times.is_empty() || began.elapsed() < LOAD_FOR {

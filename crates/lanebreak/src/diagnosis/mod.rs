@@ -10,10 +10,8 @@ use bytes::{Buf, Bytes};
 pub(crate) use self::watch::Watch;
 use crate::builder::Settings;
 use crate::serve::Routes;
-use crate::{Call, CallError, Endpoint, Failure, Fault, Handler, Method, ToPeer};
+use crate::{CallError, Endpoint, Failure, Fault, Handler, Method};
 
-/// Its response is its request.
-pub const PING: Method = Method::PING;
 const WATCH: Method = Method::named("lanebreak.watch");
 const REPORT: Method = Method::named("lanebreak.report");
 
@@ -28,18 +26,18 @@ pub struct View {
     /// The DSCP that it sends for each priority.
     pub dscp: [u8; 8],
     /// At its express socket.
-    pub express: Sighting,
+    pub express: SocketView,
     /// At its bulk socket.
-    pub bulk: Sighting,
+    pub bulk: SocketView,
 }
 
 /// What one socket saw of a peer's packets. All is zero if none came.
 #[derive(Clone, Copy, Debug, Default)]
 #[non_exhaustive]
-pub struct Sighting {
+pub struct SocketView {
     /// One bit for each DSCP that they had.
     pub dscps: u64,
-    /// One bit for each [`Path`](crate::Path) whose port they came from.
+    /// One bit for each [`Path`](crate::internal::Path) whose port they came from.
     pub paths: u64,
     /// The most that arrived at once. More than one shows that receive offload works.
     pub largest_batch: u64,
@@ -60,29 +58,20 @@ pub struct Inspection {
     pub theirs: View,
 }
 
-impl Endpoint {
-    /// Sends `payload` to `peer`, which sends it back. Every endpoint answers this, unless it is draining.
-    #[must_use = "dropping a call cancels it"]
-    pub fn ping(&self, peer: impl ToPeer, payload: impl Into<Bytes>) -> Call {
-        self.call(peer, PING, payload)
-    }
-
-    /// Has this endpoint and `peer` watch each other's packets while `traffic` runs. It blocks.
-    /// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
-    pub fn inspect(
-        &self,
-        peer: SocketAddr,
-        traffic: impl FnOnce() -> Result<(), CallError>,
-    ) -> Result<Inspection, CallError> {
-        let settings = self.settings();
-        self.call(peer, WATCH, "").wait()?;
-        settings.watch.begin(peer);
-        let theirs = traffic().and_then(|()| self.call(peer, REPORT, "").wait());
-        let ours = settings.watch.end(peer).map(|sightings| View::blind(settings).with(sightings));
-        let both = ours.zip(View::parse(&theirs?)).map(|(ours, theirs)| Inspection { ours, theirs });
-        let failure = Failure::Executed(Fault::Handler("another inspection took over; try again".into()));
-        both.ok_or(CallError { peer: Some(peer), failure })
-    }
+/// Has `endpoint` and `peer` watch each other's packets while `traffic` runs.
+pub(crate) fn inspect(
+    endpoint: &Endpoint,
+    peer: SocketAddr,
+    traffic: impl FnOnce() -> Result<(), CallError>,
+) -> Result<Inspection, CallError> {
+    let settings = &endpoint.lanes().settings;
+    endpoint.call(peer, WATCH, "").wait()?;
+    settings.watch.begin(peer);
+    let theirs = traffic().and_then(|()| endpoint.call(peer, REPORT, "").wait());
+    let ours = settings.watch.end(peer).map(|sockets| View::blind(settings).with(sockets));
+    let both = ours.zip(View::parse(&theirs?)).map(|(ours, theirs)| Inspection { ours, theirs });
+    let failure = Failure::Executed(Fault::Handler("another inspection took over; try again".into()));
+    both.ok_or(CallError { peer: Some(peer), failure })
 }
 
 pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {
@@ -93,9 +82,9 @@ pub(crate) fn add_routes(routes: &mut Routes, settings: &Settings) {
         Ok(Bytes::new())
     });
     let report = Handler::blocking(move |request| {
-        Ok(to_end.end(request.peer()).map(|sightings| view.with(sightings).encode()).unwrap_or_default())
+        Ok(to_end.end(request.peer()).map(|sockets| view.with(sockets).encode()).unwrap_or_default())
     });
-    routes.insert(Some(PING), Handler::inline(|request| Ok(request.into_body())));
+    routes.insert(Some(Method::PING), Handler::inline(|request| Ok(request.into_body())));
     routes.insert(Some(WATCH), watch);
     routes.insert(Some(REPORT), report);
 }
@@ -106,17 +95,17 @@ impl View {
             mtu: settings.config.mtu as u64,
             link_mbps: settings.config.link.map(|rate| (rate.gbps() * 1e3).ceil() as u64),
             dscp: settings.dscp,
-            express: Sighting::default(),
-            bulk: Sighting::default(),
+            express: SocketView::default(),
+            bulk: SocketView::default(),
         }
     }
 
-    fn with(self, [express, bulk]: [Sighting; 2]) -> Self {
+    fn with(self, [express, bulk]: [SocketView; 2]) -> Self {
         Self { express, bulk, ..self }
     }
 
     fn encode(self) -> Bytes {
-        let words = |seen: Sighting| {
+        let words = |seen: SocketView| {
             [
                 seen.dscps,
                 seen.paths,
@@ -138,8 +127,8 @@ impl View {
     fn parse(mut bytes: &[u8]) -> Option<Self> {
         let mut word = || bytes.try_get_u64().ok();
         let (mtu, link_mbps, dscp) = (word()?, Some(word()?).filter(|&mbps| mbps > 0), word()?.to_be_bytes());
-        let mut sighting = || {
-            Some(Sighting {
+        let mut socket_view = || {
+            Some(SocketView {
                 dscps: word()?,
                 paths: word()?,
                 largest_batch: word()?,
@@ -148,6 +137,6 @@ impl View {
                 kernel_drops: word()?,
             })
         };
-        Some(Self { mtu, link_mbps, dscp, express: sighting()?, bulk: sighting()? })
+        Some(Self { mtu, link_mbps, dscp, express: socket_view()?, bulk: socket_view()? })
     }
 }

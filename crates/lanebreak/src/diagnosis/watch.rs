@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
+use lanebreak_proto::Path;
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxBuildHasher;
 
-use super::Sighting;
-use crate::{Lane, Path};
+use super::SocketView;
+use crate::Lane;
 
 const NOBODY: u64 = 0;
 
@@ -20,7 +21,7 @@ pub(crate) struct Watch {
     /// The watched peer's [`fingerprint`].
     peer: AtomicU64,
     /// For each lane. A lane only ever tries these locks.
-    sightings: [Mutex<ByPath>; 2],
+    sockets: [Mutex<ByPath>; 2],
 }
 
 /// Any path's port but the first's may be a neighbour's as well, so those count only if the peer never used the first.
@@ -28,14 +29,14 @@ pub(crate) struct Watch {
 struct ByPath {
     /// What arrived before this and is only read now may come from an earlier endpoint at the peer's address.
     since: Option<SystemTime>,
-    first: Sighting,
-    others: Sighting,
+    first: SocketView,
+    others: SocketView,
 }
 
 impl ByPath {
-    fn best(self) -> Sighting {
+    fn best(self) -> SocketView {
         let paths = self.first.paths | self.others.paths;
-        Sighting { paths, ..if self.first.paths == 0 { self.others } else { self.first } }
+        SocketView { paths, ..if self.first.paths == 0 { self.others } else { self.first } }
     }
 }
 
@@ -47,7 +48,7 @@ impl Watch {
     }
 
     /// What each lane has seen, unless it is another peer that is being watched.
-    pub(super) fn end(&self, peer: SocketAddr) -> Option<[Sighting; 2]> {
+    pub(super) fn end(&self, peer: SocketAddr) -> Option<[SocketView; 2]> {
         self.peer.compare_exchange(fingerprint(peer, Lane::Express), NOBODY, Relaxed, Relaxed).ok()?;
         Some(self.take())
     }
@@ -58,21 +59,21 @@ impl Watch {
         if watched != NOBODY
             && let port_offset = fingerprint(batch.from, lane).wrapping_sub(watched)
             && let Some(path) = Path::all().find(|path| 2 * path.index() as u64 == port_offset)
-            && let Ok(mut seen) = self.sightings[lane as usize].try_lock()
+            && let Ok(mut seen) = self.sockets[lane as usize].try_lock()
             && batch.arrived.is_none_or(|arrived| Some(arrived) >= seen.since)
         {
-            let sighting = if path == Path::FIRST { &mut seen.first } else { &mut seen.others };
-            sighting.paths |= 1 << path.index();
-            sighting.add(socket, batch);
+            let socket_view = if path == Path::FIRST { &mut seen.first } else { &mut seen.others };
+            socket_view.paths |= 1 << path.index();
+            socket_view.add(socket, batch);
         }
     }
 
-    fn take(&self) -> [Sighting; 2] {
+    fn take(&self) -> [SocketView; 2] {
         let afresh = || ByPath { since: Some(SystemTime::now()), ..ByPath::default() };
         let take = |mut seen: MutexGuard<'_, ByPath>| std::mem::replace(&mut *seen, afresh()).best();
-        self.sightings
+        self.sockets
             .each_ref()
-            .map(|sighting| take(sighting.lock().unwrap_or_else(PoisonError::into_inner)))
+            .map(|socket_view| take(socket_view.lock().unwrap_or_else(PoisonError::into_inner)))
     }
 }
 
@@ -82,7 +83,7 @@ fn fingerprint(from: SocketAddr, lane: Lane) -> u64 {
         | u64::from(from.port().wrapping_sub(lane as u16))
 }
 
-impl Sighting {
+impl SocketView {
     fn add(&mut self, socket: &Socket, batch: &Batch<'_>) {
         if self.dscps == 0 {
             self.receive_buffer_bytes = socket.receive_buffer_bytes() as u64;

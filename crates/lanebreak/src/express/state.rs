@@ -168,7 +168,6 @@ impl State {
             sessions: self.express.sessions(),
             unfinished_calls: self.express.unfinished_calls(),
             held_bytes: self.express.held_bytes(),
-            express_busy: self.busy,
             ..Stats::default()
         }
     }

@@ -1,4 +1,5 @@
 use lanebreak::Metrics;
+use lanebreak::internal::EndpointExt;
 
 use crate::*;
 

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use lanebreak::{Path, Tuning};
+use lanebreak::internal::{BuilderExt, EndpointExt, Path, Tuning};
 
 use super::address::own_address;
 use super::*;

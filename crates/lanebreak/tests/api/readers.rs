@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, ThreadId};
 
-use lanebreak::Reader;
+use lanebreak::internal::{EndpointExt, Reader};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::*;

@@ -139,7 +139,7 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
         async move { (step.await, began.elapsed()) }
     };
     let (blocking, task) = (timed_step(), runtime.spawn(timed_step()));
-    let blocking = lanebreak::block_for(pin!(blocking), Duration::MAX).unwrap();
+    let blocking = lanebreak::internal::block_for(pin!(blocking), Duration::MAX).unwrap();
     let task = runtime.block_on(task).unwrap();
     assert!(blocking.1.max(task.1) < PROMISED, "{:?} and {:?}", blocking.1, task.1);
     for result in blocking.0.into_iter().chain(task.0) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Doubt, Failure, Fault, Refusal};
 use tokio::time::{Instant, sleep};
 

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use lanebreak::{Bytes, Call, Endpoint, Method};
+use lanebreak::{Bytes, Call, Endpoint, Method, Payload};
 
 use crate::MIB;
 use crate::support::Site;
@@ -47,7 +47,8 @@ impl Hog {
         if self.calls.len() == CALLS_AT_ONCE {
             let _ = self.calls.pop_front().unwrap().wait();
         }
-        self.calls.push_back(self.endpoint.call_with_preface(self.server, method, preface, body));
+        let request = Payload::from_iter([Bytes::copy_from_slice(preface), body]);
+        self.calls.push_back(self.endpoint.call(self.server, method, request));
     }
 
     pub fn ask(&self, method: impl Into<Method>, request: impl Into<Bytes>) -> Option<Bytes> {

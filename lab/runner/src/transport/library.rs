@@ -9,7 +9,8 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use lanebreak::{Builder, CallError, Endpoint, Handler, Hedged, Key, Lane, Method, Polling, Role, Tuning};
+use lanebreak::internal::{BuilderExt, Tuning};
+use lanebreak::{Builder, CallError, Endpoint, Handler, Hedged, Key, Lane, Method, Polling, Role};
 use lanebreak_workload::{Host, Outcome};
 
 use super::{Call, Reply, Request, Transport};

@@ -1,0 +1,73 @@
+//! What only this project's own crates need: the lab, `lanebreak doctor`, streams and the Python bindings.
+//!
+//! None of this is part of the public API. It may change in any release.
+
+use std::io;
+use std::net::SocketAddr;
+
+pub use lanebreak_proto::{Path, Tuning};
+
+pub use crate::diagnosis::{Inspection, SocketView, View};
+pub use crate::express::Reader;
+pub use crate::wait::block_for;
+use crate::{Builder, CallError, Endpoint};
+
+/// The settings that experiments vary.
+pub trait BuilderExt {
+    /// Changes the protocol's policies.
+    fn tuning(self, tuning: Tuning) -> Self;
+}
+
+impl BuilderExt for Builder {
+    fn tuning(mut self, tuning: Tuning) -> Self {
+        self.settings.config.tuning = tuning;
+        self
+    }
+}
+
+/// The hooks of an endpoint.
+pub trait EndpointExt {
+    /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
+    /// Only for heartbeats: much traffic that passed the congestion window would keep an overload going.
+    #[must_use]
+    fn urgent(&self) -> Self;
+
+    /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
+    /// on it to do so.
+    fn reply_reader(&self) -> io::Result<Reader>;
+
+    /// Lets the event loop or the threads behind a [`Handler::queued`](crate::Handler::queued) read the requests.
+    fn request_reader(&self) -> io::Result<Reader>;
+
+    /// Has this endpoint and `peer` watch each other's packets while `traffic` runs. It blocks.
+    /// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
+    fn inspect(
+        &self,
+        peer: SocketAddr,
+        traffic: impl FnOnce() -> Result<(), CallError>,
+    ) -> Result<Inspection, CallError>;
+}
+
+impl EndpointExt for Endpoint {
+    fn urgent(&self) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.is_urgent = true;
+        endpoint
+    }
+
+    fn reply_reader(&self) -> io::Result<Reader> {
+        Reader::new(self.lanes().callers().collect())
+    }
+
+    fn request_reader(&self) -> io::Result<Reader> {
+        Reader::new(self.lanes().servers().collect())
+    }
+
+    fn inspect(
+        &self,
+        peer: SocketAddr,
+        traffic: impl FnOnce() -> Result<(), CallError>,
+    ) -> Result<Inspection, CallError> {
+        crate::diagnosis::inspect(self, peer, traffic)
+    }
+}
