@@ -17,8 +17,8 @@ use crate::names::Names;
 use crate::serve::Routes;
 use crate::slot::{Ending, Slot};
 use crate::{
-    BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, Room, Stats, Step, Target, ToPeer,
-    hedged, metadata, spans,
+    BindError, Builder, Call, CallError, Fallback, Handler, Payload, Peer, ReceiveBuffer, Stats, Step,
+    Target, ToPeer, hedged, metadata, spans,
 };
 
 /// Calls peers and serves their calls, over one pair of UDP ports.
@@ -120,7 +120,7 @@ impl Endpoint {
     /// the response's length. If the call fails or is dropped, the buffer is dropped once the lanes have let
     /// go of it. A [`Scatter`](crate::Scatter) spreads the response over many buffers.
     #[must_use = "dropping a call cancels it"]
-    pub fn call_into<B: Room>(
+    pub fn call_into<B: ReceiveBuffer>(
         &self,
         peer: impl ToPeer,
         method: impl Into<Method>,

@@ -1,4 +1,4 @@
-//! What only this project's own crates need: the lab, `lanebreak doctor`, streams and the Python bindings.
+//! What only this project's own crates need: the lab, `lanebreak doctor`, streams, transfers and the Python bindings.
 //!
 //! None of this is part of the public API. It may change in any release.
 
@@ -9,6 +9,7 @@ pub use lanebreak_proto::{Path, Tuning};
 
 pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
+pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::wait::block_for;
 use crate::{Builder, CallError, Endpoint};
 

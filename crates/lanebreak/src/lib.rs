@@ -106,7 +106,7 @@ pub use self::endpoint::Endpoint;
 pub use self::error::{BindError, CallError, HandlerError, NoQuorum};
 pub use self::hedged::{Hedged, Target};
 pub use self::key_file::read_keys;
-pub use self::memory::{Room, Scatter};
+pub use self::memory::{ReceiveBuffer, Scatter};
 #[cfg(feature = "metrics")]
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, ToPeer};

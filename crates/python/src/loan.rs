@@ -185,12 +185,12 @@ impl Loans {
     }
 
     /// The memory for a response: a buffer, some [`Pages`], or a list or tuple of those.
-    pub fn scatter(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Scatter<Room>> {
+    pub fn scatter(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Scatter<Writable>> {
         Ok(self.for_filling(object.py(), Pieces::of(object, true)?)?.collect())
     }
 
     /// One buffer to fill.
-    pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
+    pub fn room(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Writable> {
         Ok(self.for_filling(object.py(), Pieces::one(object, true)?)?.next().expect("a buffer is one run"))
     }
 
@@ -206,7 +206,7 @@ impl Loans {
         copy.into()
     }
 
-    fn for_filling(&mut self, py: Python<'_>, pieces: Pieces) -> PyResult<impl Iterator<Item = Room>> {
+    fn for_filling(&mut self, py: Python<'_>, pieces: Pieces) -> PyResult<impl Iterator<Item = Writable>> {
         for run in pieces.runs.clone().into_iter().filter(|run| !run.is_empty()) {
             if self.responses_in(run).next().is_some() {
                 pieces.end(py);
@@ -215,7 +215,7 @@ impl Loans {
             self.rooms.insert(run.addr(), (run.addr() + run.len(), self.responses));
         }
         self.responses += 1;
-        Ok(self.lend(pieces).map(Room))
+        Ok(self.lend(pieces).map(Writable))
     }
 
     /// Fails if any response but its `own` would overwrite `request`. Its own begins only once it has arrived.
@@ -307,9 +307,9 @@ impl Drop for Loan {
 }
 
 /// The loan of a writable buffer.
-pub struct Room(Loan);
+pub struct Writable(Loan);
 
-impl AsMut<[u8]> for Room {
+impl AsMut<[u8]> for Writable {
     fn as_mut(&mut self) -> &mut [u8] {
         // SAFETY: as for `Loan::as_ref`, and it was exported as writable.
         unsafe { &mut *self.0.memory }

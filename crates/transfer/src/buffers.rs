@@ -2,32 +2,25 @@
 //!
 //! `malloc` would keep some for every thread that has read a piece, and a server may have hundreds of those.
 
-use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
-use memmap2::MmapMut;
+use lanebreak::internal::{Block, BufferPool};
 
-use crate::lock;
+use crate::message::MAX_PIECE_BYTES;
 use crate::pages::allocate;
 
 /// The pieces of four transfers.
-const MAX_KEPT: usize = 16;
+const KEPT_BYTES: usize = 16 * MAX_PIECE_BYTES as usize;
 /// Up to this length, what `malloc` keeps does not matter.
 const SMALL_BYTES: usize = 16 << 10;
 
-/// Each is a power of two long. The last was used most recently.
-type Kept = Mutex<VecDeque<MmapMut>>;
+pub(crate) struct Buffers(BufferPool);
 
-#[derive(Default)]
-pub(crate) struct Buffers(Arc<Kept>);
-
-struct Loan {
-    /// `None` once it has gone home.
-    buffer: Option<MmapMut>,
-    length: usize,
-    home: Weak<Kept>,
+impl Default for Buffers {
+    fn default() -> Self {
+        Self(BufferPool::new(KEPT_BYTES, drop))
+    }
 }
 
 impl Buffers {
@@ -37,36 +30,12 @@ impl Buffers {
             let mut bytes = vec![0; length];
             return fill(&mut bytes).map(|()| bytes.into());
         }
-        let mut buffer = self.take(length.next_power_of_two())?;
-        fill(&mut buffer[..length])?;
-        Ok(Bytes::from_owner(Loan { buffer: Some(buffer), length, home: Arc::downgrade(&self.0) }))
-    }
-
-    fn take(&self, capacity: usize) -> io::Result<MmapMut> {
-        let mut kept = lock(&self.0);
-        let warm = kept.iter().rposition(|buffer| buffer.len() == capacity).and_then(|at| kept.remove(at));
-        drop(kept);
-        warm.map_or_else(|| allocate(capacity as u64), Ok)
+        let mut buffer = self.0.take(length, |capacity| {
+            // Sizes that are no longer asked for make way for this one.
+            self.0.trim();
+            allocate(capacity as u64).map(|map| Box::new(map) as Block)
+        })?;
+        fill(buffer.as_mut())?;
+        Ok(Bytes::from_owner(buffer))
     }
 }
-
-impl AsRef<[u8]> for Loan {
-    fn as_ref(&self) -> &[u8] {
-        self.buffer.as_ref().map_or(&[], |buffer| &buffer[..self.length])
-    }
-}
-
-impl Drop for Loan {
-    fn drop(&mut self) {
-        let Some(home) = self.home.upgrade() else { return };
-        let mut kept = lock(&home);
-        kept.extend(self.buffer.take());
-        let surplus = if kept.len() > MAX_KEPT { kept.pop_front() } else { None };
-        // Unmapping takes a while.
-        drop((kept, surplus));
-    }
-}
-
-#[cfg(test)]
-#[path = "buffers_tests.rs"]
-mod tests;

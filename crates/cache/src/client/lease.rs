@@ -1,7 +1,7 @@
 //! A buffer that comes back even from a call that failed, so that the call can be made again.
 
 use futures_channel::oneshot::{self, Receiver, Sender};
-use lanebreak::Room;
+use lanebreak::ReceiveBuffer;
 
 pub(super) struct Lease<B>(Option<(B, Sender<B>)>);
 
@@ -13,7 +13,7 @@ impl<B> Lease<B> {
     }
 }
 
-impl<B: Room> Room for Lease<B> {
+impl<B: ReceiveBuffer> ReceiveBuffer for Lease<B> {
     fn capacity_bytes(&mut self) -> usize {
         self.0.as_mut().map_or(0, |(buffer, _)| buffer.capacity_bytes())
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use lanebreak::{Builder, Payload, Room};
+use lanebreak::{Builder, Payload, ReceiveBuffer};
 
 use self::remote::{Batch, Remote};
 use self::streams::Streams;
@@ -70,7 +70,7 @@ impl Client {
     }
 
     /// Loads each key's value straight into its buffer, which comes back if there was a value of just that length.
-    pub async fn get<K: AsRef<[u8]>, B: Room>(
+    pub async fn get<K: AsRef<[u8]>, B: ReceiveBuffer>(
         &self,
         wanted: impl IntoIterator<Item = (K, B)>,
     ) -> Vec<Result<Option<B>, Error>> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Payload, Room};
+use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Payload, ReceiveBuffer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::health::Health;
@@ -60,7 +60,7 @@ impl Remote {
         self.ask(wire::DELETE, list(&batch), |[found]| Ok(found == 1)).await
     }
 
-    pub async fn get<K: AsRef<[u8]>, B: Room>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
+    pub async fn get<K: AsRef<[u8]>, B: ReceiveBuffer>(&self, batch: Batch<K, B>) -> Answers<Option<B>> {
         let lengths = self.lengths(list(&batch)).await?;
         let largest = lengths.iter().copied().max();
         let loads = batch
@@ -133,7 +133,12 @@ impl Remote {
         Ok((!value.is_empty()).then_some(value))
     }
 
-    async fn fill<B: Room>(&self, key: Bytes, mut buffer: B, length: usize) -> Result<Option<B>, Error> {
+    async fn fill<B: ReceiveBuffer>(
+        &self,
+        key: Bytes,
+        mut buffer: B,
+        length: usize,
+    ) -> Result<Option<B>, Error> {
         if length == 0 || length != buffer.capacity_bytes() {
             return Ok(None);
         }

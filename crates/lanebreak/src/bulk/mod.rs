@@ -20,7 +20,7 @@ use self::mailbox::{Mail, Mailbox};
 use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
-use crate::memory::Shelves;
+use crate::memory::BulkMemory;
 use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
@@ -44,8 +44,7 @@ pub(crate) struct BulkLane {
 struct Shared {
     settings: Settings,
     clock: Clock,
-    workers: Workers,
-    shelves: Arc<Shelves>,
+    memory: BulkMemory,
     shards: Vec<Shard>,
     source_ports: Arc<SourcePorts>,
     scheduler: Mutex<Scheduler>,
@@ -117,8 +116,7 @@ impl BulkLane {
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,
-            workers,
-            shelves: Arc::new(Shelves::new(config.memory_bytes / 2)),
+            memory: BulkMemory::new(config.memory_bytes / 2, workers),
             shards: sockets.iter().map(shard).collect::<Result<_, _>>().map_err(BindError::Threads)?,
             source_ports,
             scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),

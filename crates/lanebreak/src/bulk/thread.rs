@@ -15,7 +15,6 @@ use super::mailbox::Mail;
 use super::moderation::Moderation;
 use super::{Report, Shared};
 use crate::courtesy::Courtesy;
-use crate::memory::Pool;
 use crate::source_ports::Traffic;
 use crate::{Lane, Polling};
 
@@ -52,9 +51,9 @@ impl Thread {
         socket: Arc<Socket>,
         control: Arc<Socket>,
     ) -> Self {
-        let pool = Pool::new(shared.shelves.clone(), shared.workers.clone());
+        let memory = Box::new(shared.memory.clone());
         Self {
-            partition: Partition::new(&shared.settings.config, Box::new(pool), shared.egress.clone()),
+            partition: Partition::new(&shared.settings.config, memory, shared.egress.clone()),
             emptied_at: shared.clock.now(),
             trim_at: (index == 0).then(|| shared.clock.now() + TRIM_EVERY),
             shared,
@@ -210,8 +209,7 @@ impl Thread {
     fn rest(&mut self) {
         let (shared, now) = (&*self.shared, self.shared.clock.now());
         if self.trim_at.is_some_and(|at| now >= at) {
-            let shelves = shared.shelves.clone();
-            shared.workers.run(move || shelves.trim());
+            shared.memory.trim();
             self.trim_at = Some(now + TRIM_EVERY);
         }
         match shared.settings.bulk_polling {

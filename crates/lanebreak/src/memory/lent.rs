@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanebreak_proto::Buffer;
 
-use super::Room;
+use super::ReceiveBuffer;
 use crate::slot::Slot;
 use crate::workers::Workers;
 
@@ -20,7 +20,7 @@ pub(crate) struct Lent<B: Send + 'static> {
     workers: Workers,
 }
 
-impl<B: Room> Lent<B> {
+impl<B: ReceiveBuffer> Lent<B> {
     pub fn new(mut buffer: B, slot: Arc<Slot>, workers: Workers) -> Self {
         Self { capacity: buffer.capacity_bytes(), buffer: Some(buffer), slot: Some(slot), length: 0, workers }
     }
@@ -33,7 +33,7 @@ impl<B: Room> Lent<B> {
     }
 }
 
-impl<B: Room> Buffer for Lent<B> {
+impl<B: ReceiveBuffer> Buffer for Lent<B> {
     fn capacity(&self) -> usize {
         self.capacity
     }

@@ -3,7 +3,7 @@
 use lanebreak_proto::Seams;
 
 /// Memory that a response can be written into: anything that is `AsMut<[u8]>`, or a [`Scatter`] of such buffers.
-pub trait Room: Send + 'static {
+pub trait ReceiveBuffer: Send + 'static {
     /// The longest response that fits. It must not change during a call.
     fn capacity_bytes(&mut self) -> usize;
 
@@ -11,7 +11,7 @@ pub trait Room: Send + 'static {
     fn run_at(&mut self, offset: usize) -> &mut [u8];
 }
 
-impl<B: AsMut<[u8]> + Send + 'static> Room for B {
+impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for B {
     fn capacity_bytes(&mut self) -> usize {
         self.as_mut().len()
     }
@@ -57,7 +57,7 @@ impl<B: AsMut<[u8]>> FromIterator<B> for Scatter<B> {
     }
 }
 
-impl<B: AsMut<[u8]> + Send + 'static> Room for Scatter<B> {
+impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for Scatter<B> {
     fn capacity_bytes(&mut self) -> usize {
         self.seams.total_bytes()
     }
