@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use lanebreak::CallError;
+use lanebreak::{CallError, Status};
 
 /// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
 /// a part.
@@ -35,7 +35,7 @@ pub enum TransferError {
     Local(#[from] io::Error),
 }
 
-/// It travels as the text of a handler's error.
+/// Why a server did not do what a call asked. It travels as a [`Status`], with HTTP's codes.
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Objection {
     #[error("not found")]
@@ -52,11 +52,29 @@ pub(crate) enum Objection {
 }
 
 impl Objection {
-    pub fn parse(text: &str) -> Self {
-        [Self::NotFound, Self::Stale, Self::Superseded, Self::Busy]
+    fn code(&self) -> u16 {
+        match self {
+            Self::NotFound => 404,
+            Self::Superseded => 409,
+            Self::Stale => 412,
+            Self::Busy => 429,
+            Self::Other(_) => 500,
+        }
+    }
+}
+
+impl From<Objection> for Status {
+    fn from(error: Objection) -> Self {
+        Self::new(error.code(), error.to_string())
+    }
+}
+
+impl From<&Status> for Objection {
+    fn from(status: &Status) -> Self {
+        [Self::NotFound, Self::Superseded, Self::Stale, Self::Busy]
             .into_iter()
-            .find(|objection| objection.to_string() == text)
-            .unwrap_or_else(|| Self::Other(text.into()))
+            .find(|known| known.code() == status.code)
+            .unwrap_or_else(|| Self::Other(status.message.clone()))
     }
 }
 

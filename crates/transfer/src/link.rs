@@ -231,9 +231,7 @@ impl<'a> Link<'a> {
                     Fault::Interrupted | Fault::ResponseTooLarge | Fault::BufferTooSmall { .. },
                 )
                 | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
-                Failure::Executed(Fault::Handler(status)) => {
-                    self.objection(Objection::parse(&status.message))?
-                }
+                Failure::Executed(Fault::Handler(status)) => self.objection(Objection::from(status))?,
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
                     if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
                         return Ok(Reply::Later(PAUSE));

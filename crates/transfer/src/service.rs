@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use lanebreak::{Handler, Request};
+use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
 use crate::error::Objection;
@@ -33,7 +33,7 @@ pub(crate) fn handler(store: impl Store) -> Handler {
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
         requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
     };
-    Handler::blocking(move |request| Ok(service.answer(&request)?))
+    Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))
 }
 
 struct Service {
