@@ -19,7 +19,7 @@ fn server(address: &str, memory_bytes: usize) -> Endpoint {
 }
 
 fn client_by_name(servers: &[impl AsRef<str>]) -> Client {
-    Client::new(servers, Options { patience: Duration::from_secs(1), streams: Some(3) }, builder).unwrap()
+    Client::new(servers, Options { timeout: Duration::from_secs(1), streams: Some(3) }, builder).unwrap()
 }
 
 fn client(servers: &[&Endpoint]) -> Client {
@@ -65,7 +65,7 @@ async fn batches_of_any_shape_are_stored_found_loaded_and_deleted() {
 #[tokio::test]
 async fn one_client_can_load_a_whole_cache_at_once_though_it_has_one_lane_thread() {
     let server = Server::new(100 * MB).serve(builder(), Some(1)).bind("127.0.0.1:0").unwrap();
-    let options = Options { patience: Duration::from_secs(1), streams: Some(1) };
+    let options = Options { timeout: Duration::from_secs(1), streams: Some(1) };
     let (client, keys) = (Client::new(&[server.address().to_string()], options, builder).unwrap(), keys(23));
     store(&client, &keys, 4 * MB).await;
     assert_eq!(load(&client, &keys, 4 * MB).await, vec![Ok(true); keys.len()]);

@@ -11,7 +11,7 @@ use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
 use crate::express::{Command, ExpressLane, Port};
 use crate::names::out_of_reach;
-use crate::serve::{Ledger, Queue, Routes};
+use crate::serve::{Accounting, Queue, Routes};
 use crate::slot::Ending;
 use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
@@ -31,7 +31,7 @@ pub(crate) struct Lanes {
     pub source_ports: Arc<SourcePorts>,
     pub workers: Workers,
     pub queue: Arc<Queue>,
-    pub ledger: Arc<Ledger>,
+    pub accounting: Arc<Accounting>,
 }
 
 impl Lanes {
@@ -46,8 +46,8 @@ impl Lanes {
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
-        let ledger = Arc::new(Ledger::new(&settings.config));
-        let express = ExpressLane::new(ports, &settings, keys, (routes, &ledger), clock);
+        let accounting = Arc::new(Accounting::new(&settings.config));
+        let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock);
         let way_back = Arc::new(OnceLock::new());
         let reports = Reports(way_back.clone());
         let source_ports = Arc::new(SourcePorts::new(address, settings.offloads));
@@ -68,7 +68,7 @@ impl Lanes {
             source_ports,
             workers,
             queue: Arc::default(),
-            ledger,
+            accounting,
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));
         lanes.express.threads.start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;

@@ -99,7 +99,7 @@ fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lan
         (
             "served_bytes",
             "Memory held for requests being served and long responses being sent.",
-            lanes.ledger.held_bytes(),
+            lanes.accounting.held_bytes(),
         ),
         ("held_bytes", "Memory held for arriving messages and saved responses.", stats.held_bytes),
         (
@@ -107,7 +107,7 @@ fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lan
             "The most that arriving messages may hold, and that calls being served may.",
             lanes.settings.config.memory_bytes,
         ),
-        ("budget_bytes", "How much may be granted at once, as learned so far.", stats.budget_bytes),
+        ("credit_cap_bytes", "How much may be granted at once, as learned so far.", stats.credit_cap_bytes),
     ] {
         encoder
             .encode_descriptor(&format!("lanebreak_{name}"), help, None, MetricType::Gauge)?

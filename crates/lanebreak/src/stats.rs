@@ -21,7 +21,7 @@ pub struct Stats {
     /// Memory held for arriving messages and saved responses.
     pub held_bytes: usize,
     /// How many bytes may be granted at once, as learned so far.
-    pub budget_bytes: usize,
+    pub credit_cap_bytes: usize,
 }
 
 impl AddAssign<&Stats> for Stats {
@@ -32,6 +32,6 @@ impl AddAssign<&Stats> for Stats {
         self.sessions += other.sessions;
         self.unfinished_calls += other.unfinished_calls;
         self.held_bytes += other.held_bytes;
-        self.budget_bytes += other.budget_bytes;
+        self.credit_cap_bytes += other.credit_cap_bytes;
     }
 }

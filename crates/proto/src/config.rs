@@ -59,9 +59,9 @@ pub struct Tuning {
     /// A message's unscheduled part rides priority 7, one lower for each of these that it is longer than.
     pub cutoffs: [u16; 3],
     /// Grant this many bytes at once instead of learning how many.
-    pub fixed_budget_bytes: Option<usize>,
+    pub fixed_cap_bytes: Option<usize>,
     /// Wait this long before asking again instead of a few round trips.
-    pub fixed_resend: Option<Duration>,
+    pub fixed_rto: Option<Duration>,
     /// Keep to this path, whatever happens to it.
     pub fixed_path: Option<Path>,
 }
@@ -72,8 +72,8 @@ impl Default for Tuning {
             short_bytes: 8_192,
             prefix_packets: 0,
             cutoffs: [2_048, 8_192, u16::MAX],
-            fixed_budget_bytes: None,
-            fixed_resend: None,
+            fixed_cap_bytes: None,
+            fixed_rto: None,
             fixed_path: None,
         }
     }
@@ -86,8 +86,8 @@ impl Tuning {
             short_bytes: 40_000,
             prefix_packets: 29,
             cutoffs: [200, 2_800, 15_000],
-            fixed_budget_bytes: Some(400_000),
-            fixed_resend: Some(Duration::from_millis(5)),
+            fixed_cap_bytes: Some(400_000),
+            fixed_rto: Some(Duration::from_millis(5)),
             fixed_path: None,
         }
     }

@@ -78,7 +78,7 @@ counters! {
     /// Times that a session or a flow moved to another path.
     paths_changed,
     /// Unscheduled parts of requests and responses sent again.
-    heads_resent,
+    retransmits,
     /// Scheduled grants sent.
     grants_sent,
     /// Single chunks granted to messages that had waited long.
@@ -86,7 +86,7 @@ counters! {
     /// Probes sent because grants had brought nothing.
     bulk_probes_sent,
     /// Times that a sender did not answer a probe, so that its credit was given to others too.
-    silences,
+    bulk_probe_timeouts,
     /// Granted packets taken for lost because later ones arrived.
     chunks_lost,
     /// Granted packets that arrived after they had been given up.

@@ -48,7 +48,7 @@ pub use failure::{Doubt, Failure, Fault, Outcome, Refusal, Status, Verdict};
 pub use handoff::{ToBulk, ToExpress};
 pub use memory::{Buffer, Heap, Memory};
 pub use path::Path;
-pub use payload::{Payload, Seams};
+pub use payload::{Payload, PieceEnds};
 pub use route::{Destination, Route};
 #[cfg(fuzzing)]
 pub use tests::hostile::{attack_parser, attack_with_key, attack_without_key};

@@ -16,7 +16,7 @@ pub struct Payload(Kind);
 #[derive(Clone, Debug)]
 enum Kind {
     One(Bytes),
-    Many(Arc<(Vec<Bytes>, Seams)>),
+    Many(Arc<(Vec<Bytes>, PieceEnds)>),
 }
 
 impl Payload {
@@ -88,16 +88,16 @@ impl<T: Into<Bytes>> FromIterator<T> for Payload {
             return first.into();
         }
         let pieces: Vec<_> = [first].into_iter().chain(pieces).collect();
-        let seams = pieces.iter().map(Bytes::len).collect();
-        Self(Kind::Many(Arc::new((pieces, seams))))
+        let ends = pieces.iter().map(Bytes::len).collect();
+        Self(Kind::Many(Arc::new((pieces, ends))))
     }
 }
 
 /// Where each piece of a message ends. It is collected from their lengths.
 #[derive(Clone, Debug)]
-pub struct Seams(Vec<usize>);
+pub struct PieceEnds(Vec<usize>);
 
-impl Seams {
+impl PieceEnds {
     /// The length of all the pieces.
     pub fn total_bytes(&self) -> usize {
         self.0.last().copied().unwrap_or(0)
@@ -111,7 +111,7 @@ impl Seams {
     }
 }
 
-impl FromIterator<usize> for Seams {
+impl FromIterator<usize> for PieceEnds {
     fn from_iter<I: IntoIterator<Item = usize>>(lengths: I) -> Self {
         let add = |end: &mut usize, length| {
             *end = end.saturating_add(length);

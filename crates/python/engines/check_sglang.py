@@ -43,7 +43,7 @@ def host_pool(kind, layout, seed):
 def backend(address, pool, kind, rank=0):
     """From the very JSON that the guide gives."""
     given = json.loads(re.search(r"'(\{\"backend_name.*\})'", GUIDE.read_text())[1])
-    given |= {"servers": [address], "without_keys": True, "patience": 2}
+    given |= {"servers": [address], "without_keys": True, "timeout": 2}
     config = HiCacheStorageConfig(
         rank, 2, 0, 1, 0, 1, kind == "MLA", False, pool.layout == "page_first", kind, extra_config=given
     )

@@ -10,7 +10,7 @@ from ._blocking import Endpoint, Handler
 from ._buffers import Buffer, Buffers, Message
 from ._cache import Cache
 from ._common import Method, Target
-from ._native import Lent, Pages, Request, Shelf, __version__, generate_key
+from ._native import Lent, MemoryStore, Pages, Request, __version__, generate_key
 from ._settings import Settings
 from ._streams import long_running
 from ._transfer import Progress, TransferOptions
@@ -28,6 +28,7 @@ __all__ = [
     "Executed",
     "Handler",
     "Lent",
+    "MemoryStore",
     "Message",
     "Method",
     "NoQuorum",
@@ -37,7 +38,6 @@ __all__ = [
     "Progress",
     "Request",
     "Settings",
-    "Shelf",
     "Status",
     "Target",
     "TransferError",

@@ -22,7 +22,7 @@ class Cache:
     Every method takes a batch and gives a result for each key. A key that fails is a miss, or is not stored, and the
     reason goes to the logger `lanebreak`. Any number of threads may share it.
 
-    A server that is silent for `patience` seconds (0.3) gives misses until it answers again. `streams` is how many
+    A server that is silent for `timeout` seconds (0.3) gives misses until it answers again. `streams` is how many
     values move at full speed at once; by default it suits the link.
     """
 
@@ -30,11 +30,11 @@ class Cache:
         self,
         servers: Sequence[str],
         *,
-        patience: float | None = None,
+        timeout: float | None = None,
         streams: int | None = None,
         **settings: Unpack[Settings],
     ) -> None:
-        self._client, self._errors = connect(servers, patience, streams, settings), ErrorLog()
+        self._client, self._errors = connect(servers, timeout, streams, settings), ErrorLog()
 
     def set(self, keys: Sequence[str], values: Sequence[Buffers]) -> list[bool]:
         """Whether each value was stored."""
@@ -85,12 +85,12 @@ class Cache:
 
 
 def connect(
-    servers: Sequence[str], patience: float | None, streams: int | None, settings: Settings
+    servers: Sequence[str], timeout: float | None, streams: int | None, settings: Settings
 ) -> _native.CacheClient:
     if isinstance(servers, str):
         raise TypeError(f"servers is a list, such as [{servers!r}]")
     _janitor.ensure_running()
-    return _native.CacheClient(servers, patience, streams, checked(settings))
+    return _native.CacheClient(servers, timeout, streams, checked(settings))
 
 
 class ErrorLog:

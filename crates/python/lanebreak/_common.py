@@ -54,9 +54,9 @@ class BaseEndpoint(Generic[H]):
         if number == 0:
             self._serve()
 
-    def serve_shelf(self, shelf: _native.Shelf) -> None:
-        """Lets peers push objects onto `shelf` and pull them from it. An endpoint serves one shelf or folder."""
-        self._transfers.serve_shelf(shelf)
+    def serve_memory(self, store: _native.MemoryStore) -> None:
+        """Lets peers push objects into `store` and pull them from it. An endpoint serves one memory store or folder."""
+        self._transfers.serve_memory(store)
 
     def serve_folder(self, path: Path, *, read_only: bool = False) -> None:
         """Lets peers push files into a folder and pull them from it. They can reach nothing outside it."""

@@ -17,6 +17,7 @@ __all__ = [
     "Inbox",
     "Items",
     "Lent",
+    "MemoryStore",
     "Operation",
     "Outlet",
     "Pages",
@@ -24,7 +25,6 @@ __all__ = [
     "Request",
     "Responder",
     "Settings",
-    "Shelf",
     "Transfers",
     "__version__",
     "collect_warnings",
@@ -92,7 +92,7 @@ class Lent:
     def __new__(cls, message: Buffers, on_return: Callable[[], object]) -> Self: ...
 
 @final
-class Shelf:
+class MemoryStore:
     """Objects in memory, by name, for peers to pull and push."""
 
     def __new__(cls, limit_bytes: int) -> Self:
@@ -217,7 +217,7 @@ class Gauge:
 
 @final
 class Transfers:
-    def serve_shelf(self, shelf: Shelf) -> None: ...
+    def serve_memory(self, store: MemoryStore) -> None: ...
     def serve_folder(self, path: _Path, read_only: bool) -> None: ...
     def push(self, peer: str, name: str, source: Buffer, resume_for: float) -> _Transfer[None]: ...
     def push_file(self, peer: str, name: str, path: _Path, resume_for: float) -> _Transfer[None]: ...
@@ -228,7 +228,7 @@ class Transfers:
 @final
 class CacheClient:
     def __new__(
-        cls, servers: Sequence[str], patience: float | None, streams: int | None, settings: Settings
+        cls, servers: Sequence[str], timeout: float | None, streams: int | None, settings: Settings
     ) -> Self: ...
     def server_of(self, key: str) -> str: ...
     def exists(self, keys: Sequence[str]) -> _Batch: ...

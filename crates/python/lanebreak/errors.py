@@ -141,7 +141,7 @@ class NoQuorum(Error):
 
 
 class TransferError(Error):
-    """A transfer that did not finish. A file or a shelf holds what it held before, and never a part.
+    """A transfer that did not finish. A file or a memory store holds what it held before, and never a part.
 
     A wrong key or address raises a `CallError` instead, and a local file an `OSError`.
     """

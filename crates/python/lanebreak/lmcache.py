@@ -29,11 +29,11 @@ class Connector:
         self,
         servers: Sequence[str],
         *,
-        patience: float | None = None,
+        timeout: float | None = None,
         streams: int | None = None,
         **settings: Unpack[Settings],
     ) -> None:
-        self._client, self._errors = connect(servers, patience, streams, settings), ErrorLog()
+        self._client, self._errors = connect(servers, timeout, streams, settings), ErrorLog()
         self._bell = _native.Bell()
         self._numbers = itertools.count(1)
         self._lock = threading.Lock()

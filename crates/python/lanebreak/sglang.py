@@ -21,7 +21,7 @@ from ._settings import Settings
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
-_OPTIONS = {"patience", "streams", *Settings.__annotations__}
+_OPTIONS = {"timeout", "streams", *Settings.__annotations__}
 
 
 class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]

@@ -24,13 +24,12 @@ impl CacheClient {
     fn new(
         py: Python<'_>,
         servers: Vec<String>,
-        patience: Option<f64>,
+        timeout: Option<f64>,
         streams: Option<usize>,
         settings: &Settings,
     ) -> PyResult<Self> {
-        let patience = patience.map_or(Ok(Options::default().patience), call_timeout)?;
-        let client =
-            py.detach(|| Client::new(&servers, Options { patience, streams }, || settings.builder()));
+        let timeout = timeout.map_or(Ok(Options::default().timeout), call_timeout)?;
+        let client = py.detach(|| Client::new(&servers, Options { timeout, streams }, || settings.builder()));
         Ok(Self(ThisProcess::new(Arc::new(client.map_err(error::setup)?))))
     }
 

@@ -43,7 +43,7 @@ mod native {
         request::{Request, Responder},
         settings::{Settings, generate_key},
         stream::{Items, Outlet},
-        transfer::{Gauge, Shelf, Transfers},
+        transfer::{Gauge, MemoryStore, Transfers},
         warnings::{collect_warnings, next_warning},
     };
 

@@ -105,16 +105,16 @@ impl Held {
 /// The buffers that one operation has lent.
 #[derive(Default)]
 pub struct Loans {
-    ledger: Option<Arc<Ledger>>,
+    count: Option<Arc<Outstanding>>,
     /// By where each run of memory to fill starts: where it ends, and the number of the response that it is for. They
     /// never overlap, since two lanes may write at once.
     rooms: BTreeMap<usize, (usize, usize)>,
     responses: usize,
 }
 
-struct Ledger {
+struct Outstanding {
     held: Mutex<Held>,
-    outstanding: AtomicUsize,
+    count: AtomicUsize,
     waker: AtomicWaker,
     janitor: Sender<Held>,
 }
@@ -173,7 +173,7 @@ impl Loans {
     pub fn payload(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Payload> {
         let (py, mut object) = (object.py(), object);
         if let Ok(lent) = object.cast_exact::<Lent>().map(Bound::get) {
-            lock(&self.ledger().held).notices.push(lent.on_return.clone_ref(py));
+            lock(&self.count().held).notices.push(lent.on_return.clone_ref(py));
             object = lent.message.bind(py);
         }
         Ok(self.for_sending(py, Pieces::of(object, false)?))
@@ -238,33 +238,33 @@ impl Loans {
 
     /// Ready once the lanes have let go of every buffer.
     pub fn poll_returned(&self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(ledger) = &self.ledger else { return Poll::Ready(()) };
-        ledger.waker.register(context.waker());
-        if ledger.outstanding.load(SeqCst) == 0 { Poll::Ready(()) } else { Poll::Pending }
+        let Some(outstanding) = &self.count else { return Poll::Ready(()) };
+        outstanding.waker.register(context.waker());
+        if outstanding.count.load(SeqCst) == 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Ends the exports now if they have been returned, else leaves that to the janitor.
     pub fn settle(self, py: Python<'_>) {
-        if let Some(ledger) = self.ledger.filter(|ledger| ledger.outstanding.load(SeqCst) == 0) {
-            let held = std::mem::take(&mut *lock(&ledger.held));
+        if let Some(outstanding) = self.count.filter(|outstanding| outstanding.count.load(SeqCst) == 0) {
+            let held = std::mem::take(&mut *lock(&outstanding.held));
             held.end(py);
         }
     }
 
     fn lend(&mut self, Pieces { exports, runs }: Pieces) -> impl Iterator<Item = Loan> {
-        let ledger = self.ledger();
-        lock(&ledger.held).exports.extend(exports);
+        let outstanding = self.count();
+        lock(&outstanding.held).exports.extend(exports);
         runs.into_iter().map(|memory| {
-            ledger.outstanding.fetch_add(1, SeqCst);
-            Loan { memory, ledger: ledger.clone() }
+            outstanding.count.fetch_add(1, SeqCst);
+            Loan { memory, count: outstanding.clone() }
         })
     }
 
-    fn ledger(&mut self) -> &Arc<Ledger> {
-        self.ledger.get_or_insert_with(|| {
-            Arc::new(Ledger {
+    fn outstanding(&mut self) -> &Arc<Outstanding> {
+        self.count.get_or_insert_with(|| {
+            Arc::new(Outstanding {
                 held: Mutex::default(),
-                outstanding: AtomicUsize::new(0),
+                count: AtomicUsize::new(0),
                 waker: AtomicWaker::new(),
                 janitor: returns().0,
             })
@@ -272,7 +272,7 @@ impl Loans {
     }
 }
 
-impl Drop for Ledger {
+impl Drop for Outstanding {
     fn drop(&mut self) {
         let held = std::mem::take(&mut *lock(&self.held));
         if !held.exports.is_empty() || !held.notices.is_empty() {
@@ -285,7 +285,7 @@ impl Drop for Ledger {
 /// One run of memory, while the lanes have it. As with a system call, Python code must leave it alone meanwhile.
 struct Loan {
     memory: *mut [u8],
-    ledger: Arc<Ledger>,
+    count: Arc<Outstanding>,
 }
 
 // SAFETY: the memory is plain bytes, which any thread may use.
@@ -293,15 +293,15 @@ unsafe impl Send for Loan {}
 
 impl AsRef<[u8]> for Loan {
     fn as_ref(&self) -> &[u8] {
-        // SAFETY: the ledger keeps the memory exported for as long as this loan is outstanding.
+        // SAFETY: `Outstanding` keeps the memory exported for as long as this loan is outstanding.
         unsafe { &*self.memory }
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if self.ledger.outstanding.fetch_sub(1, SeqCst) == 1 {
-            self.ledger.waker.wake();
+        if self.count.count.fetch_sub(1, SeqCst) == 1 {
+            self.count.waker.wake();
         }
     }
 }

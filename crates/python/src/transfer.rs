@@ -1,4 +1,4 @@
-//! Transfers, and the shelf that serves them from memory.
+//! Transfers, and the store that serves them from memory.
 
 use std::path::PathBuf;
 use std::pin::Pin;
@@ -25,8 +25,8 @@ type Started = PyResult<(Operation, Gauge)>;
 
 #[pymethods]
 impl Transfers {
-    fn serve_shelf(&self, shelf: &Shelf) -> PyResult<()> {
-        self.0.get()?.serve(shelf.0.get()?.clone());
+    fn serve_memory(&self, store: &MemoryStore) -> PyResult<()> {
+        self.0.get()?.serve(store.0.get()?.clone());
         Ok(())
     }
 
@@ -145,13 +145,13 @@ impl FromPyObject<'_, '_> for Seconds {
 
 /// Objects in memory, by name, for peers to pull and push. A push that would take it over `limit_bytes` is refused.
 #[pyclass(frozen, module = "lanebreak")]
-pub struct Shelf(ThisProcess<transfer::Shelf>);
+pub struct MemoryStore(ThisProcess<transfer::MemoryStore>);
 
 #[pymethods]
-impl Shelf {
+impl MemoryStore {
     #[new]
     fn new(limit_bytes: u64) -> Self {
-        Self(ThisProcess::new(transfer::Shelf::new(limit_bytes)))
+        Self(ThisProcess::new(transfer::MemoryStore::new(limit_bytes)))
     }
 
     /// Adds or replaces an object, with no copy. Leave the buffer alone while it is here, or is being pulled.

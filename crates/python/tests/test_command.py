@@ -36,7 +36,7 @@ def test_its_cache_reports_what_it_does_and_drains_on_a_signal(stop):
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
         try:
             url, address = (server.stderr.readline().split()[-1] for _ in range(2))
-            with lanebreak.Cache([address], patience=2) as cache:
+            with lanebreak.Cache([address], timeout=2) as cache:
                 for key, value in [("old", pattern(600_000)), ("new", [b"head", pattern(600_000)])]:
                     assert cache.set([key], [value]) == [True]
                 assert cache.get(["old", "new", "never"]) == [None, b"head" + pattern(600_000), None]

@@ -24,7 +24,7 @@ class Adapter:
     """One batch at a time. A hit with wrong bytes, or a batch that hangs, fails the test."""
 
     def __init__(self, servers, **settings):
-        self.connector = Connector([server.address for server in servers], patience=1, **settings)
+        self.connector = Connector([server.address for server in servers], timeout=1, **settings)
 
     def close(self):
         self.connector.close()

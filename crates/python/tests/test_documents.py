@@ -31,7 +31,7 @@ EXAMPLES = {
 def test_an_example_runs(name, start_cache, tmp_path, monkeypatch):
     example = EXAMPLES[name]
     if "Cache(" in example:
-        example = example.replace('"127.0.0.1:7400"]', f'"{start_cache().address}"], patience=2')
+        example = example.replace('"127.0.0.1:7400"]', f'"{start_cache().address}"], timeout=2')
     monkeypatch.chdir(tmp_path)
     run_python(example)
 

@@ -40,7 +40,7 @@ def test_a_failed_handler_is_logged_with_its_method(client, caplog):
 def test_other_mistakes_say_what_to_do(client):
     with pytest.raises(errors.Unresolved, match=r"bind \[::\]"):
         client.call("[::1]:7400", "echo")
-    with pytest.raises(errors.ObjectRefused, match="serve_shelf"):
+    with pytest.raises(errors.ObjectRefused, match="serve_memory"):
         client.pull(client.address, "weights")
     with pytest.raises(TypeError, match="no setting 'keyfile': the settings are key, key_file"):
         lanebreak.Endpoint(keyfile="")

@@ -63,7 +63,7 @@ def test_the_cache_and_its_clients_follow_a_rotation_with_no_miss(start_cache):
             return isinstance(stale.step([(server.address, "lanebreak.ping", b"")])[0], errors.KeyMismatch)
 
     with (
-        lanebreak.Cache([server.address], patience=2, key_file=path) as cache,
+        lanebreak.Cache([server.address], timeout=2, key_file=path) as cache,
         closing(Adapter([server])) as adapter,
         ThreadPoolExecutor(1) as thread,
     ):

@@ -150,7 +150,7 @@ def test_the_interpreter_exits_cleanly_while_native_code_has_called_python_in_a_
         sys.modules["torch"] = types.SimpleNamespace(Tensor=Tensor, uint8=None)
         sys.modules["slow exit"] = SlowExit()
         endpoint = lanebreak.Endpoint("127.0.0.1:0", dict(sink=lambda _: None, tensor=lambda _: Tensor()))
-        endpoint.serve_shelf(lanebreak.Shelf(0))
+        endpoint.serve_memory(lanebreak.MemoryStore(0))
         peer = endpoint.address
 
         def work():

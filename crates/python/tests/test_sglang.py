@@ -55,7 +55,7 @@ def storage(server, monkeypatch):
             model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
         )
         config |= dict(pp_rank=0, pp_size=2, attn_cp_rank=0, attn_cp_size=2) | changes
-        json = {"servers": [server.address], "interface_v1": 1, "patience": 2, "class_name": ""} | dict(given)
+        json = {"servers": [server.address], "interface_v1": 1, "timeout": 2, "class_name": ""} | dict(given)
         made = module.LanebreakStorage(SimpleNamespace(extra_config=json, **config), {})
         stack.enter_context(closing(made)).register_mem_pool_host(pool)
         return made
@@ -77,7 +77,7 @@ def test_pages_come_back_into_other_slots_and_a_miss_touches_nothing(storage):
 def test_a_page_is_one_value_and_is_sent_once(storage, server):
     writer = storage(Pool(1))
     assert writer.batch_set_v1(["b"], tokens(1)) + writer.batch_set_v1(KEYS, tokens(0, 1, 2)) == [True] * 4
-    with lanebreak.Cache([server.address], patience=2) as cache:
+    with lanebreak.Cache([server.address], timeout=2) as cache:
         stats = cache.stats()[server.address]
     assert (stats["keys"], stats["stored_bytes"]) == (3, 3 * 6 * PAGE * 1_000)
 

@@ -15,26 +15,26 @@ OBJECT = pattern(20_000_000)
 
 
 @pytest.fixture
-def shelf():
-    return lanebreak.Shelf(100_000_000)
+def store():
+    return lanebreak.MemoryStore(100_000_000)
 
 
 @pytest.fixture
-def holder(shelf):
+def holder(store):
     with lanebreak.Endpoint("127.0.0.1:0") as endpoint:
-        endpoint.serve_shelf(shelf)
+        endpoint.serve_memory(store)
         yield endpoint.address
 
 
-def test_an_object_goes_to_a_shelf_and_comes_back_with_progress(client, shelf, holder):
+def test_an_object_goes_to_a_store_and_comes_back_with_progress(client, store, holder):
     seen, into = [], numpy.zeros(len(OBJECT) + 5, numpy.uint8)
     client.push(holder, "weights", OBJECT, progress=seen.append)
     assert seen[-1] == (len(OBJECT), len(OBJECT), 0)
-    assert shelf.get("weights") == OBJECT == client.pull(holder, "weights")
-    shelf.insert("reversed", OBJECT[::-1])
+    assert store.get("weights") == OBJECT == client.pull(holder, "weights")
+    store.insert("reversed", OBJECT[::-1])
     assert client.pull_into(holder, "reversed", into) == len(OBJECT)
     assert into.tobytes() == OBJECT[::-1] + bytes(5)
-    assert shelf.remove("weights") == OBJECT and shelf.get("weights") is None
+    assert store.remove("weights") == OBJECT and store.get("weights") is None
 
 
 def test_files_go_to_a_folder_and_come_back_under_asyncio(tmp_path):

@@ -37,7 +37,7 @@ pub enum TransferError {
 
 /// Why a server did not do what a call asked. It travels as a [`Status`], with HTTP's codes.
 #[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum Objection {
+pub(crate) enum ServerError {
     #[error("not found")]
     NotFound,
     /// The ticket is for a version that has been replaced, or a push that the server has forgotten.
@@ -51,7 +51,7 @@ pub(crate) enum Objection {
     Other(String),
 }
 
-impl Objection {
+impl ServerError {
     fn code(&self) -> u16 {
         match self {
             Self::NotFound => 404,
@@ -63,13 +63,13 @@ impl Objection {
     }
 }
 
-impl From<Objection> for Status {
-    fn from(error: Objection) -> Self {
+impl From<ServerError> for Status {
+    fn from(error: ServerError) -> Self {
         Self::new(error.code(), error.to_string())
     }
 }
 
-impl From<&Status> for Objection {
+impl From<&Status> for ServerError {
     fn from(status: &Status) -> Self {
         [Self::NotFound, Self::Superseded, Self::Stale, Self::Busy]
             .into_iter()
@@ -78,7 +78,7 @@ impl From<&Status> for Objection {
     }
 }
 
-impl From<io::Error> for Objection {
+impl From<io::Error> for ServerError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::NotFound => Self::NotFound,
@@ -90,19 +90,19 @@ impl From<io::Error> for Objection {
 }
 
 /// Why one attempt at a transfer ended early.
-pub(crate) enum Setback {
+pub(crate) enum AttemptError {
     /// Another attempt, with a new ticket, may succeed.
     Stale,
     Failed(TransferError),
 }
 
-impl From<TransferError> for Setback {
+impl From<TransferError> for AttemptError {
     fn from(error: TransferError) -> Self {
         Self::Failed(error)
     }
 }
 
-impl From<io::Error> for Setback {
+impl From<io::Error> for AttemptError {
     fn from(error: io::Error) -> Self {
         Self::Failed(match error.kind() {
             io::ErrorKind::StaleNetworkFileHandle => TransferError::Changed,

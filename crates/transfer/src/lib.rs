@@ -7,11 +7,11 @@
 //!
 //! ```
 //! use lanebreak::{Endpoint, Key};
-//! use lanebreak_transfer::{BuilderExt, EndpointExt, Shelf};
+//! use lanebreak_transfer::{BuilderExt, EndpointExt, MemoryStore};
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let key = Key::generate();
-//! let server = Endpoint::builder().keys(key.clone()).serve(Shelf::new(1 << 30)).bind("127.0.0.1:0")?;
+//! let server = Endpoint::builder().keys(key.clone()).serve(MemoryStore::new(1 << 30)).bind("127.0.0.1:0")?;
 //!
 //! let client = Endpoint::builder().keys(key).bind("127.0.0.1:0")?;
 //! client.push(server.address(), "weights", vec![7; 30_000_000]).wait()?; // or `.await?`
@@ -29,6 +29,7 @@ mod fence;
 mod folder;
 mod handle;
 mod link;
+mod memory_store;
 mod message;
 mod pace;
 mod pages;
@@ -38,7 +39,6 @@ mod pull;
 mod push;
 mod quota;
 mod service;
-mod shelf;
 mod source;
 mod store;
 mod uploads;
@@ -52,7 +52,7 @@ use lanebreak::{Builder, Endpoint, ToPeer};
 pub use self::error::TransferError;
 pub use self::folder::Folder;
 pub use self::handle::{Progress, Transfer};
-pub use self::shelf::Shelf;
+pub use self::memory_store::MemoryStore;
 pub use self::source::Source;
 pub use self::store::{Draft, Store, Version};
 

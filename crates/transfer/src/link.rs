@@ -18,7 +18,7 @@ use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, P
 
 use crate::TransferError;
 use crate::divided::Window;
-use crate::error::{Objection, Setback};
+use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
 use crate::message::{Header, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
 
@@ -96,13 +96,13 @@ impl<'a> Link<'a> {
     /// Repeats `attempt` while its ticket goes stale.
     pub fn persist<T>(
         &mut self,
-        mut attempt: impl FnMut(&mut Self) -> Result<T, Setback>,
+        mut attempt: impl FnMut(&mut Self) -> Result<T, AttemptError>,
     ) -> Result<T, TransferError> {
         for _ in 0..MAX_ATTEMPTS {
             match attempt(self) {
                 Ok(output) => return Ok(output),
-                Err(Setback::Failed(error)) => return Err(error),
-                Err(Setback::Stale) => {
+                Err(AttemptError::Failed(error)) => return Err(error),
+                Err(AttemptError::Stale) => {
                     tracing::debug!("the peer restarted or the object changed; comparing again")
                 }
             }
@@ -126,7 +126,7 @@ impl<'a> Link<'a> {
     }
 
     /// Asks until there is an answer.
-    pub fn ask(&mut self, request: &[u8]) -> Result<Bytes, Setback> {
+    pub fn ask(&mut self, request: &[u8]) -> Result<Bytes, AttemptError> {
         loop {
             match self.finish(self.call(request, Bytes::new()))? {
                 Reply::Answer(answer) => return Ok(answer),
@@ -136,12 +136,12 @@ impl<'a> Link<'a> {
         }
     }
 
-    pub fn find(&mut self) -> Result<Offer, Setback> {
+    pub fn find(&mut self) -> Result<Offer, AttemptError> {
         let answer = self.ask(&self.header(Verb::Find, Ticket::default(), 0..0))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
     }
 
-    pub fn finish(&mut self, mut call: Pending) -> Result<Reply, Setback> {
+    pub fn finish(&mut self, mut call: Pending) -> Result<Reply, AttemptError> {
         let mut polls = 0;
         let result = self.wait(None, |context| {
             polls += 1;
@@ -156,12 +156,12 @@ impl<'a> Link<'a> {
         reply
     }
 
-    pub fn pause(&mut self, length: Duration) -> Result<(), Setback> {
+    pub fn pause(&mut self, length: Duration) -> Result<(), AttemptError> {
         let until = Instant::now() + length;
         self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
     }
 
-    pub fn garbled(&self) -> Setback {
+    pub fn garbled(&self) -> AttemptError {
         self.refused("its answer is malformed; run the same version at both ends".into())
     }
 
@@ -170,7 +170,7 @@ impl<'a> Link<'a> {
         &mut self,
         wake_at: Option<Instant>,
         mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>,
-    ) -> Result<T, Setback> {
+    ) -> Result<T, AttemptError> {
         loop {
             self.controls.worker.register(&self.waker);
             if self.controls.cancelled.load(SeqCst) {
@@ -217,7 +217,11 @@ impl<'a> Link<'a> {
 
     /// Only a result that `has_just_come` shows that the peer is still there. One that was ready when it was first
     /// asked for may have waited for seconds behind an earlier piece.
-    fn judge(&mut self, result: Result<Bytes, CallError>, has_just_come: bool) -> Result<Reply, Setback> {
+    fn judge(
+        &mut self,
+        result: Result<Bytes, CallError>,
+        has_just_come: bool,
+    ) -> Result<Reply, AttemptError> {
         let reply = match result {
             Ok(answer) => Reply::Answer(answer),
             Err(error) => match &error.failure {
@@ -231,12 +235,14 @@ impl<'a> Link<'a> {
                     Fault::Interrupted | Fault::ResponseTooLarge | Fault::BufferTooSmall { .. },
                 )
                 | Failure::Unknown(Doubt::TimedOut | Doubt::SessionLost) => return Ok(Reply::Lost),
-                Failure::Executed(Fault::Handler(status)) => self.objection(Objection::from(status))?,
+                Failure::Executed(Fault::Handler(status)) => {
+                    self.on_server_error(ServerError::from(status))?
+                }
                 Failure::NotExecuted(Refusal::UnknownMethod) => {
                     if self.storeless_since.get_or_insert_with(Instant::now).elapsed() < STORE_GRACE {
                         return Ok(Reply::Later(PAUSE));
                     }
-                    return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a shelf or a folder (`serve_shelf`, `serve_folder`)".into()));
+                    return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a memory store or a folder (`serve_memory`, `serve_folder`)".into()));
                 }
                 Failure::NotExecuted(Refusal::Draining)
                     if self.draining_since.get_or_insert_with(Instant::now).elapsed() < RESTART_GRACE =>
@@ -253,17 +259,19 @@ impl<'a> Link<'a> {
         Ok(reply)
     }
 
-    fn objection(&self, objection: Objection) -> Result<Reply, Setback> {
-        Err(match objection {
-            Objection::Busy => return Ok(Reply::Later(PAUSE)),
-            Objection::Stale => Setback::Stale,
-            Objection::NotFound => TransferError::NotFound { peer: self.peer, name: self.name.into() }.into(),
-            Objection::Superseded => TransferError::Superseded.into(),
-            Objection::Other(reason) => self.refused(reason),
+    fn on_server_error(&self, error: ServerError) -> Result<Reply, AttemptError> {
+        Err(match error {
+            ServerError::Busy => return Ok(Reply::Later(PAUSE)),
+            ServerError::Stale => AttemptError::Stale,
+            ServerError::NotFound => {
+                TransferError::NotFound { peer: self.peer, name: self.name.into() }.into()
+            }
+            ServerError::Superseded => TransferError::Superseded.into(),
+            ServerError::Other(reason) => self.refused(reason),
         })
     }
 
-    fn refused(&self, reason: String) -> Setback {
+    fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
 }

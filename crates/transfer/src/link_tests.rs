@@ -25,7 +25,7 @@ fn an_answer_that_waited_behind_an_earlier_piece_does_not_vouch_for_a_silent_pee
         link.finish(ready_answer())?;
         link.pause(PING_TIMEOUT)
     };
-    assert!(matches!(wait_around_an_old_answer(), Err(Setback::Failed(TransferError::Silent { .. }))));
+    assert!(matches!(wait_around_an_old_answer(), Err(AttemptError::Failed(TransferError::Silent { .. }))));
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
     let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
 
     link.lost_since = Some(Instant::now() - STALLED_AFTER);
-    assert!(matches!(link.find(), Err(Setback::Failed(TransferError::Stalled { .. }))));
+    assert!(matches!(link.find(), Err(AttemptError::Failed(TransferError::Stalled { .. }))));
 }
 
 #[test]
@@ -65,7 +65,9 @@ fn a_peer_that_is_shutting_down_is_waited_for_but_only_as_long_as_a_silent_one()
     let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
 
     let began = Instant::now();
-    let Err(Setback::Failed(TransferError::Call(error))) = link.find() else { panic!("it was not refused") };
+    let Err(AttemptError::Failed(TransferError::Call(error))) = link.find() else {
+        panic!("it was not refused")
+    };
     assert_eq!(error.failure, Failure::NotExecuted(Refusal::Draining));
     assert!(began.elapsed() >= PING_TIMEOUT);
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use crate::Progress;
-use crate::error::Setback;
+use crate::error::AttemptError;
 use crate::link::{Link, Pending, Reply};
 use crate::pace::Pace;
 
@@ -19,10 +19,10 @@ const PIECES_AT_ONCE: usize = 4;
 pub(crate) trait Direction {
     /// The request for the hash of the peer's copy.
     fn hash_request(&self, link: &Link<'_>, piece: Range<u64>) -> Vec<u8>;
-    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback>;
-    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback>;
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, AttemptError>;
+    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, AttemptError>;
 
-    fn moved(&mut self, _: &Link<'_>, _piece: &Range<u64>, _answer: &[u8]) -> Result<(), Setback> {
+    fn moved(&mut self, _: &Link<'_>, _piece: &Range<u64>, _answer: &[u8]) -> Result<(), AttemptError> {
         Ok(())
     }
 }
@@ -56,7 +56,7 @@ pub(crate) fn run(
     direction: impl Direction,
     length: u64,
     held: u64,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     *link.controls.progress() = Progress { total_bytes: Some(length), ..Progress::default() };
     let held = held.min(length);
     let mut to_do = VecDeque::from([(Task::Compare, 0..held), (Task::Move, held..length)]);
@@ -74,7 +74,7 @@ pub(crate) fn run(
 }
 
 impl<D: Direction> Pass<'_, '_, D> {
-    fn launch(&mut self) -> Result<(), Setback> {
+    fn launch(&mut self) -> Result<(), AttemptError> {
         while self.flights.len() < PIECES_AT_ONCE
             && Instant::now() >= self.resume_at
             && let Some((task, range)) = self.to_do.pop_front()
@@ -94,7 +94,7 @@ impl<D: Direction> Pass<'_, '_, D> {
         Ok(())
     }
 
-    fn land(&mut self, Flight { task, piece, call, began }: Flight) -> Result<(), Setback> {
+    fn land(&mut self, Flight { task, piece, call, began }: Flight) -> Result<(), AttemptError> {
         let bytes = piece.end - piece.start;
         match self.link.finish(call)? {
             Reply::Answer(answer) => {
@@ -109,7 +109,7 @@ impl<D: Direction> Pass<'_, '_, D> {
         Ok(())
     }
 
-    fn accept(&mut self, task: Task, piece: Range<u64>, answer: &[u8]) -> Result<(), Setback> {
+    fn accept(&mut self, task: Task, piece: Range<u64>, answer: &[u8]) -> Result<(), AttemptError> {
         let bytes = piece.end - piece.start;
         match task {
             Task::Move => self.direction.moved(self.link, &piece, answer)?,

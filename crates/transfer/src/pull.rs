@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::TransferError;
 use crate::destination::{Destination, Landing};
-use crate::error::Setback;
+use crate::error::AttemptError;
 use crate::link::{Link, PAUSE, Pending};
 use crate::message::{Ticket, Verb, length_of};
 use crate::pass::{self, Direction};
@@ -41,15 +41,15 @@ impl Direction for Pull<'_> {
         link.header(Verb::HashObject, self.ticket, piece)
     }
 
-    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, AttemptError> {
         Ok(self.draft.hash(piece)?)
     }
 
-    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback> {
+    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, AttemptError> {
         Ok(self.draft.fetch(link, link.header(Verb::Read, self.ticket, piece.clone()), &piece))
     }
 
-    fn moved(&mut self, link: &Link<'_>, piece: &Range<u64>, answer: &[u8]) -> Result<(), Setback> {
+    fn moved(&mut self, link: &Link<'_>, piece: &Range<u64>, answer: &[u8]) -> Result<(), AttemptError> {
         if answer.len() != length_of(piece) {
             return Err(link.garbled());
         }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::buffers::Buffers;
-use crate::error::Setback;
+use crate::error::AttemptError;
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
 use crate::message::{Offer, Ticket, Verb};
@@ -28,7 +28,7 @@ impl Push {
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
         link.persist(|link| {
             let draft = match self.begin(link) {
-                Err(Setback::Failed(TransferError::Superseded)) if self.has_asked_to_commit => {
+                Err(AttemptError::Failed(TransferError::Superseded)) if self.has_asked_to_commit => {
                     self.claim_identical_object(link)?;
                     self.begin(link)?
                 }
@@ -41,7 +41,7 @@ impl Push {
         })
     }
 
-    fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, Setback> {
+    fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {
         let claim = match &mut self.claim {
             Some(claim) => claim,
             none => none.insert(new_claim(link)?),
@@ -55,7 +55,7 @@ impl Push {
 
     /// Extends the claim to the peer's object if that has the source's bytes, since replacing it then loses
     /// nothing. The push is still made again: the peer may have died before the object was safe on its disk.
-    fn claim_identical_object(&mut self, link: &mut Link<'_>) -> Result<(), Setback> {
+    fn claim_identical_object(&mut self, link: &mut Link<'_>) -> Result<(), AttemptError> {
         // Taken first, so that it cannot be a newer version than the one compared.
         let version = new_claim(link)?.replaces;
         if version.is_some() {
@@ -70,7 +70,7 @@ impl Push {
     }
 }
 
-fn new_claim(link: &mut Link<'_>) -> Result<Claim, Setback> {
+fn new_claim(link: &mut Link<'_>) -> Result<Claim, AttemptError> {
     let answer = link.ask(&link.header(Verb::Claim, Ticket::default(), 0..0))?;
     Claim::parse(&answer).ok_or_else(|| link.garbled())
 }
@@ -86,11 +86,11 @@ impl Direction for FillDraft<'_> {
         link.header(Verb::HashDraft, self.ticket, piece)
     }
 
-    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, AttemptError> {
         Ok(self.source.hash(piece)?)
     }
 
-    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, Setback> {
+    fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, AttemptError> {
         let data = self.source.read(&piece, &self.buffers)?;
         Ok(link.call(&link.header(Verb::Write, self.ticket, piece), data))
     }
@@ -107,11 +107,11 @@ impl Direction for CompareObject<'_> {
         link.header(Verb::HashObject, self.ticket, piece)
     }
 
-    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, Setback> {
+    fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, AttemptError> {
         Ok(self.source.hash(piece)?)
     }
 
-    fn start_move(&self, _: &Link<'_>, _: Range<u64>) -> Result<Pending, Setback> {
+    fn start_move(&self, _: &Link<'_>, _: Range<u64>) -> Result<Pending, AttemptError> {
         Err(TransferError::Superseded.into())
     }
 }

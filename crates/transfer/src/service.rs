@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
-use crate::error::Objection;
+use crate::error::ServerError;
 use crate::fence::{Claim, Fence};
 use crate::message::{Header, Offer, Ticket, Verb};
 use crate::quota::Quota;
@@ -46,10 +46,10 @@ struct Service {
 }
 
 impl Service {
-    fn answer(&self, request: &Request) -> Result<Bytes, Objection> {
+    fn answer(&self, request: &Request) -> Result<Bytes, ServerError> {
         let (header, data) = Header::parse(request.body()).ok_or_else(malformed)?;
-        let _permit = self.requests.take(request.peer()).ok_or(Objection::Busy)?;
-        let entry = || self.uploads.get(header.name, Instant::now()).ok_or(Objection::Stale);
+        let _permit = self.requests.take(request.peer()).ok_or(ServerError::Busy)?;
+        let entry = || self.uploads.get(header.name, Instant::now()).ok_or(ServerError::Stale);
         match header.verb {
             Verb::Find => {
                 let source = self.store.source(header.name)?;
@@ -74,10 +74,10 @@ impl Service {
         }
     }
 
-    fn object(&self, header: &Header<'_>) -> Result<Source, Objection> {
+    fn object(&self, header: &Header<'_>) -> Result<Source, ServerError> {
         let source = self.store.source(header.name)?;
         if source.version != header.ticket {
-            return Err(Objection::Stale);
+            return Err(ServerError::Stale);
         }
         if header.range.end > source.length {
             return Err(malformed());
@@ -85,21 +85,21 @@ impl Service {
         Ok(source)
     }
 
-    fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, Objection> {
+    fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, ServerError> {
         let (entry, length) = (self.uploads.get_or_add(header.name, Instant::now()), header.range.end);
         let _not_committing = entry.exclude_commits()?;
         let mut upload = lock(&entry.upload);
         // After a long wait for the lock the caller has asked again, and may have finished.
         if request.is_cancelled() {
-            return Err(Objection::Busy);
+            return Err(ServerError::Busy);
         }
         let current = self.store.version(header.name)?;
-        let claim = self.fence.admit(claim, upload.claim.as_ref(), current).ok_or(Objection::Superseded)?;
+        let claim = self.fence.admit(claim, upload.claim.as_ref(), current).ok_or(ServerError::Superseded)?;
         let held = match &upload.state {
             State::Open { draft, length: old_length, .. } if *old_length == length => draft.held(),
             _ => {
                 upload.state = State::Closed;
-                let _permit = self.drafts.take(request.peer()).ok_or(Objection::Busy)?;
+                let _permit = self.drafts.take(request.peer()).ok_or(ServerError::Busy)?;
                 let draft = self.store.draft(header.name, length)?;
                 let held = draft.held();
                 upload.state = State::Open { draft, length, _permit };
@@ -110,11 +110,11 @@ impl Service {
         Ok([&claim.encode()[..], &Offer { ticket: upload.ticket, bytes: held }.encode()].concat().into())
     }
 
-    fn commit(&self, name: &str, upload: &mut Upload) -> Result<Bytes, Objection> {
+    fn commit(&self, name: &str, upload: &mut Upload) -> Result<Bytes, ServerError> {
         let result = match (std::mem::take(&mut upload.state), &mut upload.claim) {
             (State::Open { draft, _permit, .. }, Some(claim)) => self.compare_and_swap(name, draft, claim),
             (State::Committed(result), _) => result,
-            _ => return Err(Objection::Stale),
+            _ => return Err(ServerError::Stale),
         };
         upload.state = State::Committed(result.clone());
         result.map(|()| Bytes::new())
@@ -126,10 +126,10 @@ impl Service {
         name: &str,
         draft: Box<dyn Draft>,
         claim: &mut Claim,
-    ) -> Result<(), Objection> {
-        let failed = |error: std::io::Error| Objection::Other(error.to_string());
+    ) -> Result<(), ServerError> {
+        let failed = |error: std::io::Error| ServerError::Other(error.to_string());
         if !claim.may_replace(self.store.version(name).map_err(failed)?) {
-            return Err(Objection::Superseded);
+            return Err(ServerError::Superseded);
         }
         draft.commit().map_err(failed)?;
         claim.replaces = self.store.version(name).ok().flatten();
@@ -142,20 +142,20 @@ impl Service {
 fn as_holder(
     entry: &Entry,
     header: &Header<'_>,
-    work: impl FnOnce(&mut Upload) -> Result<Bytes, Objection>,
-) -> Result<Bytes, Objection> {
+    work: impl FnOnce(&mut Upload) -> Result<Bytes, ServerError>,
+) -> Result<Bytes, ServerError> {
     let mut upload = lock(&entry.upload);
-    if upload.ticket == header.ticket { work(&mut upload) } else { Err(Objection::Stale) }
+    if upload.ticket == header.ticket { work(&mut upload) } else { Err(ServerError::Stale) }
 }
 
-fn draft_for<'a>(upload: &'a mut Upload, header: &Header<'_>) -> Result<&'a mut dyn Draft, Objection> {
+fn draft_for<'a>(upload: &'a mut Upload, header: &Header<'_>) -> Result<&'a mut dyn Draft, ServerError> {
     match &mut upload.state {
         State::Open { draft, length, .. } if header.range.end <= *length => Ok(&mut **draft),
         State::Open { .. } => Err(malformed()),
-        _ => Err(Objection::Stale),
+        _ => Err(ServerError::Stale),
     }
 }
 
-fn malformed() -> Objection {
-    Objection::Other("the request is malformed; run the same version at both ends".into())
+fn malformed() -> ServerError {
+    ServerError::Other("the request is malformed; run the same version at both ends".into())
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::Source;
 use crate::message::hash_by_reading;
 
-/// Objects by name. [`Folder`](crate::Folder) and [`Shelf`](crate::Shelf) are the usual ones.
+/// Objects by name. [`Folder`](crate::Folder) and [`MemoryStore`](crate::MemoryStore) are the usual ones.
 ///
 /// Names come from peers. The methods run on worker threads and may block. An error of the kind `WouldBlock`
 /// makes the transfer wait and ask again; any other ends it.

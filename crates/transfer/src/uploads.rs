@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::{Duration, Instant};
 
-use crate::error::Objection;
+use crate::error::ServerError;
 use crate::fence::Claim;
 use crate::message::Ticket;
 use crate::quota::Permit;
@@ -50,16 +50,16 @@ pub(crate) enum State {
         _permit: Permit,
     },
     /// Kept so that a commit whose response was lost can be asked for again.
-    Committed(Result<(), Objection>),
+    Committed(Result<(), ServerError>),
 }
 
 impl Entry {
     /// A commit can take minutes. Callers ask again meanwhile, and must not each take a thread to wait for it.
-    pub fn exclude_commits(&self) -> Result<MutexGuard<'_, ()>, Objection> {
+    pub fn exclude_commits(&self) -> Result<MutexGuard<'_, ()>, ServerError> {
         match self.committing.try_lock() {
             Ok(guard) => Ok(guard),
             Err(TryLockError::Poisoned(poisoned)) => Ok(poisoned.into_inner()),
-            Err(TryLockError::WouldBlock) => Err(Objection::Busy),
+            Err(TryLockError::WouldBlock) => Err(ServerError::Busy),
         }
     }
 }

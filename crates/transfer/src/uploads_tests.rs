@@ -1,10 +1,10 @@
 use super::*;
 use crate::quota::Quota;
-use crate::{Shelf, Store};
+use crate::{MemoryStore, Store};
 
 fn with_one_open_draft(now: Instant) -> Uploads {
     let uploads = Uploads::new(now);
-    let draft = Shelf::new(0).draft("open", 0).unwrap();
+    let draft = MemoryStore::new(0).draft("open", 0).unwrap();
     let _permit = Quota::new(1, 1).take(([127, 0, 0, 1], 1).into()).unwrap();
     lock(&uploads.get_or_add("open", now).upload).state = State::Open { draft, length: 0, _permit };
     uploads

@@ -4,7 +4,7 @@ use std::io::{Read, Seek};
 use std::sync::Arc;
 
 use lanebreak::{Endpoint, Key};
-use lanebreak_transfer::{BuilderExt, EndpointExt, Shelf};
+use lanebreak_transfer::{BuilderExt, EndpointExt, MemoryStore};
 use tracing::Level;
 use tracing_subscriber::fmt::format::FmtSpan;
 
@@ -14,7 +14,7 @@ fn a_transfer_has_a_span_around_those_of_its_calls() {
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_span_events(FmtSpan::CLOSE);
     subscriber.with_ansi(false).with_writer(log.clone()).init();
     let builder = || Endpoint::builder().keys(Key::from([7; 32]));
-    let server = builder().serve(Shelf::new(1 << 20)).bind("127.0.0.1:0").unwrap();
+    let server = builder().serve(MemoryStore::new(1 << 20)).bind("127.0.0.1:0").unwrap();
     let (client, to) = (builder().bind("127.0.0.1:0").unwrap(), server.address());
     client.push(to, "a", "abc").wait().unwrap();
 

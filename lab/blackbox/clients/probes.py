@@ -96,16 +96,16 @@ def cancelling_a_task_cancels_its_handler(spoilt):
 
 
 def the_later_of_two_pushes_wins(spoilt):
-    shelf, begun = lanebreak.Shelf(limit_bytes=1 << 30), threading.Event()
+    store, begun = lanebreak.MemoryStore(limit_bytes=1 << 30), threading.Event()
     with pair(link_gbps=1) as (server, client), lanebreak.Endpoint(key=KEY, link_gbps=0.5) as slow:
-        server.serve_shelf(shelf)
+        server.serve_memory(store)
         earlier = ThreadPoolExecutor().submit(
             slow.push, server.address, "name", bytes(40 * MB), progress=lambda _: begun.set()
         )
         begun.wait(5)
         time.sleep(0.1)
         client.push(server.address, "other" if spoilt else "name", b"later" * MB)
-        return isinstance(earlier.exception(), errors.Superseded) and shelf.get("name") == b"later" * MB
+        return isinstance(earlier.exception(), errors.Superseded) and store.get("name") == b"later" * MB
 
 
 def a_cache_forgets_the_least_recently_used(spoilt):

@@ -27,8 +27,8 @@ impl Outage {
 }
 
 impl Health {
-    pub fn new(patience: Duration) -> Self {
-        Self { stale_after: patience * 2, outage: Mutex::new(None) }
+    pub fn new(timeout: Duration) -> Self {
+        Self { stale_after: timeout * 2, outage: Mutex::new(None) }
     }
 
     /// Lets a call go ahead, or gives the reason why it need not try.

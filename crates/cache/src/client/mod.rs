@@ -23,7 +23,7 @@ use crate::{Error, MAX_KEY_BYTES, SetupError, Stats, wire};
 #[derive(Clone, Debug)]
 pub struct Options {
     /// A server that does not answer a short call for this long is taken for dead until it does: 300 ms by default.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How many values move at full speed at once, each on a thread of its own. By default one for every
     /// 25 Gbit/s of the link; toward servers on this host, one for every four cores, up to eight.
     pub streams: Option<usize>,
@@ -31,7 +31,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { patience: Duration::from_millis(300), streams: None }
+        Self { timeout: Duration::from_millis(300), streams: None }
     }
 }
 

@@ -1,12 +1,13 @@
 //! One server, as a client sees it.
 //!
-//! Every operation begins with one short call about all its keys, which has little patience. So a dead server is
+//! Every operation begins with one short call about all its keys, which has a short timeout. So a dead server is
 //! found out before any value waits two seconds for it, and a miss never touches a buffer.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Payload, ReceiveBuffer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -38,7 +39,7 @@ impl Remote {
         Self {
             name: name.into(),
             seed: xxh3_64(name.as_bytes()),
-            health: Health::new(streams.patience),
+            health: Health::new(streams.timeout),
             streams,
         }
     }
@@ -83,7 +84,7 @@ impl Remote {
     }
 
     pub async fn stats(&self) -> Result<Stats, Error> {
-        let response = self.persist(|| self.streams.impatient.call(&self.name, wire::STATS, "")).await?;
+        let response = self.persist(|| self.streams.short_calls.call(&self.name, wire::STATS, "")).await?;
         Stats::read(&response).ok_or_else(|| Error::NotACache(self.name.clone()))
     }
 
@@ -107,7 +108,8 @@ impl Remote {
         (list, count): (Bytes, usize),
         read: fn([u8; N]) -> T,
     ) -> Result<Vec<T>, Error> {
-        let response = self.persist(|| self.streams.impatient.call(&self.name, method, list.clone())).await?;
+        let response =
+            self.persist(|| self.streams.short_calls.call(&self.name, method, list.clone())).await?;
         if response.len() != N * count {
             return Err(Error::NotACache(self.name.clone()));
         }
@@ -170,7 +172,7 @@ impl Remote {
     }
 
     async fn attempt<T>(&self, call: impl FnOnce() -> Call<T>) -> Result<T, CallError> {
-        let probe = || self.streams.impatient.urgent().call(&self.name, wire::LOOK_UP, Bytes::new());
+        let probe = || self.streams.short_calls.urgent().call(&self.name, wire::LOOK_UP, Bytes::new());
         self.health.admit(probe)?;
         call().await.inspect_err(|error| self.health.note(error, probe))
     }

@@ -15,9 +15,9 @@ use crate::SetupError;
 const STREAM_GBPS: f64 = 25.0;
 
 pub(super) struct Streams {
-    pub patience: Duration,
-    /// The first stream, with calls that give up after `patience`.
-    pub impatient: Endpoint,
+    pub timeout: Duration,
+    /// The first stream, with calls that give up after `timeout`.
+    pub short_calls: Endpoint,
     endpoints: Vec<Endpoint>,
     turn: AtomicUsize,
 }
@@ -42,8 +42,8 @@ impl Streams {
             None => builder().bind(local),
         };
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
-        let impatient = endpoints[0].with_timeout(options.patience);
-        Ok(Self { patience: options.patience, impatient, endpoints, turn: AtomicUsize::new(0) })
+        let short_calls = endpoints[0].with_timeout(options.timeout);
+        Ok(Self { timeout: options.timeout, short_calls, endpoints, turn: AtomicUsize::new(0) })
     }
 
     /// Each in turn.

@@ -17,7 +17,7 @@ use lanebreak::{Builder, CallError, Endpoint};
 use crate::network::{ClientArguments, resolve};
 
 /// What has not come back by then is taken for blocked.
-const PATIENCE: Duration = Duration::from_millis(700);
+const TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,14 +6,14 @@ use lanebreak::internal::{BuilderExt, EndpointExt, Inspection, Path, Tuning};
 use lanebreak::{CallError, Failure, Refusal};
 
 use super::Finding::{self, Broken, Good, Poor, Unclear};
-use super::{PATIENCE, Patient};
+use super::{Patient, TIMEOUT};
 
 /// The least that Lanebreak allows, and that every path carries.
 const MIN_MTU: usize = 576;
 /// Enough to need the bulk port, and to fill packets of any size.
 pub const LONG_BYTES: usize = 50_000;
-/// The patience for one of several paths.
-const PATH_PATIENCE: Duration = Duration::from_millis(400);
+/// The timeout for one of several paths.
+const PATH_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub fn key(first_contact: &Result<Inspection, CallError>, has_keys: bool) -> Finding {
     match first_contact {
@@ -72,7 +72,7 @@ pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
     let (peer, mut lost, mut taken) = (patient.peer, Vec::new(), Vec::new());
     for path in Path::all().skip(1) {
         let tuning = Tuning { fixed_path: Some(path), ..Tuning::default() };
-        let endpoint = patient.endpoint(|builder| builder.tuning(tuning))?.with_timeout(PATH_PATIENCE);
+        let endpoint = patient.endpoint(|builder| builder.tuning(tuning))?.with_timeout(PATH_TIMEOUT);
         let port = usize::from(peer.port()) + 2 * path.index();
         match endpoint.inspect(peer, || endpoint.ping(peer, vec![0; LONG_BYTES]).wait().map(drop)) {
             Ok(Inspection { ours, .. }) if ours.express.paths & ours.bulk.paths & 1 << path.index() != 0 => {}
@@ -104,5 +104,5 @@ pub fn source_ports(patient: &Patient<'_>) -> anyhow::Result<Finding> {
 fn carries(patient: &Patient<'_>, mtu: usize) -> anyhow::Result<bool> {
     let endpoint = patient.endpoint(|builder| builder.mtu(mtu))?;
     endpoint.connect(patient.peer).wait()?;
-    Ok(endpoint.with_timeout(PATIENCE).ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok())
+    Ok(endpoint.with_timeout(TIMEOUT).ping(patient.peer, vec![0; LONG_BYTES]).wait().is_ok())
 }

@@ -70,7 +70,7 @@ pub fn effect(patient: &Patient<'_>, table: [u8; 8]) -> anyhow::Result<Finding> 
 }
 
 fn median_under_load(patient: &Patient<'_>, mut table: [u8; 8]) -> anyhow::Result<Duration> {
-    // The load would ride priority 6, and is marked as bulk.
+    // The load would be sent at priority 6, and is marked as bulk.
     table[6] = table[0];
     let (endpoint, peer) = (patient.endpoint(|builder| builder.dscp(table))?, patient.peer);
     endpoint.connect(peer).wait()?;

@@ -171,7 +171,7 @@ impl BulkLane {
         }
         let scheduler = self.shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
         sum.counters += scheduler.counters();
-        Stats { held_bytes: scheduler.held_bytes(), budget_bytes: scheduler.cap_bytes(), ..sum }
+        Stats { held_bytes: scheduler.held_bytes(), credit_cap_bytes: scheduler.cap_bytes(), ..sum }
     }
 
     /// Returns once the threads have ended and the port is free. A bulk thread that calls this does not wait for itself.

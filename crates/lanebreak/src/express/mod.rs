@@ -50,7 +50,7 @@ use crate::builder::Settings;
 use crate::clock::Clock;
 use crate::lanes::Lanes;
 use crate::meter::{Latencies, Meter};
-use crate::serve::{Dispatcher, Ledger, Routes};
+use crate::serve::{Accounting, Dispatcher, Routes};
 use crate::slot::Slot;
 use crate::{Polling, Stats};
 
@@ -87,7 +87,7 @@ impl ExpressLane {
         mut ports: Vec<Port>,
         settings: &Settings,
         keys: &Keys,
-        (routes, ledger): (&Routes, &Arc<Ledger>),
+        (routes, accounting): (&Routes, &Arc<Accounting>),
         clock: Clock,
     ) -> Self {
         let (each, hellos) = (ports.len() / 2, ports.pop().expect("the last is for hellos"));
@@ -99,7 +99,7 @@ impl ExpressLane {
                 Express::new(config, keys.clone(), Key::generate().into()),
                 Dispatcher::new(
                     if index < each { Routes::default() } else { routes.clone() },
-                    ledger.clone(),
+                    accounting.clone(),
                 ),
                 Meter::new(latencies.clone(), clock),
             );

@@ -1,6 +1,6 @@
 //! A caller's own memory for a response: one buffer, or many.
 
-use lanebreak_proto::Seams;
+use lanebreak_proto::PieceEnds;
 
 /// Memory that a response can be written into: anything that is `AsMut<[u8]>`, or a [`Scatter`] of such buffers.
 pub trait ReceiveBuffer: Send + 'static {
@@ -40,7 +40,7 @@ impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for B {
 #[derive(Debug)]
 pub struct Scatter<B> {
     buffers: Vec<B>,
-    seams: Seams,
+    ends: PieceEnds,
 }
 
 impl<B> Scatter<B> {
@@ -53,17 +53,17 @@ impl<B> Scatter<B> {
 impl<B: AsMut<[u8]>> FromIterator<B> for Scatter<B> {
     fn from_iter<I: IntoIterator<Item = B>>(buffers: I) -> Self {
         let mut buffers = Vec::from_iter(buffers);
-        Self { seams: buffers.iter_mut().map(|buffer| buffer.as_mut().len()).collect(), buffers }
+        Self { ends: buffers.iter_mut().map(|buffer| buffer.as_mut().len()).collect(), buffers }
     }
 }
 
 impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for Scatter<B> {
     fn capacity_bytes(&mut self) -> usize {
-        self.seams.total_bytes()
+        self.ends.total_bytes()
     }
 
     fn run_at(&mut self, offset: usize) -> &mut [u8] {
-        self.seams
+        self.ends
             .find(offset)
             .map_or(&mut [], |(buffer, within)| &mut self.buffers[buffer].as_mut()[within..])
     }

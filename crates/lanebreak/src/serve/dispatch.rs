@@ -11,9 +11,9 @@ use std::time::Duration;
 use lanebreak_proto::{self as proto, Method, RequestId, Verdict};
 use rustc_hash::FxHashMap;
 
+use super::accounting::{Accounting, Accounts};
 use super::handler::{Handler, Kind};
 use super::job::{Job, Place};
-use super::ledger::{Accounts, Ledger};
 use super::request::{Cancellation, Request, Responder};
 use crate::express::Partition;
 use crate::lanes::Lanes;
@@ -64,8 +64,8 @@ pub(crate) struct Accepted {
 }
 
 impl Dispatcher {
-    pub fn new(routes: Routes, ledger: Arc<Ledger>) -> Self {
-        Self { routes, unanswered: FxHashMap::default(), accounts: Accounts::new(ledger) }
+    pub fn new(routes: Routes, accounting: Arc<Accounting>) -> Self {
+        Self { routes, unanswered: FxHashMap::default(), accounts: Accounts::new(accounting) }
     }
 
     /// Whether a request would be accepted if it were here now. If not, a long one need not be moved at all.

@@ -1,14 +1,14 @@
 //! Serving: handlers, what they are given, and how a request reaches one.
 
+mod accounting;
 mod dispatch;
 mod handler;
 mod job;
-mod ledger;
 mod request;
 #[cfg(feature = "tokio")]
 mod task;
 
-pub(crate) use self::ledger::Ledger;
+pub(crate) use self::accounting::Accounting;
 
 pub(crate) use self::dispatch::{Accepted, Dispatcher, Routes};
 pub use self::handler::Handler;

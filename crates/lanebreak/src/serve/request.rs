@@ -12,8 +12,8 @@ use atomic_waker::AtomicWaker;
 use bytes::Bytes;
 use lanebreak_proto::{Answer, Method, Payload, RequestId, Verdict};
 
+use super::accounting::Charge;
 use super::handler::Reply;
-use super::ledger::Charge;
 use crate::express::{Command, Partition};
 
 /// Set when the caller no longer wants the answer.

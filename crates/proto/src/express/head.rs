@@ -77,7 +77,7 @@ impl Outgoing {
         let part = lacking.unwrap_or(Gap::ALL).within(self.data.len());
         let piece = Piece { length: self.length, offset: part.start, again: lacking.is_some() };
         let priority = self.level(now, channel);
-        shared.counters.heads_resent += u64::from(piece.again);
+        shared.counters.retransmits += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }
 

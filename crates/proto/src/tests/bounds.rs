@@ -67,7 +67,7 @@ fn a_session_that_asks_faster_than_it_can_be_answered_fills_only_its_own_share_o
     let honest = network.call(1, 0, ECHO, payload(HEAD_BYTES));
     network.run(50 * US);
     assert!(backlog(&mut network) < 5_000_000);
-    assert!(network.finish(honest).is_ok() && network.hosts[0].express.counters().heads_resent == 0);
+    assert!(network.finish(honest).is_ok() && network.hosts[0].express.counters().retransmits == 0);
     network.assert_nothing_is_left();
 }
 

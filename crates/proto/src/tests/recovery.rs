@@ -46,7 +46,7 @@ fn a_large_response_that_is_only_queued_is_not_copied() {
         Box::new(|packet| vec![if packet.from == address(1) { 30 * MS } else { Duration::ZERO }]);
     network.echo(0, 1, 8_000);
     assert!(network.hosts[0].express.counters().probes_sent > 0);
-    assert_eq!(network.hosts[1].express.counters().heads_resent, 0);
+    assert_eq!(network.hosts[1].express.counters().retransmits, 0);
     network.assert_nothing_is_left();
 }
 
@@ -58,7 +58,7 @@ fn a_round_trip_that_was_measured_across_a_pause_does_not_slow_probes_for_good()
     network.echo(0, 1, 1);
     network.call(0, 1, ECHO, payload(1_000));
     lose_for(&mut network, 1_000 * MS, carries_a_response);
-    let copies = network.hosts[1].express.counters().heads_resent;
+    let copies = network.hosts[1].express.counters().retransmits;
     assert!(copies >= 15, "{copies}");
     network.assert_nothing_is_left();
 }

@@ -57,24 +57,24 @@ fn a_read_only_folder_refuses_pushes() {
 
 #[test]
 fn a_file_that_is_written_to_while_it_is_pushed_is_not_delivered() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    let (server, file) = (serve(gate.before(shelf.clone())), tempfile::NamedTempFile::new().unwrap());
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    let (server, file) = (serve(gate.before(store.clone())), tempfile::NamedTempFile::new().unwrap());
     fs::write(&file, object(40 * MB, 1)).unwrap();
     let mut push = client.push(server.address(), "a", Source::file(&file).unwrap());
     gate.wait_until_reached();
     file.as_file().write_all_at(b"changed", 0).unwrap();
     gate.open();
     assert!(matches!(push.wait(), Err(TransferError::Changed)));
-    assert_eq!(shelf.get("a"), None);
+    assert_eq!(store.get("a"), None);
 }
 
 #[test]
 fn two_pulls_to_one_path_take_turns() {
-    let (here, shelf, client) = (TempDir::new().unwrap(), shelf(), bind(builder()));
+    let (here, store, client) = (TempDir::new().unwrap(), store(), bind(builder()));
     let (server, path, versions) =
-        (serve(shelf.clone()), here.path().join("file"), [1, 2].map(|seed| object(9 * MB, seed)));
-    shelf.insert("a", versions[0].clone());
-    shelf.insert("b", versions[1].clone());
+        (serve(store.clone()), here.path().join("file"), [1, 2].map(|seed| object(9 * MB, seed)));
+    store.insert("a", versions[0].clone());
+    store.insert("b", versions[1].clone());
     for mut pull in ["a", "b"].map(|name| client.pull_to_file(server.address(), name, &path)) {
         pull.wait().unwrap();
         assert!(versions.contains(&fs::read(&path).unwrap().into()));

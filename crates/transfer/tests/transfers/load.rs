@@ -3,58 +3,58 @@ use crate::*;
 #[test]
 fn more_transfers_than_the_link_can_carry_in_two_seconds_all_finish() {
     // 40 MB at 100 Mbit/s, of which the first pieces alone are more than two seconds' worth.
-    let (shelf, client) = (shelf(), bind(builder().link_gbps(0.1)));
-    let server = serve(shelf.clone());
+    let (store, client) = (store(), bind(builder().link_gbps(0.1)));
+    let server = serve(store.clone());
     let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(MB / 2, nth));
     for (nth, mut push) in (0..80).map(push).collect::<Vec<_>>().into_iter().enumerate() {
         push.wait().unwrap();
-        assert!(shelf.get(&nth.to_string()).unwrap() == object(MB / 2, nth as u64));
+        assert!(store.get(&nth.to_string()).unwrap() == object(MB / 2, nth as u64));
     }
     assert!(client.stats().counters.calls_not_executed > 0, "there was no overload");
 }
 
 #[test]
 fn a_server_with_little_memory_and_a_short_queue_makes_transfers_wait() {
-    let (shelf, client) = (shelf(), bind(builder()));
-    let server = bind(builder().serve(shelf.clone()).memory_bytes(MB).handler_queue(2));
+    let (store, client) = (store(), bind(builder()));
+    let server = bind(builder().serve(store.clone()).memory_bytes(MB).handler_queue(2));
     let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(5 * MB, nth));
     for (nth, mut push) in (0..8).map(push).collect::<Vec<_>>().into_iter().enumerate() {
         push.wait().unwrap();
-        assert!(shelf.get(&nth.to_string()).unwrap() == object(5 * MB, nth as u64));
+        assert!(store.get(&nth.to_string()).unwrap() == object(5 * MB, nth as u64));
     }
 }
 
 #[test]
 fn more_pushes_than_there_may_be_drafts_all_finish() {
-    let (shelf, client) = (shelf(), bind(builder()));
-    let server = serve(shelf.clone());
+    let (store, client) = (store(), bind(builder()));
+    let server = serve(store.clone());
     let push = |nth: u64| client.push(server.address(), &nth.to_string(), object(200_000, nth));
     for (nth, mut push) in (0..400).map(push).collect::<Vec<_>>().into_iter().enumerate() {
         push.wait().unwrap();
-        assert!(shelf.get(&nth.to_string()).unwrap() == object(200_000, nth as u64));
+        assert!(store.get(&nth.to_string()).unwrap() == object(200_000, nth as u64));
     }
 }
 
 #[test]
-fn a_shelf_counts_names_and_empty_objects_against_its_limit() {
-    let (shelf, client) = (Shelf::new(MB as u64), bind(builder()));
-    let server = serve(shelf.clone());
+fn a_store_counts_names_and_empty_objects_against_its_limit() {
+    let (store, client) = (MemoryStore::new(MB as u64), bind(builder()));
+    let server = serve(store.clone());
     let name = |nth: usize| format!("{nth:04000}");
     let push = |nth| client.push(server.address(), &name(nth), "").wait();
     let stored = (0..1_000).take_while(|&nth| push(nth).is_ok()).count();
     // The limit, and the first MiB, which is free.
     assert!((400..=(MB + (1 << 20)) / 4_000).contains(&stored), "{stored}");
-    shelf.remove(&name(0)).unwrap();
+    store.remove(&name(0)).unwrap();
     push(stored).unwrap();
 }
 
 #[test]
-fn an_object_that_has_left_a_shelf_takes_up_room_while_it_is_still_being_sent() {
-    let shelf = Shelf::new(100);
-    shelf.insert("a", vec![0; 60]);
-    let being_sent = shelf.source("a").unwrap();
-    let _kept_by_the_application = shelf.remove("a");
-    assert_eq!(shelf.draft("b", 60).err().map(|error| error.kind()), Some(std::io::ErrorKind::WouldBlock));
+fn an_object_that_has_left_a_store_takes_up_room_while_it_is_still_being_sent() {
+    let store = MemoryStore::new(100);
+    store.insert("a", vec![0; 60]);
+    let being_sent = store.source("a").unwrap();
+    let _kept_by_the_application = store.remove("a");
+    assert_eq!(store.draft("b", 60).err().map(|error| error.kind()), Some(std::io::ErrorKind::WouldBlock));
     drop(being_sent);
-    shelf.draft("b", 60).unwrap();
+    store.draft("b", 60).unwrap();
 }

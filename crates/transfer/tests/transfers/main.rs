@@ -12,7 +12,7 @@ mod rivals;
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, Endpoint, Key};
-use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Shelf, Source, Store, TransferError};
+use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, MemoryStore, Source, Store, TransferError};
 use tempfile::TempDir;
 
 use self::gate::Gate;
@@ -31,8 +31,8 @@ fn serve(store: impl Store) -> Endpoint {
     bind(builder().serve(store))
 }
 
-fn shelf() -> Shelf {
-    Shelf::new(1 << 30)
+fn store() -> MemoryStore {
+    MemoryStore::new(1 << 30)
 }
 
 fn folder(directory: &TempDir) -> Folder {

@@ -2,15 +2,15 @@ use crate::*;
 
 #[test]
 fn objects_of_every_size_go_there_and_back_through_memory() {
-    let (shelf, client) = (shelf(), bind(builder()));
-    let server = serve(shelf.clone());
+    let (store, client) = (store(), bind(builder()));
+    let server = serve(store.clone());
     for length in [0, 1, 8_192, 131_072, 131_073, 2 << 20, 20 * MB + 1] {
         let sent = object(length, 1);
         let mut push = client.push(server.address(), "a", sent.clone());
         push.wait().unwrap();
         let progress = push.progress();
         assert_eq!((progress.total_bytes, progress.done_bytes), (Some(length as u64), length as u64));
-        assert!(shelf.get("a").unwrap() == sent);
+        assert!(store.get("a").unwrap() == sent);
         assert!(client.pull(server.address(), "a").wait().unwrap() == sent);
         let (buffer, filled) = client.pull_into(server.address(), "a", vec![9; length + 3]).wait().unwrap();
         assert!(buffer[..filled] == sent && buffer[filled..] == [9; 3]);
@@ -19,7 +19,7 @@ fn objects_of_every_size_go_there_and_back_through_memory() {
 
 #[tokio::test]
 async fn an_object_larger_than_any_message_can_be_awaited() {
-    let (server, client) = (serve(shelf()), bind(builder()));
+    let (server, client) = (serve(store()), bind(builder()));
     let sent = object(lanebreak::MAX_MESSAGE_BYTES + 1, 1);
     client.push(server.address(), "a", sent.clone()).await.unwrap();
     assert!(client.pull(server.address(), "a").await.unwrap() == sent);
@@ -27,39 +27,39 @@ async fn an_object_larger_than_any_message_can_be_awaited() {
 
 #[test]
 fn an_object_is_not_seen_until_it_is_whole() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    shelf.insert("a", "old");
-    let server = serve(gate.before(shelf.clone()));
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    store.insert("a", "old");
+    let server = serve(gate.before(store.clone()));
     let mut push = client.push(server.address(), "a", object(30 * MB, 1));
     gate.wait_until_reached();
-    assert_eq!(shelf.get("a").unwrap(), "old");
+    assert_eq!(store.get("a").unwrap(), "old");
     gate.open();
     push.wait().unwrap();
-    assert!(shelf.get("a").unwrap() == object(30 * MB, 1));
+    assert!(store.get("a").unwrap() == object(30 * MB, 1));
 }
 
 #[test]
 fn a_cancelled_push_leaves_nothing_to_see_and_can_be_resumed() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    let server = serve(gate.before(shelf.clone()));
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    let server = serve(gate.before(store.clone()));
     let mut push = client.push(server.address(), "a", object(30 * MB, 1));
     gate.wait_until_reached();
     push.cancel();
     assert!(matches!(push.wait(), Err(TransferError::Cancelled)));
     let done_bytes = push.progress().done_bytes;
     gate.open();
-    assert_eq!(shelf.get("a"), None);
+    assert_eq!(store.get("a"), None);
     push.resume();
     push.wait().unwrap();
     assert!(done_bytes > 0 && push.progress().resumed_bytes >= done_bytes);
-    assert!(shelf.get("a").unwrap() == object(30 * MB, 1));
+    assert!(store.get("a").unwrap() == object(30 * MB, 1));
 }
 
 #[test]
 fn a_pull_into_a_buffer_resumes_over_pieces_that_were_cancelled_in_flight() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    shelf.insert("a", object(30 * MB, 1));
-    let server = serve(gate.before(shelf));
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    store.insert("a", object(30 * MB, 1));
+    let server = serve(gate.before(store));
     let mut pull = client.pull_into(server.address(), "a", vec![9; 30 * MB]);
     gate.wait_until_reached();
     pull.cancel();
@@ -72,31 +72,31 @@ fn a_pull_into_a_buffer_resumes_over_pieces_that_were_cancelled_in_flight() {
 
 #[test]
 fn an_object_replaced_during_a_pull_arrives_as_the_new_version_alone() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    shelf.insert("a", object(30 * MB, 1));
-    let server = serve(gate.before(shelf.clone()));
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    store.insert("a", object(30 * MB, 1));
+    let server = serve(gate.before(store.clone()));
     let mut pull = client.pull(server.address(), "a");
     gate.wait_until_reached();
-    shelf.insert("a", object(30 * MB, 2));
+    store.insert("a", object(30 * MB, 2));
     gate.open();
     assert!(pull.wait().unwrap() == object(30 * MB, 2));
 }
 
 #[test]
 fn of_two_pushes_to_one_name_the_later_takes_over_and_nothing_is_mixed() {
-    let (shelf, client) = (shelf(), bind(builder()));
-    let server = serve(shelf.clone());
+    let (store, client) = (store(), bind(builder()));
+    let server = serve(store.clone());
     // Far too slow to finish first.
     let mut first = bind(builder().link_gbps(0.01)).push(server.address(), "a", object(30 * MB, 1));
     eventually("the first push moves", || first.progress().done_bytes > 0);
     client.push(server.address(), "a", object(30 * MB, 2)).wait().unwrap();
     assert!(matches!(first.wait(), Err(TransferError::Superseded)));
-    assert!(shelf.get("a").unwrap() == object(30 * MB, 2));
+    assert!(store.get("a").unwrap() == object(30 * MB, 2));
 }
 
 #[test]
 fn mistakes_get_errors_that_say_how_to_mend_them() {
-    let (server, client) = (serve(Shelf::new(100)), bind(builder()));
+    let (server, client) = (serve(MemoryStore::new(100)), bind(builder()));
     let peer = server.address();
     client.push(peer, "a", vec![0; 60]).wait().unwrap();
     for (error, advice) in [
@@ -114,9 +114,9 @@ fn mistakes_get_errors_that_say_how_to_mend_them() {
 
 #[test]
 fn malformed_requests_are_refused_and_nothing_panics() {
-    let (shelf, client) = (shelf(), bind(builder()));
-    shelf.insert("a", "object");
-    let server = serve(shelf.clone());
+    let (store, client) = (store(), bind(builder()));
+    store.insert("a", "object");
+    let server = serve(store.clone());
     let call = |request: Vec<u8>| client.call(server.address(), "lanebreak.transfer", request).wait();
     let request = |verb: u8, ticket: &[u8], start: u64, end: u64, data: &[u8]| {
         [&[verb], ticket, &start.to_le_bytes(), &end.to_le_bytes(), b"\x01\0a", data].concat()

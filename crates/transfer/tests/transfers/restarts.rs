@@ -27,8 +27,8 @@ fn a_push_rides_out_a_quick_restart_of_its_server() {
 #[test]
 fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new_server() {
     let (gate, client) = (Gate::new(), bind(builder()));
-    let [old, new] = [shelf(), shelf()];
-    [&old, &new].into_iter().for_each(|shelf| shelf.insert("a", object(LENGTH, 1)));
+    let [old, new] = [store(), store()];
+    [&old, &new].into_iter().for_each(|store| store.insert("a", object(LENGTH, 1)));
     let server = builder().serve(gate.before(old)).bind(own_address()).unwrap();
     let mut pull = client.pull(server.address(), "a");
     let (address, silent_since) = (crash(server, &gate), Instant::now());
@@ -43,26 +43,26 @@ fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new
 
 #[test]
 fn a_peer_that_is_slow_but_there_is_waited_for() {
-    let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-    let server = serve(gate.before(shelf.clone()));
+    let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+    let server = serve(gate.before(store.clone()));
     let mut push = client.push(server.address(), "a", object(LENGTH, 1));
     gate.wait_until_reached();
     std::thread::sleep(Duration::from_millis(2_500));
     gate.open();
     push.wait().unwrap();
-    assert!(shelf.get("a").unwrap() == object(LENGTH, 1));
+    assert!(store.get("a").unwrap() == object(LENGTH, 1));
 }
 
 #[test]
 fn a_commit_that_outlasts_its_call_is_waited_for() {
-    let (shelf, gate, client) = (shelf(), Gate::shut(), bind(builder()));
-    let server = serve(gate.before(shelf.clone()));
+    let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+    let server = serve(gate.before(store.clone()));
     let mut push = client.push(server.address(), "a", object(0, 1));
     gate.wait_until_reached();
     std::thread::sleep(Duration::from_millis(2_500));
     gate.open();
     push.wait().unwrap();
-    assert!(shelf.get("a").unwrap().is_empty());
+    assert!(store.get("a").unwrap().is_empty());
 }
 
 /// The first version is cut off. Then a new client brings each of these, which shares that much with it.
@@ -99,9 +99,9 @@ fn a_restarted_client_resumes_a_push_with_only_the_bytes_that_are_still_right() 
 #[test]
 fn a_restarted_client_resumes_a_pull_with_only_the_bytes_that_are_still_right() {
     for (successor, shares_bytes) in successors() {
-        let (here, shelf, gate, client) = (TempDir::new().unwrap(), shelf(), Gate::new(), bind(builder()));
-        let (server, path) = (serve(gate.before(shelf.clone())), here.path().join("a"));
-        shelf.insert("a", object(LENGTH, 1));
+        let (here, store, gate, client) = (TempDir::new().unwrap(), store(), Gate::new(), bind(builder()));
+        let (server, path) = (serve(gate.before(store.clone())), here.path().join("a"));
+        store.insert("a", object(LENGTH, 1));
         let mut first = client.pull_to_file(server.address(), "a", &path);
         gate.wait_until_reached();
         client.close();
@@ -109,7 +109,7 @@ fn a_restarted_client_resumes_a_pull_with_only_the_bytes_that_are_still_right() 
         gate.open();
         assert!(!path.exists());
 
-        shelf.insert("a", successor.clone());
+        store.insert("a", successor.clone());
         let mut second = bind(builder()).pull_to_file(server.address(), "a", &path);
         second.wait().unwrap();
         assert_eq!(second.progress().resumed_bytes > 0, shares_bytes);

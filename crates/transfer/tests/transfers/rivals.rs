@@ -39,10 +39,10 @@ impl Site {
     /// Each kind of store, with and without an old object named "a".
     fn all() -> impl Iterator<Item = Self> {
         [None, Some("old")].into_iter().flat_map(|old| {
-            let (there, shelf, plain) = (TempDir::new().unwrap(), shelf(), Plain(Arc::new(shelf())));
+            let (there, store, plain) = (TempDir::new().unwrap(), store(), Plain(Arc::new(store())));
             [
                 Self::new(move || folder(&there), old),
-                Self::new(move || shelf.clone(), old),
+                Self::new(move || store.clone(), old),
                 Self::new(move || plain.clone(), old),
             ]
         })
@@ -195,15 +195,15 @@ fn a_push_whose_commit_was_never_answered_does_not_take_a_later_object_for_its_o
 #[test]
 fn a_push_goes_on_if_the_old_object_is_removed_and_fails_if_the_server_itself_replaces_it() {
     for is_replaced in [false, true] {
-        let (shelf, gate, client) = (shelf(), Gate::new(), bind(builder()));
-        shelf.insert("a", "old");
-        let server = serve(gate.before(shelf.clone()));
+        let (store, gate, client) = (store(), Gate::new(), bind(builder()));
+        store.insert("a", "old");
+        let server = serve(gate.before(store.clone()));
         let mut push = client.push(server.address(), "a", object(LENGTH, 1));
         gate.wait_until_reached();
-        shelf.remove("a");
-        is_replaced.then(|| shelf.insert("a", "new"));
+        store.remove("a");
+        is_replaced.then(|| store.insert("a", "new"));
         gate.open();
         assert_eq!(matches!(push.wait(), Err(TransferError::Superseded)), is_replaced);
-        assert!(shelf.get("a").unwrap() == if is_replaced { "new".into() } else { object(LENGTH, 1) });
+        assert!(store.get("a").unwrap() == if is_replaced { "new".into() } else { object(LENGTH, 1) });
     }
 }

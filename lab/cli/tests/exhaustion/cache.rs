@@ -40,7 +40,7 @@ fn store_one_large_value(hog: &Endpoint, server: SocketAddr) {
 
 /// The hog may push a value out, so a miss is no failure.
 fn store_and_load(site: &Site, server: SocketAddr, goes_on: &dyn Fn() -> bool) {
-    let options = Options { patience: Duration::from_millis(1_500), ..Options::default() };
+    let options = Options { timeout: Duration::from_millis(1_500), ..Options::default() };
     let client = Client::new(&[server.to_string()], options, || site.builder()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
     for round in (0_u32..).take_while(|_| goes_on()) {

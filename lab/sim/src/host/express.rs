@@ -140,8 +140,8 @@ impl ExpressThread {
         {
             return Some(WANTED);
         }
-        let (patience_ns, every_ns) = if is_plain { (lane.patience_ns, LOOK_NS) } else { (0, 1) };
-        let neglected_ns = arrived_ns.map(|at_ns| at_ns.max(partition.answered_ns) + patience_ns);
+        let (grace_ns, every_ns) = if is_plain { (lane.grace_ns, LOOK_NS) } else { (0, 1) };
+        let neglected_ns = arrived_ns.map(|at_ns| at_ns.max(partition.answered_ns) + grace_ns);
         let due_ns = neglected_ns.into_iter().chain(partition.due_ns).min();
         due_ns.filter(|_| owns).and_then(|due_ns| due_ns.checked_next_multiple_of(every_ns))
     }

@@ -1,6 +1,6 @@
 //! The memory that a bulk lane receives into, and the page faults that a plain host takes on it.
 //!
-//! As in the library, a buffer goes back to a shelf for its size and is warm from then on. Any other buffer is
+//! As in the library, a buffer goes back to a free list for its size and is warm from then on. Any other buffer is
 //! cold, and the lane pays for each page.
 
 use std::ops::Range;

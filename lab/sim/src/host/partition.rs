@@ -29,7 +29,7 @@ pub(super) struct ExpressLane {
     /// Bulk is paced to the link, so it is told what this lane puts there.
     pub egress: Arc<Egress>,
     /// How long a plain host's own thread leaves a socket to the workers.
-    pub patience_ns: u64,
+    pub grace_ns: u64,
     caller_load: CallerLoad,
     callers_in_use: usize,
     steps: usize,
@@ -80,7 +80,7 @@ impl ExpressLane {
             application: Application::default(),
             orders: Vec::new(),
             egress,
-            patience_ns: patience(Duration::from_nanos(script.workload.topology.packet_cost_ns + SEND_NS))
+            grace_ns: patience(Duration::from_nanos(script.workload.topology.packet_cost_ns + SEND_NS))
                 .as_nanos() as u64,
             caller_load: CallerLoad::default(),
             callers_in_use: 1,

@@ -148,10 +148,7 @@ fn config(chance: &mut Chance, topology: &Topology) -> Config {
                 prefix_packets: chance.0.usize(..4),
                 ..usual.tuning
             },
-            2 => Tuning {
-                fixed_resend: Some(Duration::from_nanos(chance.spread(MS, 20 * MS))),
-                ..usual.tuning
-            },
+            2 => Tuning { fixed_rto: Some(Duration::from_nanos(chance.spread(MS, 20 * MS))), ..usual.tuning },
             _ => usual.tuning,
         },
     }

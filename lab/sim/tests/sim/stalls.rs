@@ -73,7 +73,7 @@ fn large_heads_that_are_only_queued_at_a_busy_port_are_not_sent_again() {
         // Heads of 100 bytes may be sent again, since that costs no more than asking. Those of 8,000 may not.
         // With nothing dropped, the copies that did not arrive as requests are responses.
         let requests = counters.details["requests_repeated"];
-        let large_copies = if pulled { counters.details["heads_resent"] - requests } else { requests };
+        let large_copies = if pulled { counters.details["retransmits"] - requests } else { requests };
         assert_eq!((counters.switch_drops, large_copies), (0, 0), "pulled: {pulled}");
     });
 }
@@ -97,7 +97,7 @@ fn heads_that_their_probes_overtake_are_not_all_sent_twice() {
     let call = |row: u32| Row::new(u64::from(row / 16) * 620 * US, Host(1 + row % 8), Host(0), 4_000, 100);
     workload.trace.extend((0..16_000).map(call));
     let history = run_without_stalls(&workload, 1);
-    assert!(history.counters.details["heads_resent"] < 1_600);
+    assert!(history.counters.details["retransmits"] < 1_600);
 }
 
 /// Rule G9. The grants for what comes in take more of the link than the pace leaves over.

@@ -92,7 +92,7 @@ impl Scheduler {
             partitions,
             socket_bytes: config.socket_bytes,
             known_rate: config.goodput(),
-            fixed_probe_timeout: config.tuning.fixed_resend,
+            fixed_probe_timeout: config.tuning.fixed_rto,
             messages: FxHashMap::default(),
             flows: FxHashMap::default(),
             candidates: BTreeSet::new(),
@@ -307,7 +307,7 @@ impl Scheduler {
             }
             let is_silent = now >= *probing.unanswered_since.get_or_insert(now) + timeout;
             if is_silent && !probing.is_silent {
-                self.counters.silences += 1;
+                self.counters.bulk_probe_timeouts += 1;
                 self.may_be_shut_out = true;
             }
             (probing.since, probing.count, probing.is_silent) = (now, probing.count + 1, is_silent);

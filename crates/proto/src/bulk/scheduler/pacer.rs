@@ -65,7 +65,7 @@ impl Pacer {
     pub fn new(config: &Config) -> Self {
         Self {
             packet_bytes: config.mtu,
-            fixed_cap_bytes: config.tuning.fixed_budget_bytes,
+            fixed_cap_bytes: config.tuning.fixed_cap_bytes,
             bottleneck: Bottleneck::new(config.goodput(), config.mtu),
             interval: None,
             unqueued: None,

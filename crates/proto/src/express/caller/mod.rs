@@ -150,7 +150,7 @@ impl<T> Caller<T> {
             last_nonce: Nonce(random),
             timers: Timers::default(),
             paths: Paths::new(config.tuning.fixed_path),
-            rto: Rto::new(config.tuning.fixed_resend, u128::from_be_bytes(random) as u64),
+            rto: Rto::new(config.tuning.fixed_rto, u128::from_be_bytes(random) as u64),
             budget: Budget::default(),
             budget_due: Time::NEVER,
             window: Window::default(),

@@ -25,7 +25,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 1_024;
 const PRUNE_ABOVE: usize = 14_000;
 
 /// One for each endpoint.
-pub(crate) struct Ledger {
+pub(crate) struct Accounting {
     limit: usize,
     short_bytes: usize,
     held: AtomicUsize,
@@ -38,7 +38,7 @@ pub(crate) struct Ledger {
 
 /// What is held for one peer.
 struct Account {
-    ledger: Arc<Ledger>,
+    accounting: Arc<Accounting>,
     held: AtomicUsize,
 }
 
@@ -50,11 +50,11 @@ pub(super) struct Charge {
 
 /// The accounts of one partition's peers.
 pub(super) struct Accounts {
-    ledger: Arc<Ledger>,
+    accounting: Arc<Accounting>,
     by_peer: HashMap<SocketAddr, Arc<Account>>,
 }
 
-impl Ledger {
+impl Accounting {
     pub fn new(config: &Config) -> Self {
         let (limit, short_bytes) = (config.memory_bytes, config.tuning.short_bytes);
         Self { limit, short_bytes, held: 0.into(), responses: Mutex::default(), accounts: Mutex::default() }
@@ -69,7 +69,7 @@ impl Ledger {
         prune(&mut accounts, |account| account.strong_count() > 0);
         let known = accounts.entry(peer).or_default();
         let account =
-            known.upgrade().unwrap_or_else(|| Arc::new(Account { ledger: self.clone(), held: 0.into() }));
+            known.upgrade().unwrap_or_else(|| Arc::new(Account { accounting: self.clone(), held: 0.into() }));
         *known = Arc::downgrade(&account);
         account
     }
@@ -81,14 +81,14 @@ impl Ledger {
 }
 
 impl Accounts {
-    pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, by_peer: HashMap::new() }
+    pub fn new(accounting: Arc<Accounting>) -> Self {
+        Self { accounting, by_peer: HashMap::new() }
     }
 
     /// Whether `peer` may bring a request of this length.
     pub fn has_room(&self, peer: SocketAddr, bytes: usize) -> bool {
-        let held = self.ledger.held_bytes();
-        let free = self.ledger.limit.saturating_sub(held);
+        let held = self.accounting.held_bytes();
+        let free = self.accounting.limit.saturating_sub(held);
         let of_peer = || self.by_peer.get(&peer).map_or(0, |account| account.held.load(Relaxed));
         // No peer holds more than all together, so there is seldom any need to look this one up.
         bytes < free && (held < REQUEST_ALPHA * free || of_peer() < REQUEST_ALPHA * free)
@@ -96,7 +96,7 @@ impl Accounts {
 
     pub fn charge_request(&mut self, peer: SocketAddr, bytes: usize) -> Charge {
         prune(&mut self.by_peer, |account| account.held.load(Relaxed) > 0);
-        let open = || self.ledger.account_of(peer);
+        let open = || self.accounting.account_of(peer);
         Charge::new(self.by_peer.entry(peer).or_insert_with(open), bytes + REQUEST_OVERHEAD_BYTES)
     }
 }
@@ -104,7 +104,7 @@ impl Accounts {
 impl Charge {
     fn new(account: &Arc<Account>, bytes: usize) -> Self {
         account.held.fetch_add(bytes, Relaxed);
-        account.ledger.held.fetch_add(bytes, Relaxed);
+        account.accounting.held.fetch_add(bytes, Relaxed);
         Self { account: account.clone(), bytes }
     }
 
@@ -115,13 +115,13 @@ impl Charge {
 
     /// Counts the response to the request that this is for, or refuses it.
     pub fn settle(&self, answer: Answer) -> Answer {
-        let ledger = &self.account.ledger;
-        let response = match (ledger.counts(&answer), answer) {
+        let accounting = &self.account.accounting;
+        let response = match (accounting.counts(&answer), answer) {
             (true, Answer::Response(response)) => response,
             (_, other) => return other,
         };
         let identity = (memory_of(&response), response.len());
-        let mut responses = ledger.responses.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut responses = accounting.responses.lock().unwrap_or_else(PoisonError::into_inner);
         prune(&mut responses, |charge| charge.strong_count() > 0);
         let known = responses.entry(identity).or_default();
         let charge = match known.upgrade() {
@@ -138,8 +138,8 @@ impl Charge {
 
     /// Whether, but for this charge, its peer holds less than `alpha` times what is free.
     fn is_below(&self, alpha: usize) -> bool {
-        let Account { ledger, held } = &*self.account;
-        let free = ledger.limit.saturating_sub(ledger.held_bytes() - self.bytes);
+        let Account { accounting, held } = &*self.account;
+        let free = accounting.limit.saturating_sub(accounting.held_bytes() - self.bytes);
         held.load(Relaxed) - self.bytes < free.saturating_mul(alpha)
     }
 }
@@ -147,7 +147,7 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.account.held.fetch_sub(self.bytes, Relaxed);
-        self.account.ledger.held.fetch_sub(self.bytes, Relaxed);
+        self.account.accounting.held.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -180,5 +180,5 @@ fn prune<K: Eq + Hash, V>(table: &mut HashMap<K, V>, is_live: impl Fn(&V) -> boo
 }
 
 #[cfg(test)]
-#[path = "ledger_tests.rs"]
+#[path = "accounting_tests.rs"]
 mod tests;

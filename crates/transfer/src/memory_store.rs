@@ -21,35 +21,35 @@ const MAPPED_FROM_BYTES: u64 = 2 << 20;
 
 /// Objects in memory, by name. Clones share them: serve one and keep another.
 #[derive(Clone, Debug)]
-pub struct Shelf(Arc<Shared>);
+pub struct MemoryStore(Arc<Shared>);
 
 #[derive(Debug, Default)]
 struct Shared {
     limit_bytes: u64,
-    objects: Mutex<HashMap<String, Shelved>>,
+    objects: Mutex<HashMap<String, Stored>>,
     /// The bytes of the objects and drafts.
-    shelved: Account,
-    /// The same, and those of objects that have left the shelf but are still being sent.
+    stored: Account,
+    /// The same, and those of objects that have left the store but are still being sent.
     resident: Account,
     bookkeeping: Account,
 }
 
 #[derive(Debug)]
-struct Shelved {
+struct Stored {
     object: Bytes,
     source: Source,
     _charges: [Charge; 2],
 }
 
 /// What an object or a draft has taken from each account.
-struct Room {
-    shelved: Charge,
+struct Reservation {
+    stored: Charge,
     resident: Charge,
     bookkeeping: Charge,
 }
 
-impl Shelf {
-    /// An empty shelf. A push that would take it over `limit_bytes` is refused.
+impl MemoryStore {
+    /// An empty store. A push that would take it over `limit_bytes` is refused.
     ///
     /// Each object also costs its name and 768 bytes. The first MiB of those does not count against the limit.
     pub fn new(limit_bytes: u64) -> Self {
@@ -59,49 +59,49 @@ impl Shelf {
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
         let object = object.into();
-        self.put(name, self.take_room(name, object.len() as u64), object);
+        self.put(name, self.reserve(name, object.len() as u64), object);
     }
 
     /// An object, if all of it is here.
     pub fn get(&self, name: &str) -> Option<Bytes> {
-        lock(&self.0.objects).get(name).map(|shelved| shelved.object.clone())
+        lock(&self.0.objects).get(name).map(|stored| stored.object.clone())
     }
 
     /// Takes an object away, and so makes room for others.
     pub fn remove(&self, name: &str) -> Option<Bytes> {
-        lock(&self.0.objects).remove(name).map(|shelved| shelved.object)
+        lock(&self.0.objects).remove(name).map(|stored| stored.object)
     }
 
-    fn put(&self, name: &str, Room { shelved, resident, bookkeeping }: Room, object: Bytes) {
+    fn put(&self, name: &str, Reservation { stored, resident, bookkeeping }: Reservation, object: Bytes) {
         let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
-        let new = Shelved { object, source, _charges: [shelved, bookkeeping] };
+        let new = Stored { object, source, _charges: [stored, bookkeeping] };
         let old = lock(&self.0.objects).insert(name.into(), new);
         // Only now, since freeing a large object takes a while.
         drop(old);
     }
 
-    fn take_room(&self, name: &str, length: u64) -> Room {
-        Room {
-            shelved: self.0.shelved.charge(length),
+    fn reserve(&self, name: &str, length: u64) -> Reservation {
+        Reservation {
+            stored: self.0.stored.charge(length),
             resident: self.0.resident.charge(length),
             bookkeeping: self.0.bookkeeping.charge(bookkeeping_bytes(name)),
         }
     }
 
-    fn take_room_if_free(&self, name: &str, length: u64) -> io::Result<Room> {
+    fn reserve_if_free(&self, name: &str, length: u64) -> io::Result<Reservation> {
         let _one_at_a_time = lock(&self.0.objects);
         let bookkeeping = self.0.bookkeeping.bytes() + bookkeeping_bytes(name);
         let free = |account: &Account| {
             let taken = account.bytes().saturating_add(bookkeeping.saturating_sub(FREE_BOOKKEEPING_BYTES));
             self.0.limit_bytes.checked_sub(taken)
         };
-        let reason = match free(&self.0.shelved) {
+        let reason = match free(&self.0.stored) {
             None => "it is full; remove some objects".into(),
             Some(free) if free < length => {
                 format!("it needs {length} bytes and {free} are free; remove some objects")
             }
             _ if free(&self.0.resident) < Some(length) => return Err(io::ErrorKind::WouldBlock.into()),
-            _ => return Ok(self.take_room(name, length)),
+            _ => return Ok(self.reserve(name, length)),
         };
         Err(io::Error::new(io::ErrorKind::StorageFull, reason))
     }
@@ -111,17 +111,17 @@ fn bookkeeping_bytes(name: &str) -> u64 {
     name.len() as u64 + BOOKKEEPING_BYTES
 }
 
-impl Store for Shelf {
+impl Store for MemoryStore {
     fn source(&self, name: &str) -> io::Result<Source> {
         Ok(lock(&self.0.objects).get(name).ok_or(io::ErrorKind::NotFound)?.source.clone())
     }
 
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
-        let (room, shelf, name) = (self.take_room_if_free(name, length)?, self.clone(), name.into());
+        let (reservation, store, name) = (self.reserve_if_free(name, length)?, self.clone(), name.into());
         Ok(if length < MAPPED_FROM_BYTES {
-            Box::new(ShelfDraft { shelf, name, room, held: 0, memory: vec![0; length as usize] })
+            Box::new(MemoryDraft { store, name, reservation, held: 0, memory: vec![0; length as usize] })
         } else {
-            Box::new(ShelfDraft { shelf, name, room, held: 0, memory: allocate(length)? })
+            Box::new(MemoryDraft { store, name, reservation, held: 0, memory: allocate(length)? })
         })
     }
 }
@@ -166,15 +166,15 @@ impl AsRef<[u8]> for Resident {
     }
 }
 
-struct ShelfDraft<M> {
-    shelf: Shelf,
+struct MemoryDraft<M> {
+    store: MemoryStore,
     name: String,
-    room: Room,
+    reservation: Reservation,
     held: u64,
     memory: M,
 }
 
-impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for ShelfDraft<M> {
+impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for MemoryDraft<M> {
     fn held(&self) -> u64 {
         self.held
     }
@@ -191,7 +191,7 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for ShelfD
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        self.shelf.put(&self.name, self.room, Bytes::from_owner(self.memory));
+        self.store.put(&self.name, self.reservation, Bytes::from_owner(self.memory));
         Ok(())
     }
 }
