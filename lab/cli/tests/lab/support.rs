@@ -71,7 +71,9 @@ pub fn run(workload: &Workload, flags: &[&str]) -> History {
     let folders = Folders::new(workload);
     expect_exit(folders.lab().args(flags), 0);
     let counters = lanebreak_workload::check(&folders.out()).unwrap().facts.counters;
-    History { counters, ..History::read(&folders.out(), workload).unwrap() }
+    let history = History { counters, ..History::read(&folders.out(), workload).unwrap() };
+    println!("{flags:?}: {:?}", history.events);
+    history
 }
 
 /// Whether this user may make network namespaces. If not, the test that asks is to be skipped.
