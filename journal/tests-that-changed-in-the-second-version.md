@@ -63,4 +63,6 @@ again, once, on the code of `98ffa6d`. The others are by reading. The black box'
 
 - **A paused proxy's test** wanted *unknown* of every failed call that had run. But a long first answer that its caller slept through is refused, and that call is known to have run.
   An independent check agreed that the test was wrong, and found the first replacement too loose. A second check passed the present one, which excuses only that case.
+  A third, by somebody who wrote none of it, passed its last edit (251adda): **as strict.** A stream's first answer does take all the notes that have piled up, and the edit adds
+  only streams of 2,000-byte notes, five of which make a long message. Such a call must still have run, have slept through its deadline, and end `INTERNAL` and `executed`.
 - Letting late threads catch up on slow links (d774c80) took the simulated `chaos` from 710 errors to 719, and its longest stall from 190 to 206 ms.
