@@ -11,7 +11,7 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
-TERMS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
+PARAMETERS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
 
 
 def expand(key, info, length):
@@ -89,8 +89,8 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + TERMS + pack(">I", 5) + SERVER),
-        "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + TERMS),
+        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
+        "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),

@@ -125,14 +125,14 @@ impl<T> Call<T> {
         let will_read = if let Some(has_time) = wait::blocking_thread_has_time() {
             while has_time && self.partition.poll_socket(polls) && !self.slot.has_ended() {
                 // A server on this host may have been woken on this very core.
-                self.partition.give_way();
+                self.partition.try_yield();
             }
             self.slot.has_ended() || wait::read_while_blocked(&self.partition)
         } else if let Some((goes_on, is_read)) = self.poll_as_task(polls) {
             polls_again = goes_on;
             is_read
         } else {
-            self.partition.has_this_thread_as_guest()
+            self.partition.has_event_loop_on_this_thread()
         };
         if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());

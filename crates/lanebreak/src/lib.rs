@@ -50,7 +50,6 @@ mod builder;
 mod bulk;
 mod call;
 mod clock;
-mod courtesy;
 mod diagnosis;
 mod endpoint;
 mod error;
@@ -79,6 +78,7 @@ mod step;
 pub mod tower;
 mod wait;
 mod workers;
+mod yield_budget;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/deploying.md")]

@@ -56,7 +56,7 @@ pub struct Tuning {
     pub short_bytes: usize,
     /// Of a longer message they may send this many full packets. With none, they send its first 64 bytes.
     pub prefix_packets: usize,
-    /// A message's unscheduled part rides priority 7, one lower for each of these that it is longer than.
+    /// A message's unscheduled part has priority 7, one lower for each of these that it is longer than.
     pub cutoffs: [u16; 3],
     /// Grant this many bytes at once instead of learning how many.
     pub fixed_cap_bytes: Option<usize>,
@@ -123,11 +123,11 @@ impl Config {
     }
 
     /// What we allow `peer` to send us.
-    pub(crate) fn terms_for(&self, peer: SocketAddr) -> wire::Terms {
+    pub(crate) fn parameters_for(&self, peer: SocketAddr) -> wire::Parameters {
         let packet_bytes = self.mtu - wire::ip_and_udp_bytes(peer);
         let prefix_bytes =
             self.tuning.prefix_packets.saturating_mul(wire::frame::head_bytes_in(packet_bytes));
-        wire::Terms {
+        wire::Parameters {
             packet_bytes: (packet_bytes as u16).into(),
             short_bytes: (self.tuning.short_bytes as u16).into(),
             prefix_bytes: (prefix_bytes.clamp(MIN_PREFIX_BYTES, MAX_HEAD_BYTES) as u16).into(),

@@ -29,7 +29,7 @@ counters! {
     packets_sent,
     /// Packets received, good or bad.
     packets_received,
-    /// Packets dropped because they could not be parsed or broke the session's terms.
+    /// Packets dropped because they could not be parsed or broke the session's parameters.
     dropped_malformed,
     /// Packets dropped because their authentication tag or checksum was wrong.
     dropped_unauthentic,

@@ -132,7 +132,7 @@ pub enum Verdict {
     ResponseRefused,
     /// Executed: the response is over the limit.
     ResponseTooLarge,
-    /// Unknown: the number is marked, but what became of it is no longer kept.
+    /// Unknown: the number is recorded, but what became of it is no longer kept.
     Forgotten,
 }
 

@@ -64,9 +64,9 @@ pub(crate) fn run(
     let flights = VecDeque::new();
     let mut pass = Pass { link, direction, to_do, flights, pace: Pace::new(), resume_at: Instant::now() };
     while !(pass.to_do.is_empty() && pass.flights.is_empty()) {
-        pass.launch()?;
+        pass.start_piece()?;
         match pass.flights.pop_front() {
-            Some(flight) => pass.land(flight)?,
+            Some(flight) => pass.finish_piece(flight)?,
             None => pass.link.pause(pass.resume_at.saturating_duration_since(Instant::now()))?,
         }
     }
@@ -74,7 +74,7 @@ pub(crate) fn run(
 }
 
 impl<D: Direction> Pass<'_, '_, D> {
-    fn launch(&mut self) -> Result<(), AttemptError> {
+    fn start_piece(&mut self) -> Result<(), AttemptError> {
         while self.flights.len() < PIECES_AT_ONCE
             && Instant::now() >= self.resume_at
             && let Some((task, range)) = self.to_do.pop_front()
@@ -94,7 +94,7 @@ impl<D: Direction> Pass<'_, '_, D> {
         Ok(())
     }
 
-    fn land(&mut self, Flight { task, piece, call, began }: Flight) -> Result<(), AttemptError> {
+    fn finish_piece(&mut self, Flight { task, piece, call, began }: Flight) -> Result<(), AttemptError> {
         let bytes = piece.end - piece.start;
         match self.link.finish(call)? {
             Reply::Answer(answer) => {

@@ -3,11 +3,11 @@
 mod callee;
 mod gauge;
 mod host;
+mod outsider;
 mod plan;
 mod record;
 mod relay;
 mod scenes;
-mod stranger;
 mod transfers;
 mod tuned;
 mod watch;

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::record::{note, now};
 use crate::tuned::is_tuned;
-use crate::{gauge, real_address, relayed_address, setting, stranger};
+use crate::{gauge, outsider, real_address, relayed_address, setting};
 
 const HELLO: u8 = 0x01;
 /// The top three bits of this byte of a hello are its path.
@@ -59,7 +59,7 @@ pub fn run() -> anyhow::Result<()> {
     (0..setting("HOSTS")).for_each(|host| _ = alias(real_address(host)));
     thread::spawn(release_delayed);
     if is_tuned() {
-        stranger::start_rushes(Rng::with_seed(setting("SEED")));
+        outsider::start_rushes(Rng::with_seed(setting("SEED")));
     }
     note("ready", json!({}));
     for order in std::io::stdin().lines() {
@@ -137,7 +137,7 @@ fn carry(to: &'static Alias, lane: u16) {
         if lane == 1 && buffer[0] == DATA {
             to.watch(from.host, &buffer[..length]);
         }
-        if is_overheard && let Some(bytes) = stranger::overhear(&buffer[..length], to.real, &mut rng) {
+        if is_overheard && let Some(bytes) = outsider::overhear(&buffer[..length], to.real, &mut rng) {
             Packet { from: to, to: from, lane, path, bytes }.send();
         }
         Packet { from, to, lane, path, bytes: buffer[..length].to_vec() }.mistreat(&mut rng);

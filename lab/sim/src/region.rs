@@ -47,7 +47,7 @@ impl<'a> Region<'a> {
     pub fn begin_warming(&mut self) {
         let Surroundings { script, agenda, recorder, .. } = &mut self.surroundings;
         let rows = self.rows.iter().map(|&row| &script.workload.trace[row]);
-        // Each host starts with the one after it, or all would greet host 0 together.
+        // Each host starts with the one after it, or all would send hellos to host 0 together.
         let pairs =
             rows.flat_map(|row| row.servers().map(|server| (row.src, server.0.wrapping_sub(row.src.0))));
         let mut pairs = Vec::from_iter(pairs);

@@ -1,4 +1,4 @@
-//! A bulk thread: it opens and seals the bytes of one partition, and takes the scheduler whenever it has news for it.
+//! A bulk thread: it opens and seals the bytes of one partition, and takes the scheduler whenever it has feedback for it.
 //!
 //! It holds the scheduler only to decide, never across a system call. The thread that held it last keeps its timer.
 
@@ -14,12 +14,12 @@ use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 use super::mailbox::Mail;
 use super::moderation::Moderation;
 use super::{Report, Shared};
-use crate::courtesy::Courtesy;
 use crate::source_ports::Traffic;
+use crate::yield_budget::YieldBudget;
 use crate::{Lane, Polling};
 
 /// On busy cores, giving way after each turn costs bulk one part in this many.
-const COURTESY_PARTS: u32 = 32;
+const YIELD_PARTS: u32 = 32;
 /// How often the first thread has unused buffers freed.
 const TRIM_EVERY: Duration = Duration::from_secs(5);
 
@@ -76,7 +76,7 @@ impl Thread {
             lanebreak_udp::lengthen_time_slice();
         }
         // A thread that wakes on this core may wait out our time slice, whatever slice either has asked for.
-        let courtesy = Courtesy::<COURTESY_PARTS>::default();
+        let yield_budget = YieldBudget::<YIELD_PARTS>::default();
         while !shard.mailbox.is_closed() {
             let has_read = self.receive(&mut inbox);
             self.partition.handle_timeout(shared.clock.now());
@@ -89,7 +89,7 @@ impl Thread {
             if !has_read && !has_sent {
                 self.rest();
             } else if shared.settings.bulk_polling == Polling::Briefly {
-                courtesy.give_way(shared.clock);
+                yield_budget.try_yield(shared.clock);
             }
         }
     }
@@ -134,15 +134,15 @@ impl Thread {
         !inbox.emptied_socket()
     }
 
-    /// Gives the scheduler this partition's news and the time, if it needs either, and sends its grants.
+    /// Gives the scheduler this partition's feedback and the time, if it needs either, and sends its grants.
     fn schedule(&mut self) {
         let shared = &*self.shared;
-        if !self.partition.has_news() && shared.clock.now().0 < shared.timer.due.load(Relaxed) {
+        if !self.partition.has_feedback() && shared.clock.now().0 < shared.timer.due.load(Relaxed) {
             return;
         }
         let mut scheduler = shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
         let (now, mut packet) = (shared.clock.now(), [0; GRANT_BYTES]);
-        self.partition.take_news().for_each(|news| scheduler.handle_news(now, news));
+        self.partition.take_feedback().for_each(|feedback| scheduler.handle_feedback(now, feedback));
         scheduler.handle_timeout(now);
         let grants = std::iter::from_fn(|| Some((scheduler.poll_transmit(now, &mut packet)?, packet)));
         self.grants.extend(grants.take(GRANTS_PER_TURN));
@@ -223,7 +223,7 @@ impl Thread {
                     .into_iter()
                     .flatten()
                     .min();
-                if due.is_none_or(|due| due > now) && !self.partition.has_news() {
+                if due.is_none_or(|due| due > now) && !self.partition.has_feedback() {
                     let mailbox = &shared.shards[self.index].mailbox;
                     let full =
                         self.blocked.map(|blocked| shared.socket_for(Traffic::Data, &blocked, &self.socket));

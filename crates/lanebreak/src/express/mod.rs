@@ -8,7 +8,7 @@
 
 mod deadlines;
 mod drain;
-mod guests;
+mod event_loops;
 mod looks;
 mod own_thread;
 mod partition;
@@ -39,7 +39,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
 
-pub use self::guests::Reader;
+pub use self::event_loops::Reader;
 pub(crate) use self::partition::Partition;
 pub(crate) use self::polls::Polls;
 pub(crate) use self::port::Port;

@@ -162,7 +162,7 @@ impl Partition {
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
         if let Command::Step(calls) = &command {
-            self.give_way_before(calls.len());
+            self.yield_before(calls.len());
         }
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is
         // trusted to it.

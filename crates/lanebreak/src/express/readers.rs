@@ -4,7 +4,7 @@
 //! - A blocking thread then sleeps on the socket. Only one does, the *leader*.
 //! - A Tokio [runtime](super::runtimes) gets one task for each partition, so a packet is read on the worker that needs it. While waiters
 //!   get their replies by polling it has none, or each reply would wake a second worker for nothing.
-//! - Another event loop, or a pool of threads, can be a [guest](super::guests).
+//! - Another event loop, or a pool of threads, can [register](super::event_loops).
 //! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
 
 use std::os::fd::AsFd;
@@ -17,7 +17,7 @@ use lanebreak_proto::driver::POLL_FOR;
 use lanebreak_udp::Doorbell;
 
 use super::Partition;
-use super::guests::Guests;
+use super::event_loops::EventLoops;
 use super::polls::{Pollers, Polls};
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
@@ -30,7 +30,7 @@ pub(super) struct Readers {
     doorbell: OnceLock<Doorbell>,
     #[cfg(feature = "tokio")]
     pub runtime: super::runtimes::RuntimeReader,
-    pub guests: Guests,
+    pub event_loops: EventLoops,
     /// How many calls rely on the endpoint's own thread, and whether that is reading.
     summons: AtomicUsize,
     pub own_thread_reads: AtomicBool,
@@ -49,12 +49,12 @@ impl Readers {
         false
     }
 
-    /// Has the runtime's task and the guests show that they are able to read. While another thread empties the socket,
+    /// Has the runtime's task and the event loops show that they are able to read. While another thread empties the socket,
     /// nothing else would wake them.
     pub fn recall(&self) {
         #[cfg(feature = "tokio")]
         self.runtime.recall();
-        self.guests.ring();
+        self.event_loops.ring();
     }
 
     /// Sends the readers away, and gives the leader a moment to leave the socket, which it keeps open meanwhile.

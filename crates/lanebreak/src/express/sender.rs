@@ -19,18 +19,18 @@ use lanebreak_udp::{Ecn, Envelope};
 
 use super::Partition;
 use super::presence::WANTED;
-use crate::courtesy::Courtesy;
 use crate::source_ports::Traffic;
+use crate::yield_budget::YieldBudget;
 
 /// On busy cores a step that gives way is late by a time slice. That must happen to far fewer than one in a hundred.
-const COURTESY_PARTS: u32 = 128;
+const YIELD_PARTS: u32 = 128;
 
 #[derive(Default)]
 pub(super) struct Sender {
     shared: SegQueue<(Transmit, Box<[u8]>)>,
     /// A moving average of the time that one send takes.
     send_ns: AtomicU64,
-    courtesy: Courtesy<COURTESY_PARTS>,
+    yield_budget: YieldBudget<YIELD_PARTS>,
     pub failed_sends: AtomicU64,
 }
 
@@ -46,16 +46,16 @@ impl Sender {
 
 impl Partition {
     /// Offers this thread's core to others, if a step of so many `calls` may keep it for long.
-    pub(super) fn give_way_before(&self, calls: usize) {
+    pub(super) fn yield_before(&self, calls: usize) {
         if self.shares_sends(calls) {
-            self.give_way();
+            self.try_yield();
         }
     }
 
     /// Offers this thread's core to others, unless they have been keeping it for long, or the cores are the lane's own.
-    pub fn give_way(&self) {
+    pub fn try_yield(&self) {
         if !self.lanes().express.polls {
-            self.shared().sender.courtesy.give_way(self.lanes().clock);
+            self.shared().sender.yield_budget.try_yield(self.lanes().clock);
         }
     }
 

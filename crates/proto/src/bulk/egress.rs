@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::fairness::{FAIRNESS_BURST, fairness_gap};
-use super::plan::Ledger;
+use super::plan::SharedPlans;
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
@@ -43,7 +43,7 @@ pub struct Egress {
     lateness_ns: AtomicU64,
     /// When the next chunk may leave at a priority that its receiver chose.
     fairness_at: AtomicU64,
-    pub(super) ledger: Ledger,
+    pub(super) plans: SharedPlans,
 }
 
 impl Egress {
@@ -51,8 +51,8 @@ impl Egress {
     pub fn new(config: &Config) -> Self {
         let pace = config.link.map(|link| link.times(PACE));
         let max_yield = MAX_YIELD_BURSTS * pace.map_or(BURST, |pace| BURST.max(pace.time_for(config.mtu)));
-        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, ledger) = Default::default();
-        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, ledger }
+        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, plans) = Default::default();
+        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, plans }
     }
 
     /// Learns that the express lane has just put `wire_bytes` on the link.

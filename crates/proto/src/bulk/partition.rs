@@ -8,7 +8,7 @@ use super::identity::Identity;
 use super::reassembler::Reassembler;
 use super::scheduler::ACTIVE_FLOWS;
 use super::sender::Sender;
-use super::{Egress, News};
+use super::{Egress, Feedback};
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::handoff::{Order, Report, ToBulk, ToExpress};
@@ -111,13 +111,13 @@ impl Partition {
     }
 
     /// Whether there is anything for the scheduler.
-    pub fn has_news(&self) -> bool {
-        !self.reassembler.news.is_empty()
+    pub fn has_feedback(&self) -> bool {
+        !self.reassembler.feedback.is_empty()
     }
 
     /// All that is for the scheduler, which must get it in this order.
-    pub fn take_news(&mut self) -> impl Iterator<Item = News> {
-        self.reassembler.news.drain(..)
+    pub fn take_feedback(&mut self) -> impl Iterator<Item = Feedback> {
+        self.reassembler.feedback.drain(..)
     }
 
     /// The next thing for the express lane.

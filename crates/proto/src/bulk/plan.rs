@@ -110,7 +110,7 @@ pub(super) struct Plan {
     /// Those that are proved not to fit, or whose time is up.
     pub refused: Vec<Tag>,
     /// Whether a message that is no newcomer is short of time.
-    pub is_pressed: bool,
+    pub is_laxity_low: bool,
     /// A guess at when a message refused now would find room.
     pub retry_after: Duration,
 }
@@ -118,10 +118,10 @@ pub(super) struct Plan {
 /// A page for each planner of one link, with the jobs that it must carry and when it wrote them. Each of a sender's
 /// threads has a planner, and only together can they prove an overload.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Ledger(Arc<Mutex<Vec<Page>>>);
+pub(super) struct SharedPlans(Arc<Mutex<Vec<Page>>>);
 type Page = (Time, Vec<Job>);
 
-impl Ledger {
+impl SharedPlans {
     fn open(&self) -> MutexGuard<'_, Vec<Page>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -151,7 +151,7 @@ impl Ledger {
 pub(super) struct Planner {
     /// The most payload that the link can carry, if that is known.
     known: Option<Rate>,
-    ledger: Ledger,
+    plans: SharedPlans,
     page: usize,
     measured: Option<Rate>,
     /// When the present period began and when it ends. `None` while there are no messages.
@@ -162,9 +162,9 @@ pub(super) struct Planner {
 }
 
 impl Planner {
-    pub fn new(known: Option<Rate>, ledger: Ledger) -> Self {
-        let page = ledger.add_page();
-        Self { known, ledger, page, measured: None, period: None, carried_bytes: 0, passing_bytes: None }
+    pub fn new(known: Option<Rate>, plans: SharedPlans) -> Self {
+        let page = plans.add_page();
+        Self { known, plans, page, measured: None, period: None, carried_bytes: 0, passing_bytes: None }
     }
 
     /// When to plan next.
@@ -192,7 +192,7 @@ impl Planner {
         let next = PLAN_EVERY.max(PLAN_EVERY_A_MESSAGE * messages as u32);
         let Some((began, _)) = self.period.take().filter(|_| messages > 0) else {
             (self.measured, self.passing_bytes) = (None, None);
-            self.ledger.open()[self.page].1.clear();
+            self.plans.open()[self.page].1.clear();
             return Plan::default();
         };
         self.period = Some((now, now + next));
@@ -203,7 +203,7 @@ impl Planner {
         let mut refused: Vec<_> = jobs.extract_if(.., |job| job.due <= now).collect();
         if let Some(known) = self.known {
             let certain = jobs.iter().filter(|job| job.is_heard && now >= job.began + FAIRNESS_AFTER);
-            let late = self.ledger.prove(self.page, now, certain.copied().collect(), known);
+            let late = self.plans.prove(self.page, now, certain.copied().collect(), known);
             refused.extend(jobs.extract_if(.., |job| late.contains(&job.tag)));
         }
         let backlog = self.known.unwrap_or(rate).time_for(jobs.iter().map(|job| job.bytes).sum());
@@ -218,7 +218,7 @@ impl Planner {
         let class = |place| if place < urgent { Class::Urgent } else { Class::Normal };
         let on_time = jobs.iter().enumerate().map(|(place, job)| (job.tag, class(place)));
         Plan {
-            is_pressed: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + SETTLED_AFTER),
+            is_laxity_low: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + SETTLED_AFTER),
             classes: on_time.chain(deferred.iter().map(|job| (job.tag, Class::Deferred))).collect(),
             refused: refused.iter().map(|job| job.tag).collect(),
             retry_after: (backlog / 2).clamp(PLAN_EVERY, MAX_TIMEOUT),

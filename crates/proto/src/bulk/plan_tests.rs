@@ -16,7 +16,7 @@ fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
 }
 
 fn plan(known_gbps: Option<f64>, jobs: Vec<Job>) -> Plan {
-    let mut planner = Planner::new(known_gbps.map(Rate::from_gbps), Ledger::default());
+    let mut planner = Planner::new(known_gbps.map(Rate::from_gbps), SharedPlans::default());
     planner.admit(NOW - PLAN_EVERY, 0);
     planner.on_carried(10_000_000);
     planner.plan(NOW, jobs.len(), jobs)
@@ -56,8 +56,8 @@ fn a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it() {
 
 #[test]
 fn planners_that_share_a_link_refuse_together_the_fewest_that_make_the_rest_fit() {
-    let ledger = Ledger::default();
-    let mut planners = [0; 3].map(|_| Planner::new(Some(Rate::from_gbps(8.0)), ledger.clone()));
+    let plans = SharedPlans::default();
+    let mut planners = [0; 3].map(|_| Planner::new(Some(Rate::from_gbps(8.0)), plans.clone()));
     let mut jobs = [0, 2, 4].map(|tag| vec![job(tag, 200, 900), job(tag + 1, 200, 900)]);
     for _ in 0..3 {
         for (planner, jobs) in planners.iter_mut().zip(&mut jobs) {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::feedback::{Allowance, Arrival, Event, Feedback};
 use super::identity::Identity;
-use super::news::{Allowance, Arrival, Event, News};
 use super::partition::Context;
 use crate::Stall;
 use crate::config::Config;
@@ -29,7 +29,7 @@ pub(super) struct Reassembler {
     done: VecDeque<(Identity, Path)>,
     /// Where a chunk is opened if its place is not contiguous.
     scratch: Vec<u8>,
-    pub news: Vec<News>,
+    pub feedback: Vec<Feedback>,
 }
 
 struct Message {
@@ -51,8 +51,8 @@ enum Storage {
 
 impl Reassembler {
     pub fn new(config: &Config) -> Self {
-        let (messages, tags, done, scratch, news) = Default::default();
-        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, news }
+        let (messages, tags, done, scratch, feedback) = Default::default();
+        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, feedback }
     }
 
     /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
@@ -78,7 +78,7 @@ impl Reassembler {
             }
         };
         let (tag, missing, progress_at) = (identity.tag, identity.layout.end().0, identity.began);
-        self.news.push(News(tag, Event::Began(Box::new(identity.clone()), allowance)));
+        self.feedback.push(Feedback(tag, Event::Began(Box::new(identity.clone()), allowance)));
         self.tags.insert((identity.peer, identity.id), tag);
         self.messages.insert(tag, Message { identity, storage, arrived: Vec::new(), missing, progress_at });
     }
@@ -95,7 +95,7 @@ impl Reassembler {
     fn remove(&mut self, tag: Tag) -> Option<Message> {
         let message = self.messages.remove(&tag)?;
         self.tags.remove(&(message.identity.peer, message.identity.id));
-        self.news.push(News(tag, Event::Ended));
+        self.feedback.push(Feedback(tag, Event::Ended));
         Some(message)
     }
 
@@ -127,17 +127,17 @@ impl Reassembler {
         Ok(())
     }
 
-    /// Adds a chunk to the latest news if it can, so that the scheduler works once for a batch.
+    /// Adds a chunk to the latest feedback if it can, so that the scheduler works once for a batch.
     fn tell_of_chunk(&mut self, at: Time, header: &Header, marked: bool) {
         let (grant, marked) = (header.grant(), usize::from(marked));
-        if let Some(News(tag, Event::Arrived(latest))) = self.news.last_mut()
+        if let Some(Feedback(tag, Event::Arrived(latest))) = self.feedback.last_mut()
             && (*tag, latest.grant) == (header.tag(), grant)
             && latest.chunks.insert(header.chunk())
         {
             latest.marked += marked;
         } else {
             let (chunks, priority, held) = (Chunks::run(header.chunk(), 1), header.priority(), header.held());
-            self.news.push(News(
+            self.feedback.push(Feedback(
                 header.tag(),
                 Event::Arrived(Arrival { grant, chunks, priority, path: header.path(), marked, at, held }),
             ));
@@ -147,7 +147,8 @@ impl Reassembler {
     pub fn handle_marker(&mut self, packet: &Packet<'_>) -> Result<(), Dropped> {
         let header = packet.header;
         packet.open(&self.messages.get(&header.tag()).ok_or(Dropped::Stray)?.identity.data, &mut [])?;
-        self.news.push(News(header.tag(), Event::Marker(header.grant(), header.priority(), header.path())));
+        self.feedback
+            .push(Feedback(header.tag(), Event::Marker(header.grant(), header.priority(), header.path())));
         Ok(())
     }
 
@@ -157,7 +158,7 @@ impl Reassembler {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.tags.is_empty() && self.done.is_empty() && self.news.is_empty()
+        self.messages.is_empty() && self.tags.is_empty() && self.done.is_empty() && self.feedback.is_empty()
     }
 }
 

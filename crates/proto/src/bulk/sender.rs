@@ -78,7 +78,7 @@ impl Sender {
             ready: BTreeSet::new(),
             starved: VecDeque::new(),
             half_answered: None,
-            planner: Planner::new(config.goodput(), egress.ledger.clone()),
+            planner: Planner::new(config.goodput(), egress.plans.clone()),
             egress,
             queue_limit: QueueLimit::new(),
             paced_until: None,

@@ -11,7 +11,7 @@ use crate::units::{Leg, MessageId};
 
 pub(crate) const TRAILER_BYTES: usize = 16;
 
-/// The last bytes of a packet, which vouch for the rest.
+/// The last bytes of a packet, which authenticate the rest.
 pub(crate) type Trailer = [u8; TRAILER_BYTES];
 
 /// What a derived key protects (rule K3).

@@ -134,7 +134,7 @@ impl Credential {
         }
     }
 
-    /// Whether the trailer of a handshake packet vouches for all before it, extensions included.
+    /// Whether the trailer of a handshake packet authenticates all before it, extensions included.
     pub fn verify(&self, packet: &[u8]) -> bool {
         packet.split_last_chunk().is_some_and(|(signed, trailer): (_, &Trailer)| {
             constant_time::verify_slices_are_equal(&self.sign(signed), trailer).is_ok()

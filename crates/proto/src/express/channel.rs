@@ -11,7 +11,7 @@ use crate::handoff::{Leg, LongMessage, MessageId, PeersMessage};
 use crate::path::Path;
 use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
-use crate::wire::{self, Dropped, Sealed, SessionHeader, Terms, kind};
+use crate::wire::{self, Dropped, Parameters, Sealed, SessionHeader, kind};
 
 /// An epoch is the 2^24 packets that one key protects, far fewer than the cipher allows (rule K3).
 const EPOCH_BITS: u32 = 24;
@@ -33,9 +33,9 @@ pub(super) struct Channel {
     pub path: Path,
     pub key: KeyId,
     /// What we allow the peer to send.
-    pub ours: Terms,
+    pub ours: Parameters,
     /// What the peer allows us to send.
-    pub theirs: Terms,
+    pub theirs: Parameters,
     /// At a server, what the outbox holds for this session. Only the outbox changes it.
     pub queued_bytes: Cell<usize>,
     secret: Secret,
@@ -54,8 +54,8 @@ impl Channel {
         id: SessionId,
         (local, peer): (Option<IpAddr>, SocketAddr),
         (key, secret): (KeyId, Secret),
-        ours: Terms,
-        theirs: Terms,
+        ours: Parameters,
+        theirs: Parameters,
     ) -> Self {
         Self {
             side,

@@ -4,8 +4,8 @@ use crate::{Config, Key, Keys};
 fn channel(side: Side) -> Channel {
     let (peer, keys) = (SocketAddr::from(([10, 0, 0, 1], 7_400)), Keys::from(Key::from([1; 32])));
     let keyed = (keys.first().id, keys.first().secret(peer.into(), &[1; 16], &[2; 16], 3));
-    let terms = Config::default().terms_for(peer);
-    Channel::new(side, SessionId(3), (None, peer), keyed, terms, terms)
+    let parameters = Config::default().parameters_for(peer);
+    Channel::new(side, SessionId(3), (None, peer), keyed, parameters, parameters)
 }
 
 /// Rules W5 and K3.

@@ -14,13 +14,13 @@ use crate::payload::Payload;
 use crate::ranges::Ranges;
 use crate::units::{Priority, Seq, Time};
 use crate::wire::frame::{Frame, Gap, Piece, Says};
-use crate::wire::{Dropped, Terms};
+use crate::wire::{Dropped, Parameters};
 
 /// No honest sender cuts a head so fine.
 const MAX_PIECES: usize = 64;
 /// So much of a head costs little more to send again than to ask after, so a timeout is reason enough (rule R2).
 pub(super) const CHEAP_BYTES: usize = 512;
-/// A copy, or a frame that can lead to one, rides the top level only once the first try is this old (rule M3). Passing
+/// A copy, or a frame that can lead to one, has the top priority only once the first try is this old (rule M3). Passing
 /// first tries which are merely queued would hold those up, until every head was sent twice.
 const STARVED_AFTER: Duration = Duration::from_millis(40);
 
@@ -76,18 +76,18 @@ impl Outgoing {
     ) {
         let part = lacking.unwrap_or(Gap::ALL).within(self.data.len());
         let piece = Piece { length: self.length, offset: part.start, again: lacking.is_some() };
-        let priority = self.level(now, channel);
+        let priority = self.priority(now, channel);
         shared.counters.retransmits += u64::from(piece.again);
         shared.outbox.push(channel, Frame { seq, says: frame(piece) }, self.data.slice(part), priority, due);
     }
 
-    /// Queues a frame that can lead to a copy. It follows the head at its level, so that it finds the head missing
+    /// Queues a frame that can lead to a copy. It follows the head at its priority, so that it finds the head missing
     /// only if that is lost, and not if it is merely queued.
     pub fn follow<T>(&self, now: Time, frame: Frame, channel: &Channel, shared: &mut Shared<T>) {
-        shared.outbox.push(channel, frame, Bytes::new(), self.level(now, channel), None);
+        shared.outbox.push(channel, frame, Bytes::new(), self.priority(now, channel), None);
     }
 
-    fn level(&self, now: Time, channel: &Channel) -> Priority {
+    fn priority(&self, now: Time, channel: &Channel) -> Priority {
         let may_be_starved = now >= self.left_at + STARVED_AFTER;
         if may_be_starved { Priority::TOP } else { channel.theirs.priority(self.data.len()) }
     }
@@ -106,10 +106,10 @@ pub(super) struct Incoming {
 
 impl Incoming {
     /// Expects the head that `piece` is part of.
-    pub fn new(piece: Piece, terms: &Terms) -> Self {
+    pub fn new(piece: Piece, parameters: &Parameters) -> Self {
         Self {
             length: piece.length,
-            head_bytes: terms.head_bytes(piece.length),
+            head_bytes: parameters.head_bytes(piece.length),
             buffer: BytesMut::new(),
             have: Ranges::default(),
         }

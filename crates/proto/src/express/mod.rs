@@ -160,9 +160,9 @@ impl<T> Express<T> {
         self.caller.settle_hedges(now, shared);
     }
 
-    /// Takes news from the bulk lane.
-    pub fn handle_handoff(&mut self, now: Time, news: ToExpress) {
-        let (destination, ToExpress { id, report, .. }) = (news.destination(), news);
+    /// Takes a report from the bulk lane.
+    pub fn handle_handoff(&mut self, now: Time, handoff: ToExpress) {
+        let (destination, ToExpress { id, report, .. }) = (handoff.destination(), handoff);
         if let Destination::Caller(_) = destination {
             self.caller.handle_report(now, id, report, &mut self.shared);
             self.caller.settle_hedges(now, &mut self.shared);

@@ -33,7 +33,7 @@ const BATCH_BYTES: usize = 16_000;
 /// as long as the step would take with the host to itself.
 const SLACK_PER_CALL: Duration = Duration::from_micros(3);
 const MAX_SLACK: Duration = Duration::from_millis(2);
-/// Handshake packets can be provoked by strangers, so their queue has a bound of its own.
+/// Handshake packets can be provoked by outsiders, so their queue has a bound of its own.
 const MAX_HANDSHAKES: usize = 16_384;
 /// The most that the server's frames may hold, over all sessions.
 const MAX_SERVER_BYTES: usize = 64 << 20;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::hostile::member::{MEMBER, Member, usual_terms};
+use super::hostile::member::{MEMBER, Member, usual_parameters};
 use super::network::*;
 use crate::units::Seq;
 use crate::wire::frame::{Frame, Gap, Piece, Says, Stamp};
@@ -35,7 +35,7 @@ fn backlog(network: &mut Network) -> usize {
 #[test]
 fn however_often_a_response_is_asked_for_one_copy_of_it_waits() {
     let mut network = Network::new(1);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     (0..10).for_each(|seq| member.say(&mut network, request(seq, 0, ECHO, HEAD_BYTES), &payload(HEAD_BYTES)));
     network.run(50 * MS);
     for _ in 0..2 {
@@ -58,7 +58,7 @@ fn however_often_a_response_is_asked_for_one_copy_of_it_waits() {
 fn a_session_that_asks_faster_than_it_can_be_answered_fills_only_its_own_share_of_the_queue() {
     let mut network = Network::new(2);
     network.echo(1, 0, 10);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     network.hosts[0].cannot_send = true;
     for seq in 0..3_000 {
         member.say(&mut network, request(seq, seq, ECHO, HEAD_BYTES), &payload(HEAD_BYTES));
@@ -75,7 +75,7 @@ fn a_session_that_asks_faster_than_it_can_be_answered_fills_only_its_own_share_o
 #[test]
 fn answers_that_come_long_after_their_requests_were_let_in_stay_within_the_limit() {
     let mut network = Network::with(1, Config { memory_bytes: 128 << 20, ..Config::default() });
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     (0..5_000).for_each(|seq| member.say(&mut network, request(seq, 0, HOLD, 0), &[]));
     network.run(MS);
     let (server, response) = (&mut network.hosts[0].express, payload(HEAD_BYTES));
@@ -91,7 +91,7 @@ fn answers_that_come_long_after_their_requests_were_let_in_stay_within_the_limit
 fn a_member_with_many_sessions_leaves_room_for_another_caller() {
     let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
     for nonce in 0..8 {
-        let mut member = Member::greet(&mut network, nonce, usual_terms()).unwrap();
+        let mut member = Member::start_handshake(&mut network, nonce, usual_parameters()).unwrap();
         (0..20_000).for_each(|seq| member.say(&mut network, request(seq, 0, ECHO, HEAD_BYTES), &[]));
         network.run(MS);
     }
@@ -105,7 +105,7 @@ fn a_member_with_many_sessions_leaves_room_for_another_caller() {
 #[test]
 fn a_request_that_a_full_port_of_others_has_passed_is_not_taken_for_a_replay() {
     let mut network = Network::new(1);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     for (seq, number) in [(1, 1_000), (0, 0)] {
         member.next_number = number;
         member.say(&mut network, request(seq, 0, ECHO, 0), &[]);

@@ -44,7 +44,7 @@ impl Bulk {
     }
 
     fn tell_scheduler(&mut self, now: Time) {
-        self.partition.take_news().for_each(|news| self.scheduler.handle_news(now, news));
+        self.partition.take_feedback().for_each(|feedback| self.scheduler.handle_feedback(now, feedback));
     }
 
     /// When something will next be due. Call it after `poll_transmit` has given `None`.

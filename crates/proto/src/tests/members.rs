@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::hostile::member::{MEMBER, Member, latest, usual_terms};
+use super::hostile::member::{MEMBER, Member, latest, usual_parameters};
 use super::network::*;
 use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::Grant;
 use crate::wire::frame::{Frame, Piece, Says, Stamp};
-use crate::wire::{Terms, kind};
+use crate::wire::{Parameters, kind};
 use crate::*;
 
 /// The start of a request of this length.
@@ -39,10 +39,14 @@ fn fairness_grant(number: u32) -> Grant {
 
 /// Rule M1.
 #[test]
-fn terms_that_allow_a_head_larger_than_a_send_are_refused() {
+fn parameters_that_allow_a_head_larger_than_a_send_are_refused() {
     let mut network = Network::new(1);
     let call = network.call(0, MEMBER, ECHO, payload(65_535));
-    Member::welcome(&mut network, SessionId(1), Terms { short_bytes: u16::MAX.into(), ..usual_terms() });
+    Member::welcome(
+        &mut network,
+        SessionId(1),
+        Parameters { short_bytes: u16::MAX.into(), ..usual_parameters() },
+    );
     assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
     network.assert_nothing_is_left();
 }
@@ -52,7 +56,7 @@ fn terms_that_allow_a_head_larger_than_a_send_are_refused() {
 fn a_members_one_chunk_grants_take_only_a_small_share_at_a_high_priority() {
     let mut network = Network::new(2);
     let calls = Vec::from_iter((0..8).map(|_| network.call(0, MEMBER, ECHO, payload(100_000))));
-    let member = Member::welcome(&mut network, SessionId(1), usual_terms()).unwrap();
+    let member = Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
     network.run(MS);
     let (began, honest) = (network.now, network.call(0, 1, Method(3), payload(1_000_000)));
     for number in 0..10_000 {
@@ -90,7 +94,7 @@ fn a_flood_of_replayed_hellos_is_bounded_and_displaces_no_session_in_use() {
 #[test]
 fn a_caller_that_never_finishes_its_heads_fills_only_its_own_share() {
     let mut network = Network::new(2);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     (0..40_000).for_each(|seq| member.say(&mut network, request(seq, 8_000, MAX_TIMEOUT), &[]));
     network.echo(1, 0, 8_000);
     let victim = &network.hosts[0].express;
@@ -102,7 +106,7 @@ fn a_caller_that_never_finishes_its_heads_fills_only_its_own_share() {
 #[test]
 fn a_request_that_is_whole_only_after_its_deadline_is_not_run() {
     let mut network = Network::new(1);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     for (seq, delay, runs) in [(0, 11 * MS, 0), (1, 9 * MS, 1)] {
         let mut frame = request(seq, 2, 10 * MS);
         member.say(&mut network, frame, b"a");
@@ -118,7 +122,7 @@ fn a_request_that_is_whole_only_after_its_deadline_is_not_run() {
 #[test]
 fn a_number_runs_once_whether_its_call_is_kept_swept_acknowledged_or_below_the_floor() {
     let mut network = Network::new(1);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     let mut repeat_after = |frame: Frame, wait| {
         member.say(&mut network, frame, &[]);
         network.run(wait);
@@ -141,7 +145,7 @@ fn a_number_runs_once_whether_its_call_is_kept_swept_acknowledged_or_below_the_f
 fn a_grant_that_comes_again_is_not_served_again() {
     let mut network = Network::new(1);
     network.call(0, MEMBER, ECHO, payload(100_000));
-    let member = Member::welcome(&mut network, SessionId(1), usual_terms()).unwrap();
+    let member = Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
     network.run(MS);
     for number in [0, 1, 0, 200, 1, 200] {
         member.grant(&mut network, Seq(0), &fairness_grant(number));
@@ -150,11 +154,11 @@ fn a_grant_that_comes_again_is_not_served_again() {
     assert_eq!(latest(&network, kind::DATA).count(), 3);
 }
 
-/// Rule O4. An honest caller follows the verdict with an ack, which marks the number too, but may be lost.
+/// Rule O4. An honest caller follows the verdict with an ack, which records the number too, but may be lost.
 #[test]
 fn a_cancellation_alone_keeps_a_later_request_from_running() {
     let mut network = Network::new(1);
-    let mut member = Member::greet(&mut network, 1, usual_terms()).unwrap();
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
     member.say(&mut network, Frame { seq: Seq(0), says: Says::Cancel(Stamp::default()) }, &[]);
     for wait in [MS, 5_000 * MS] {
         network.run(wait);

@@ -1,4 +1,4 @@
-//! Restarts, replays, keys and strangers.
+//! Restarts, replays, keys and outsiders.
 
 use std::time::Duration;
 
@@ -125,7 +125,7 @@ fn a_forged_reset_ends_no_call() {
 
 /// Rule S4.
 #[test]
-fn a_stranger_that_outruns_a_hello_and_its_welcome_ends_no_call() {
+fn an_outsider_that_outruns_a_hello_and_its_welcome_ends_no_call() {
     let mut network = Network::new(2);
     let held = network.call(0, 1, HOLD, payload(10));
     network.run(1_000 * MS);
@@ -161,10 +161,10 @@ fn a_caller_whose_address_has_changed_gets_a_new_session() {
 
 /// Rule K7.
 #[test]
-fn a_stranger_runs_nothing_holds_nothing_and_gets_back_less_than_it_sent() {
-    for strangers_keys in [key(2).into(), Keys::none()] {
+fn an_outsider_runs_nothing_holds_nothing_and_gets_back_less_than_it_sent() {
+    for outsiders_keys in [key(2).into(), Keys::none()] {
         let mut network = Network::new(2);
-        network.hosts[0] = network.incarnate(strangers_keys);
+        network.hosts[0] = network.incarnate(outsiders_keys);
         let call = network.call(0, 1, ECHO, payload(10));
         assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::KeyMismatch)));
         assert!(network.executed.is_empty() && network.hosts[1].express.is_empty());

@@ -23,7 +23,7 @@ fn step(network: &mut Network, servers: impl IntoIterator<Item = usize>) -> Vec<
 
 /// Rule R7.
 #[test]
-fn a_peer_that_never_greets_back_holds_up_neither_its_step_nor_later_ones() {
+fn a_peer_that_never_sends_a_welcome_holds_up_neither_its_step_nor_later_ones() {
     let mut network = warm(3);
     let steps = Vec::from_iter((0..2_000).map(|_| step(&mut network, [NOBODY, 1, 2])));
     network.run(5 * MS);

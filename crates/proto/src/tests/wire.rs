@@ -73,19 +73,24 @@ fn handshakes_match_the_vectors() {
             cutoffs: [2_048, 8_192, 65_535],
             ..Tuning::default()
         };
-        let terms = Config { tuning, ..Config::default() }.terms_for(address(0));
+        let parameters = Config { tuning, ..Config::default() }.parameters_for(address(0));
         let (sent_at, session, key) = (1_000.into(), SESSION.into(), keys.first().id.0.into());
         let hello = Hello {
             preamble: preamble(kind::HELLO),
             key,
             sent_at,
             previous: 9.into(),
-            terms,
+            parameters,
             waited_us: 5.into(),
             server: address(1).into(),
         };
-        let welcome =
-            Welcome { preamble: preamble(kind::WELCOME), sent_at, session, incarnation: INCARNATION, terms };
+        let welcome = Welcome {
+            preamble: preamble(kind::WELCOME),
+            sent_at,
+            session,
+            incarnation: INCARNATION,
+            parameters,
+        };
         for (name, bytes) in [("hello", hello.as_bytes()), ("welcome", welcome.as_bytes())] {
             assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
         }

@@ -160,7 +160,7 @@ impl Packet<'_> {
 pub(crate) struct Grant {
     pub number: GrantNumber,
     pub chunks: Chunks,
-    /// The level that the answer should ride.
+    /// The priority to send the answer at.
     pub priority: Priority,
     /// What it takes, and its answer too.
     pub path: Path,

@@ -5,7 +5,7 @@
 use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{Terms, kind};
+use super::{Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::ServerAddress;
 
@@ -33,8 +33,8 @@ pub(crate) struct Hello {
     pub sent_at: U64,
     /// Zero for none.
     pub previous: U64,
-    pub terms: Terms,
-    /// How long the caller has been greeting.
+    pub parameters: Parameters,
+    /// How long the caller has been sending hellos.
     pub waited_us: U32,
     pub server: ServerAddress,
 }
@@ -47,7 +47,7 @@ pub(crate) struct Welcome {
     pub sent_at: U64,
     pub session: U64,
     pub incarnation: [u8; 16],
-    pub terms: Terms,
+    pub parameters: Parameters,
 }
 
 /// Hints that a session is not known. Anyone could forge it, so it only prompts a hello, and is as long as

@@ -57,7 +57,7 @@ pub struct Transmit {
     /// The local address that the peer dialled, which a socket on a wildcard must send it from. `None` where
     /// this end is the caller.
     pub from: Option<IpAddr>,
-    /// The switch queue that it should ride.
+    /// The switch queue that it should join.
     pub priority: Priority,
     /// Its length in all.
     pub bytes: usize,
@@ -134,14 +134,14 @@ pub(crate) struct SessionHeader {
 /// What one end of a session allows the other to send it (rule M1).
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
-pub(crate) struct Terms {
+pub(crate) struct Parameters {
     pub packet_bytes: U16,
     pub short_bytes: U16,
     pub prefix_bytes: U16,
     pub cutoffs: [U16; 3],
 }
 
-impl Terms {
+impl Parameters {
     pub fn validate(&self) -> Result<(), Dropped> {
         let usable = usize::from(self.packet_bytes.get()) >= MIN_MTU - IPV6_AND_UDP_BYTES;
         let head_bytes = usize::from(self.short_bytes.get().max(self.prefix_bytes.get()));
@@ -154,7 +154,7 @@ impl Terms {
         if whole { length } else { self.prefix_bytes.get().into() }
     }
 
-    /// The level for a head, by its own length. If it went by its message's, a long message's head would wait
+    /// The priority for a head, by its own length. If it went by its message's, a long message's head would wait
     /// behind short calls, and the receiver would not learn that there is anything to grant.
     pub fn priority(&self, head_bytes: usize) -> Priority {
         Priority::TOP.lowered(self.cutoffs.iter().filter(|cutoff| head_bytes > cutoff.get().into()).count())

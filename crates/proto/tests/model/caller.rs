@@ -21,23 +21,23 @@ pub struct Caller {
     pub hellos: u8,
     last_nonce: u8,
     /// The open hello's nonce, and the session that it asks after.
-    greeting: Option<(u8, Option<SessionId>)>,
+    handshake: Option<(u8, Option<SessionId>)>,
     /// With its next number.
     session: Option<(SessionId, u8)>,
 }
 
 impl Caller {
-    /// Gives up any earlier greeting.
-    pub fn greet(&mut self, outside: &mut Outside) {
+    /// Gives up any earlier handshake.
+    pub fn start_handshake(&mut self, outside: &mut Outside) {
         self.hellos += 1;
         self.last_nonce += 1;
         let (nonce, previous) = (self.last_nonce, self.session.map(|(session, _)| session));
-        self.greeting = Some((nonce, previous));
+        self.handshake = Some((nonce, previous));
         outside.send(Packet::Hello { nonce, previous });
     }
 
     pub fn handle_welcome(&mut self, nonce: u8, session: SessionId, outside: &mut Outside) {
-        let Some((_, previous)) = self.greeting.take_if(|(open, _)| *open == nonce) else { return };
+        let Some((_, previous)) = self.handshake.take_if(|(open, _)| *open == nonce) else { return };
         if previous == Some(session) {
             return;
         }
@@ -87,7 +87,7 @@ impl Caller {
         }
     }
 
-    /// Only a session with no open call is forgotten, but a greeting may be asking after it.
+    /// Only a session with no open call is forgotten, but a handshake may be asking after it.
     pub fn forget(&mut self) {
         if !self.calls.iter().any(|call| matches!(call, Call::Sent { .. })) {
             self.session = None;
@@ -99,7 +99,7 @@ impl Caller {
         for call in self.calls.iter_mut().filter(|call| matches!(call, Call::Sent { .. })) {
             *call = Call::Ended(Ending::Unknown);
         }
-        (self.greeting, self.session) = (None, None);
+        (self.handshake, self.session) = (None, None);
         if outside.has(Flaw::NonceRepeatsAfterRestart) {
             self.last_nonce = 0;
         }
@@ -108,7 +108,7 @@ impl Caller {
     /// False for a packet to the caller that can never have an effect, since nonces and numbers do not come back.
     pub fn may_heed(&self, packet: &Packet) -> bool {
         match *packet {
-            Packet::Welcome { nonce, .. } => self.greeting.is_some_and(|(open, _)| open == nonce),
+            Packet::Welcome { nonce, .. } => self.handshake.is_some_and(|(open, _)| open == nonce),
             Packet::Answer { session, seq, .. } => self.find(session, seq).is_some(),
             _ => true,
         }

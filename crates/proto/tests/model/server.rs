@@ -25,7 +25,7 @@ enum Stage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Session {
     confirmed: bool,
-    marks: BTreeSet<u8>,
+    seen: BTreeSet<u8>,
     entries: BTreeMap<u8, Stage>,
 }
 
@@ -79,8 +79,8 @@ impl Server {
             _ => session.release(seq),
         }
         self.tell(id, seq, outside);
-        if outside.has(Flaw::EarlyCancelLeavesNoMark) {
-            self.sessions.entry(id).and_modify(Session::drop_unmarked);
+        if outside.has(Flaw::EarlyCancelLeavesNoRecord) {
+            self.sessions.entry(id).and_modify(Session::drop_unrecorded);
         }
     }
 
@@ -95,8 +95,8 @@ impl Server {
         if let Some(stage @ Stage::Arriving { .. }) = self.stage(id, seq) {
             *stage = Stage::Answered(Ending::NotExecuted);
             self.tell(id, seq, outside);
-            if outside.has(Flaw::RefusalLeavesNoMark) {
-                self.unmark(id, seq);
+            if outside.has(Flaw::RefusalLeavesNoRecord) {
+                self.unrecord(id, seq);
             }
         }
     }
@@ -112,8 +112,8 @@ impl Server {
     pub fn sweep(&mut self, id: SessionId, seq: u8, outside: &mut Outside) {
         self.sessions.entry(id).and_modify(|session| session.release(seq));
         self.tell(id, seq, outside);
-        if outside.has(Flaw::MarkGoesWithEntry) {
-            self.unmark(id, seq);
+        if outside.has(Flaw::RecordGoesWithEntry) {
+            self.unrecord(id, seq);
         }
     }
 
@@ -130,7 +130,7 @@ impl Server {
     fn tell(&mut self, session: SessionId, seq: u8, outside: &mut Outside) {
         let ending = match self.stage(session, seq).copied() {
             Some(Stage::Answered(ending)) => ending,
-            None if self.sessions[&session].marks.contains(&seq) => Ending::Unknown,
+            None if self.sessions[&session].seen.contains(&seq) => Ending::Unknown,
             _ => return,
         };
         outside.send(Packet::Answer { session, seq, ending });
@@ -140,10 +140,10 @@ impl Server {
         self.sessions.get_mut(&id)?.entries.get_mut(&seq)
     }
 
-    fn unmark(&mut self, id: SessionId, seq: u8) {
+    fn unrecord(&mut self, id: SessionId, seq: u8) {
         self.sessions.entry(id).and_modify(|session| {
-            session.marks.remove(&seq);
-            session.drop_unmarked();
+            session.seen.remove(&seq);
+            session.drop_unrecorded();
         });
     }
 }
@@ -151,18 +151,18 @@ impl Server {
 impl Session {
     fn request(&mut self, seq: u8, floor: u8, call: u8, outside: &Outside) {
         (0..floor).for_each(|ended| self.release(ended));
-        if outside.has(Flaw::FloorIsNoMark) {
-            self.marks.retain(|&marked| marked >= floor);
+        if outside.has(Flaw::FloorIsNoRecord) {
+            self.seen.retain(|&recorded| recorded >= floor);
         }
-        if self.marks.insert(seq) {
+        if self.seen.insert(seq) {
             self.entries.insert(seq, Stage::Arriving { call });
         }
     }
 
     fn cancel(&mut self, seq: u8, outside: &Outside) {
         let stops_it = match self.entries.get(&seq) {
-            None if outside.has(Flaw::EarlyCancelLeavesNoMark) => !self.marks.contains(&seq),
-            None => self.marks.insert(seq),
+            None if outside.has(Flaw::EarlyCancelLeavesNoRecord) => !self.seen.contains(&seq),
+            None => self.seen.insert(seq),
             Some(Stage::Arriving { .. }) => true,
             Some(Stage::Running) => outside.has(Flaw::CancelDoesNotAskHandler),
             Some(Stage::Answered(_)) => false,
@@ -173,11 +173,11 @@ impl Session {
     }
 
     fn release(&mut self, seq: u8) {
-        self.marks.insert(seq);
+        self.seen.insert(seq);
         self.entries.remove(&seq);
     }
 
-    fn drop_unmarked(&mut self) {
-        self.entries.retain(|seq, _| self.marks.contains(seq));
+    fn drop_unrecorded(&mut self) {
+        self.entries.retain(|seq, _| self.seen.contains(seq));
     }
 }

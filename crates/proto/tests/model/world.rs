@@ -37,13 +37,13 @@ pub enum Flaw {
     /// Rule O1.
     CallMovesToNewSession,
     /// Rule O2.
-    RefusalLeavesNoMark,
+    RefusalLeavesNoRecord,
     /// Rule O3.
-    MarkGoesWithEntry,
+    RecordGoesWithEntry,
     /// Rule O3.
-    FloorIsNoMark,
+    FloorIsNoRecord,
     /// Rule O4.
-    EarlyCancelLeavesNoMark,
+    EarlyCancelLeavesNoRecord,
     /// Rule O4.
     CancelDoesNotAskHandler,
     /// Rule O5.
@@ -135,7 +135,7 @@ pub struct World {
 pub enum Step {
     Deliver(Packet),
     /// At first contact, after silence, or after a reset, which anyone can forge.
-    Greet,
+    SendHello,
     /// For the first time, or again with the present floor.
     Send(u8),
     Cancel(u8),
@@ -171,7 +171,7 @@ impl Model for Limits {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend(world.outside.network.iter().copied().map(Step::Deliver));
-        steps.push(Step::Greet);
+        steps.push(Step::SendHello);
         steps.extend(
             (0..self.calls).flat_map(|call| [Step::Send(call), Step::Cancel(call), Step::TimeOut(call)]),
         );
@@ -197,7 +197,7 @@ impl Model for Limits {
             }
             Step::Deliver(Packet::Hello { nonce, previous }) => server.handle_hello(nonce, previous, outside),
             Step::Deliver(frame) => server.handle_frame(frame, outside),
-            Step::Greet => caller.greet(outside),
+            Step::SendHello => caller.start_handshake(outside),
             Step::Send(call) => caller.send(call, outside),
             Step::Cancel(call) => caller.cancel(call, outside),
             Step::TimeOut(call) => caller.end(call, Ending::Unknown, outside),

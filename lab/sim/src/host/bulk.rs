@@ -1,6 +1,6 @@
 //! A thread of the bulk lane: one partition, and its turns at the host's scheduler.
 //!
-//! A turn is the library's: read, take the scheduler if there is news for it, grant, and send.
+//! A turn is the library's: read, take the scheduler if there is feedback for it, grant, and send.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -114,13 +114,13 @@ impl BulkThread {
         self.partition.handle_timeout(now);
     }
 
-    /// Gives the scheduler this partition's news and the time, if it needs either, and takes its grants.
+    /// Gives the scheduler this partition's feedback and the time, if it needs either, and takes its grants.
     fn schedule(&mut self, lane: &mut BulkLane, context: &mut Context) {
         let (now, scheduler) = (context.now, &mut lane.scheduler);
-        if !self.partition.has_news() && scheduler.poll_timeout().is_none_or(|due| now < due) {
+        if !self.partition.has_feedback() && scheduler.poll_timeout().is_none_or(|due| now < due) {
             return;
         }
-        self.partition.take_news().for_each(|news| scheduler.handle_news(now, news));
+        self.partition.take_feedback().for_each(|feedback| scheduler.handle_feedback(now, feedback));
         scheduler.handle_timeout(now);
         for _ in 0..GRANTS_PER_TURN {
             let Some(grant) = scheduler.poll_transmit(now, context.buffer) else { break };
@@ -156,7 +156,7 @@ impl BulkThread {
         let of_scheduler = (lane.keeper == self.thread.id.index).then(|| lane.scheduler.poll_timeout());
         let timers = self.partition.poll_timeout().into_iter().chain(of_scheduler.flatten());
         let due_ns = timers.map(|due| context.clock.when(due)).chain(room_ns).min();
-        let has_input = !self.socket.is_empty() || !self.orders.is_empty() || self.partition.has_news();
+        let has_input = !self.socket.is_empty() || !self.orders.is_empty() || self.partition.has_feedback();
         if batches == 0
             || has_input
             || !self.control.is_empty()

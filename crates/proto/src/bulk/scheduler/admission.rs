@@ -22,7 +22,7 @@ impl Scheduler {
         });
         let jobs = jobs.collect();
         let plan = self.planner.plan(now, self.messages.len(), jobs);
-        self.pacer.is_pressed = plan.is_pressed;
+        self.pacer.is_laxity_low = plan.is_laxity_low;
         plan.refused.into_iter().for_each(|tag| self.refuse(tag, plan.retry_after));
         for (tag, class) in plan.classes {
             if let Some(message) = self.messages.get_mut(&tag)

@@ -140,8 +140,8 @@ impl Bottleneck {
         }
     }
 
-    /// `is_pressed` says that some message is running out of time.
-    pub fn on_sample(&mut self, sample: Sample, is_pressed: bool) {
+    /// `is_laxity_low` says that some message is running out of time.
+    pub fn on_sample(&mut self, sample: Sample, is_laxity_low: bool) {
         let earlier = self.last.replace(sample).map_or(Duration::ZERO, |last| last.delay);
         let rate =
             if self.is_starting() { self.start_up(sample, earlier) } else { self.follow(sample, earlier) };
@@ -150,7 +150,7 @@ impl Bottleneck {
 
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
-        if is_pressed && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+        if is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
         self.ambient_age += 1;

@@ -7,13 +7,13 @@ struct Link {
     gbps: f64,
     noise_us: f64,
     queue_us: f64,
-    is_pressed: bool,
+    is_laxity_low: bool,
     belief: Bottleneck,
 }
 
 impl Link {
     fn new(gbps: f64, noise_us: f64) -> Self {
-        Self { gbps, noise_us, queue_us: 0.0, is_pressed: false, belief: Bottleneck::new(None, 1_500) }
+        Self { gbps, noise_us, queue_us: 0.0, is_laxity_low: false, belief: Bottleneck::new(None, 1_500) }
     }
 
     /// Returns the part of the link that was used, and the mean queue in microseconds.
@@ -33,7 +33,7 @@ impl Link {
             }
             let (rate, delay) = (Rate::from_gbps(used * self.gbps), micros(queued + self.noise_us));
             self.belief
-                .on_sample(Sample { rate, base: micros(20.0), delay, was_idle: false }, self.is_pressed);
+                .on_sample(Sample { rate, base: micros(20.0), delay, was_idle: false }, self.is_laxity_low);
             (all_used, all_queued) = (all_used + used, all_queued + queued);
         }
         (all_used / intervals as f64, all_queued / intervals as f64)
@@ -86,14 +86,14 @@ fn a_rate_that_delay_holds_down_is_found_out_when_time_is_short() {
     link.run(50);
     (link.gbps, link.noise_us, link.queue_us) = (10.0, 140.0, 0.0);
     assert!(link.run(50).0 < 0.3);
-    link.is_pressed = true;
+    link.is_laxity_low = true;
     link.run(10);
     assert!(link.run(100).0 > 0.9);
 }
 
 #[test]
 fn time_being_short_does_not_fill_the_buffer_of_a_link_that_is_full() {
-    let mut link = Link { is_pressed: true, ..Link::new(10.0, 0.0) };
+    let mut link = Link { is_laxity_low: true, ..Link::new(10.0, 0.0) };
     link.run(20);
     let (used, queue_us) = link.run(1_000);
     assert!(used > 0.97 && queue_us < 200.0, "{used} behind {queue_us} us");

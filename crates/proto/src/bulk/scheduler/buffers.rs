@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
+use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
-use crate::bulk::news::Allowance;
 
 #[derive(Debug)]
 pub(super) struct Buffers {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::pacer::RoundTrip;
 use super::window::Window;
-use crate::bulk::news::Arrival;
+use crate::bulk::feedback::Arrival;
 use crate::bulk::plan::Rank;
 use crate::path::{Congestion, Path, Steering};
 use crate::rtt::{Rtt, drift_over};

@@ -33,7 +33,7 @@ impl Scheduler {
         }
     }
 
-    /// Asks for one chunk of the message that has waited longest. It rides the top priority, and so gets through when
+    /// Asks for one chunk of the message that has waited longest. It has the top priority, and so gets through when
     /// short calls fill the link. It is outside the windows and the scoreboard: if it is lost, the next turn comes.
     fn write_fairness_grant(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         let messages = self.messages.len();

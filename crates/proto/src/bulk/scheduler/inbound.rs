@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::flow::FlowKey;
 use super::scoreboard::Scoreboard;
+use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
-use crate::bulk::news::Allowance;
 use crate::bulk::plan::{Class, Rank};
 use crate::units::Time;
 use crate::wire::Transmit;

@@ -1,6 +1,6 @@
 //! The receiver's decisions: which chunks to ask for, and when (sections G, B and A).
 //!
-//! This file owns the messages and their flows, and takes the partitions' news. [`grants`] writes the three kinds of
+//! This file owns the messages and their flows, and takes the partitions' feedback. [`grants`] writes the three kinds of
 //! grant, and [`admission`] plans and finds memory. Each policy is a piece of its own: the [`scoreboard`] finds losses,
 //! a [`window`] limits a flow, and the [`pacer`] the endpoint, by what it learns of the [`bottleneck`].
 //!
@@ -30,9 +30,9 @@ use self::inbound::{Inbound, Probing};
 use self::pacer::Pacer;
 use self::scoreboard::Answer;
 use super::fairness::FAIRNESS_AFTER;
+use super::feedback::{Allowance, Arrival, Event, Feedback};
 use super::identity::Identity;
-use super::news::{Allowance, Arrival, Event, News};
-use super::plan::{Ledger, Planner, Rank, relist};
+use super::plan::{Planner, Rank, SharedPlans, relist};
 use super::shaper::Shaper;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -109,7 +109,7 @@ impl Scheduler {
             probes: VecDeque::new(),
             fairness_timers: Timers::default(),
             fairness: Shaper::default(),
-            planner: Planner::new(config.goodput(), Ledger::default()),
+            planner: Planner::new(config.goodput(), SharedPlans::default()),
             buffers: Buffers::new(config.memory_bytes),
             refusals: VecDeque::new(),
             counters: Counters::default(),
@@ -117,7 +117,7 @@ impl Scheduler {
     }
 
     /// Takes what a partition has to tell.
-    pub fn handle_news(&mut self, now: Time, News(tag, event): News) {
+    pub fn handle_feedback(&mut self, now: Time, Feedback(tag, event): Feedback) {
         match event {
             Event::Began(identity, allowance) => self.add(now, *identity, allowance),
             Event::Arrived(arrival) => self.on_arrival(now, tag, &arrival),
@@ -212,7 +212,7 @@ impl Scheduler {
         window.on_arrival(now, issued, bytes, marked_bytes, chunk_bytes);
         // A window grows only while it is what keeps the link from being full (RFC 7661).
         let was_the_limit = self.window_limited_at >= issued
-            && (arrival.held < MAX_HOLD + flow.base_rtt || self.pacer.is_pressed);
+            && (arrival.held < MAX_HOLD + flow.base_rtt || self.pacer.is_laxity_low);
         if was_the_limit || window.bytes() < window::INITIAL_BYTES {
             window.grow(issued, bytes, chunk_bytes);
         }

@@ -38,7 +38,7 @@ pub(super) struct Pacer {
     delays: [Duration; 2],
     marked_intervals: u32,
     /// Some message is running out of time.
-    pub is_pressed: bool,
+    pub is_laxity_low: bool,
     shaper: Shaper,
 }
 
@@ -71,7 +71,7 @@ impl Pacer {
             unqueued: None,
             delays: Default::default(),
             marked_intervals: 0,
-            is_pressed: false,
+            is_laxity_low: false,
             shaper: Shaper::default(),
         }
     }
@@ -89,7 +89,7 @@ impl Pacer {
 
     /// The most that may be granted and not have arrived: what the path and its hosts hold at the target, with room to grow.
     pub fn cap_bytes(&self) -> usize {
-        let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting() || self.is_pressed)];
+        let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting() || self.is_laxity_low)];
         let path = self.estimate().zip(self.unqueued);
         let in_path = path.map_or(0, |(rate, time)| rate.times(gain).bytes_in(time + self.target()));
         self.fixed_cap_bytes.unwrap_or(in_path + HEADROOM_BYTES)
@@ -167,9 +167,9 @@ impl Pacer {
         let delay = sum.queued / count;
         let unqueued = *self.unqueued.insert(sum.whole / count - delay);
         // When time is short, the queue may grow to cover for late hosts too.
-        let base = if self.is_pressed { unqueued } else { sum.base / count };
+        let base = if self.is_laxity_low { unqueued } else { sum.base / count };
         self.bottleneck
-            .on_sample(Sample { rate: Rate::of(bytes, length), base, delay, was_idle }, self.is_pressed);
+            .on_sample(Sample { rate: Rate::of(bytes, length), base, delay, was_idle }, self.is_laxity_low);
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             self.marked_intervals = self.marked_intervals.saturating_add(1);

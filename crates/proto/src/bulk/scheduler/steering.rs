@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 
 use super::{FlowKey, Scheduler};
-use crate::bulk::news::Arrival;
+use crate::bulk::feedback::Arrival;
 use crate::path::Path;
 use crate::units::{Priority, Tag, Time};
 

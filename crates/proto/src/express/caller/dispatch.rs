@@ -1,7 +1,7 @@
 //! Lets steps, calls and retries leave, as the congestion window and the retry budget allow (rules R5 to R7).
 //!
 //! Retries go first, then the calls of steps that have been admitted, then the next step. A call that waits for
-//! its peer's greeting waits aside, and holds up nothing else.
+//! its peer's handshake waits aside, and holds up nothing else.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ impl<T> Caller<T> {
     fn admit(&mut self, now: Time, handle: CallHandle, has_slot: bool, shared: &mut Shared<T>) {
         let bypasses = self.may_bypass(handle);
         if bypasses || has_slot || self.window.has_room() {
-            return self.launch(now, handle, bypasses, shared);
+            return self.send_call(now, handle, bypasses, shared);
         }
         self.backlog.push_admitted(now, handle);
         self.set_timer(handle);
@@ -71,7 +71,7 @@ impl<T> Caller<T> {
                 return;
             }
             let Some(handle) = self.backlog.pop() else { return };
-            self.launch(now, handle, false, shared);
+            self.send_call(now, handle, false, shared);
         }
     }
 
@@ -98,7 +98,7 @@ impl<T> Caller<T> {
         calls.retain(|&call| self.calls.contains_key(call));
         // One slow answer may have sent it here, from a peer that is clear after all.
         if calls.iter().all(|&call| self.may_bypass(call) && now + timeout / 2 < self.calls[call].deadline) {
-            return calls.into_iter().for_each(|call| self.launch(now, call, true, shared));
+            return calls.into_iter().for_each(|call| self.send_call(now, call, true, shared));
         }
         shared.counters.steps_shed += 1;
         let failure = Failure::NotExecuted(Refusal::Overloaded { retry_after: RETRY_AFTER });
@@ -106,7 +106,7 @@ impl<T> Caller<T> {
     }
 
     /// Sends an admitted call, or has it wait for a session that can be trusted.
-    fn launch(&mut self, now: Time, handle: CallHandle, bypasses: bool, shared: &mut Shared<T>) {
+    fn send_call(&mut self, now: Time, handle: CallHandle, bypasses: bool, shared: &mut Shared<T>) {
         let Some(call) = self.calls.get_mut(handle) else { return };
         let Stage::Unsent(unsent) = &mut call.stage else { return };
         let (key, peer) = (call.peer, &mut self.peers[call.peer]);
@@ -119,19 +119,19 @@ impl<T> Caller<T> {
             }
             peer.waiting.push_back(handle);
             self.set_timer(handle);
-            return self.greet(now, key, bypasses, shared);
+            return self.start_handshake(now, key, bypasses, shared);
         };
         session.touch(now, &mut self.timers);
         if now >= unsent.expires_at(call.deadline) {
             return self.end(handle, Err(Failure::NotExecuted(Refusal::Expired)), shared);
         }
         let Some(request) = unsent.request.take() else {
-            // No request follows this greeting. An empty ack confirms the session instead (rule S4).
+            // No request follows this handshake. An empty ack confirms the session instead (rule S4).
             shared.outbox.say(&session.channel, Seq(0), Says::Ack { end: Seq(0) });
             return self.end(handle, Ok(Default::default()), shared);
         };
         let mut flight =
-            Flight::launch(now, handle, request, call.deadline, unsent.step_calls, session, shared);
+            Flight::start(now, handle, request, call.deadline, unsent.step_calls, session, shared);
         if !bypasses {
             self.window.take(&mut flight.slot);
         }
@@ -139,7 +139,7 @@ impl<T> Caller<T> {
         self.set_timer(handle);
     }
 
-    /// Lets the calls that waited for a greeting go on. The first takes the place that the hello had in the window.
+    /// Lets the calls that waited for a handshake go on. The first takes the place that the hello had in the window.
     pub(super) fn release_waiting(&mut self, now: Time, peer: PeerKey, shared: &mut Shared<T>) {
         let mut is_first = true;
         for handle in std::mem::take(&mut self.peers[peer].waiting) {

@@ -147,8 +147,8 @@ impl<T> Caller<T> {
                 return self.set_timer(handle);
             }
             Stage::Unsent(unsent) => {
-                let greeting = self.peers[call.peer].greeting.as_ref();
-                let refusal = greeting.map_or(Refusal::Expired, |greeting| greeting.trouble.clone());
+                let handshake = self.peers[call.peer].handshake.as_ref();
+                let refusal = handshake.map_or(Refusal::Expired, |handshake| handshake.trouble.clone());
                 if let (Some(step), timeout) = (unsent.step, unsent.timeout) {
                     self.shed(now, step, timeout, shared);
                 }

@@ -24,7 +24,7 @@ const MIN_RECHECK: Duration = Duration::from_millis(1);
 
 pub(super) struct Hedges<T> {
     pairs: FxHashMap<CallHandle, Pair<T>>,
-    news: VecDeque<(CallHandle, News)>,
+    events: VecDeque<(CallHandle, PairEvent)>,
     policy: HedgePolicy,
 }
 
@@ -42,14 +42,14 @@ struct Pair<T> {
     is_sample: bool,
 }
 
-enum News {
+enum PairEvent {
     Due,
     Ended(CallResult),
 }
 
 impl<T> Default for Hedges<T> {
     fn default() -> Self {
-        Self { pairs: FxHashMap::default(), news: VecDeque::new(), policy: HedgePolicy::default() }
+        Self { pairs: FxHashMap::default(), events: VecDeque::new(), policy: HedgePolicy::default() }
     }
 }
 
@@ -59,11 +59,11 @@ impl<T> Hedges<T> {
     }
 
     pub fn on_due(&mut self, pair: CallHandle) {
-        self.news.push_back((pair, News::Due));
+        self.events.push_back((pair, PairEvent::Due));
     }
 
     pub fn on_leg_ended(&mut self, pair: CallHandle, result: CallResult) {
-        self.news.push_back((pair, News::Ended(result)));
+        self.events.push_back((pair, PairEvent::Ended(result)));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,12 +110,12 @@ impl<T> Caller<T> {
 
     /// Acts on all that has happened to pairs.
     pub fn settle_hedges(&mut self, now: Time, shared: &mut Shared<T>) {
-        while let Some((first, news)) = self.hedges.news.pop_front() {
-            match (news, self.hedges.pairs.contains_key(&first)) {
-                (News::Due, true) => self.consider_second(now, first, shared),
-                (News::Ended(Err(failure)), true) => self.fail_leg(now, first, failure, shared),
-                (News::Ended(response), true) => self.end_pair(now, first, response, shared),
-                (News::Ended(Ok(response)), false) => shared.discard(response),
+        while let Some((first, events)) = self.hedges.events.pop_front() {
+            match (events, self.hedges.pairs.contains_key(&first)) {
+                (PairEvent::Due, true) => self.consider_second(now, first, shared),
+                (PairEvent::Ended(Err(failure)), true) => self.fail_leg(now, first, failure, shared),
+                (PairEvent::Ended(response), true) => self.end_pair(now, first, response, shared),
+                (PairEvent::Ended(Ok(response)), false) => shared.discard(response),
                 (_, false) => {}
             }
         }
@@ -123,7 +123,7 @@ impl<T> Caller<T> {
 
     /// The delay has passed, or the first leg's peer is away.
     fn consider_second(&mut self, now: Time, first: CallHandle, shared: &mut Shared<T>) {
-        // If the first leg has ended, that news is next.
+        // If the first leg has ended, that event is next.
         let Some(call) = self.calls.get(first) else { return };
         if !self.start_second(now, first, self.is_away(call.peer), shared)
             && let Some(pair) = self.hedges.pairs.get_mut(&first).filter(|pair| pair.unstarted.is_some())

@@ -8,7 +8,7 @@
 //! [`Caller::dispatch`], so nothing waits while the window and the budget would let it go.
 //!
 //! This file owns the tables and the timers, and holds a call's start and end. `dispatch` lets calls and retries
-//! leave, `greeting` finds sessions, `session` numbers their calls, `flight` is a call that has left, and `events`
+//! leave, `handshake` finds sessions, `session` numbers their calls, `flight` is a call that has left, and `events`
 //! brings it what concerns it. `socket_queue` spares a slow server its retries. The policies are one each for the whole
 //! caller: `rto`, `budget`, `window` and `backlog`. On top of all that, `suspicion` knows which peers seem dead, and
 //! `hedge` pairs a call with a backup.
@@ -18,7 +18,7 @@ mod budget;
 mod dispatch;
 mod events;
 mod flight;
-mod greeting;
+mod handshake;
 mod hedge;
 mod hedge_policy;
 mod peers;
@@ -38,7 +38,7 @@ use slotmap::SlotMap;
 use self::backlog::{Backlog, StepId};
 use self::budget::Budget;
 use self::flight::Flight;
-use self::greeting::Nonce;
+use self::handshake::Nonce;
 use self::hedge::Hedges;
 use self::peers::{PeerKey, Peers};
 use self::rto::Rto;
@@ -109,7 +109,7 @@ impl Unsent {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Call(CallHandle),
-    Greeting(PeerKey),
+    Handshake(PeerKey),
     Session(SessionId),
     Silence(PeerKey),
     Hedge(CallHandle),
@@ -122,8 +122,8 @@ pub(super) struct Caller<T> {
     peers: Peers,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
-    /// Whom each open greeting is for. A welcome may come from another of the peer's addresses.
-    greetings: FxHashMap<Nonce, PeerKey>,
+    /// Whom each open handshake is for. A welcome may come from another of the peer's addresses.
+    handshakes: FxHashMap<Nonce, PeerKey>,
     last_nonce: Nonce,
     timers: Timers<Timer>,
     pub paths: Paths,
@@ -146,7 +146,7 @@ impl<T> Caller<T> {
             calls: SlotMap::with_key(),
             peers: Peers::default(),
             sessions: FxHashMap::default(),
-            greetings: FxHashMap::default(),
+            handshakes: FxHashMap::default(),
             last_nonce: Nonce(random),
             timers: Timers::default(),
             paths: Paths::new(config.tuning.fixed_path),
@@ -253,7 +253,7 @@ impl<T> Caller<T> {
             Stage::Sent(mut flight) => {
                 self.window.release(&mut flight.slot);
                 if let Some(session) = self.sessions.get_mut(&flight.session) {
-                    flight.land(session, result.is_ok(), shared);
+                    flight.finish(session, result.is_ok(), shared);
                 }
             }
         }
@@ -277,7 +277,7 @@ impl<T> Caller<T> {
             let (timers, due_of) = self.timers();
             match timers.pop(now, due_of) {
                 Some(Timer::Call(handle)) => self.review_call(now, handle, shared),
-                Some(Timer::Greeting(peer)) => self.review_greeting(now, peer),
+                Some(Timer::Handshake(peer)) => self.review_handshake(now, peer),
                 Some(Timer::Session(id)) => self.review_session(now, id, shared),
                 Some(Timer::Silence(peer)) => self.review_silence(now, peer, shared),
                 Some(Timer::Hedge(pair)) => self.hedges.on_due(pair),
@@ -298,7 +298,7 @@ impl<T> Caller<T> {
         let Self { calls, peers, sessions, silences, hedges, budget_due, timers, .. } = self;
         (timers, |timer| match timer {
             Timer::Call(handle) => Some(calls.get(handle)?.due),
-            Timer::Greeting(peer) => Some(peers.get(peer)?.greeting.as_ref()?.due),
+            Timer::Handshake(peer) => Some(peers.get(peer)?.handshake.as_ref()?.due),
             Timer::Session(id) => Some(sessions.get(&id)?.due),
             Timer::Silence(peer) => Some(silences.get(&peers.get(peer)?.address)?.due),
             Timer::Hedge(pair) => hedges.due(pair),
@@ -338,7 +338,7 @@ impl<T> Caller<T> {
         self.calls.is_empty()
             && self.peers.is_empty()
             && self.sessions.is_empty()
-            && self.greetings.is_empty()
+            && self.handshakes.is_empty()
             && self.backlog.is_empty()
             && self.window.is_empty()
             && self.silences.is_empty()

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
 use super::CallHandle;
-use super::greeting::Greeting;
+use super::handshake::Handshake;
 use crate::path::{Path, Steering};
 use crate::units::{SessionId, Time};
 
@@ -43,13 +43,13 @@ pub(super) struct Peer {
     pub address: SocketAddr,
     /// The session that new calls use.
     pub session: Option<SessionId>,
-    pub greeting: Option<Box<Greeting>>,
+    pub handshake: Option<Box<Handshake>>,
     pub steering: Steering,
     /// How many calls to it have not ended.
     pub calls: u32,
     /// Its silence is being counted, which outlasts its calls.
     pub is_watched: bool,
-    /// Admitted calls that wait for the greeting, oldest first. Like `overdue`, it may name some that have moved on.
+    /// Admitted calls that wait for the handshake, oldest first. Like `overdue`, it may name some that have moved on.
     pub waiting: VecDeque<CallHandle>,
     /// Each with its deadline.
     overdue: BinaryHeap<Reverse<(Time, Overdue)>>,
@@ -83,7 +83,7 @@ impl Peers {
             self.peers.insert(Peer {
                 address,
                 session: None,
-                greeting: None,
+                handshake: None,
                 steering: Steering::new(path),
                 calls: 0,
                 is_watched: false,
@@ -99,9 +99,9 @@ impl Peers {
         self.peers.get(key)
     }
 
-    /// Has a peer with no calls and no greeting give up its spare memory, and forgets it if it has no session.
+    /// Has a peer with no calls and no handshake give up its spare memory, and forgets it if it has no session.
     pub fn tidy(&mut self, key: PeerKey) {
-        let is_idle = |peer: &&mut Peer| peer.calls == 0 && peer.greeting.is_none() && !peer.is_watched;
+        let is_idle = |peer: &&mut Peer| peer.calls == 0 && peer.handshake.is_none() && !peer.is_watched;
         let Some(peer) = self.peers.get_mut(key).filter(is_idle) else { return };
         (peer.waiting, peer.overdue) = Default::default();
         let (address, has_session) = (peer.address, peer.session.is_some());

@@ -70,7 +70,7 @@ impl Session {
         }
     }
 
-    /// Whether a call may leave without a greeting first (rule S5). Greetings would double the packets of a pair that
+    /// Whether a call may leave without a handshake first (rule S5). Handshakes would double the packets of a pair that
     /// seldom speaks. So under congestion, last seen at `congested_at`, only a session with open calls can lapse.
     pub fn is_trusted(&self, now: Time, congested_at: Option<Time>, keys: &Keys) -> bool {
         let since =

@@ -106,8 +106,8 @@ impl<T> Caller<T> {
         }
         let Some(silence) = self.silences.remove(&address) else { return };
         self.peers[silence.peer].is_watched = false;
-        if self.peers[silence.peer].greeting.is_some() {
-            // The greeting was kept for the watch. Its turn ends it, unless a call needs it.
+        if self.peers[silence.peer].handshake.is_some() {
+            // The handshake was kept for the watch. Its turn ends it, unless a call needs it.
             self.peers.push_overdue(silence.peer, now, Overdue::Hello);
         }
         self.peers.tidy(silence.peer);
@@ -171,7 +171,7 @@ impl<T> Caller<T> {
         let is_wanted = silence.is_some_and(|silence| std::mem::take(&mut silence.is_probe_in_line));
         if is_wanted {
             shared.counters.suspects_probed += 1;
-            self.greet(now, key, true, shared);
+            self.start_handshake(now, key, true, shared);
         }
         is_wanted
     }
@@ -187,7 +187,7 @@ impl<T> Caller<T> {
         if !call.would_fail_fast() || !silence.is_suspect() {
             return false;
         }
-        let why = peer.greeting.as_ref().map_or(Refusal::Unreachable, |greeting| greeting.trouble.clone());
+        let why = peer.handshake.as_ref().map_or(Refusal::Unreachable, |handshake| handshake.trouble.clone());
         shared.counters.fast_failures += 1;
         self.end(handle, Err(Failure::NotExecuted(why)), shared);
         true

@@ -1,10 +1,10 @@
-//! The serving half of the express lane: the one owner of the marks, and so of every verdict.
+//! The serving half of the express lane: the one owner of the duplicate tables, and so of every verdict.
 //!
-//! This file keeps the table of sessions, and brings each packet, answer and timer to its session. `greeting`
+//! This file keeps the table of sessions, and brings each packet, answer and timer to its session. `handshake`
 //! opens sessions, and `session` serves the calls of one.
 
-mod greeting;
-mod marks;
+mod duplicates;
+mod handshake;
 mod served;
 mod session;
 
@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
-use self::greeting::HelloId;
+use self::handshake::HelloId;
 use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
@@ -83,7 +83,7 @@ impl Server {
         scratch: &mut [u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
-        // An answer to a stranger must be no longer than the stranger's packet (rule K7).
+        // An answer to an outsider must be no longer than the outsider's packet (rule K7).
         let may_reset = packet.len() >= size_of::<Reset>();
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
@@ -173,7 +173,7 @@ impl Server {
         self.timers.set(id, &mut session.due, at);
     }
 
-    /// The marks go with the session. That is safe because its name never comes back (rule S2).
+    /// The duplicate table goes with the session. That is safe because its name never comes back (rule S2).
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
         session.sweep(Time::NEVER, &mut Turn { now, shared, common: &mut self.common });

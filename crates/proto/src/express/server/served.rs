@@ -1,4 +1,4 @@
-//! What a server keeps of one call, from its mark until the caller no longer cares.
+//! What a server keeps of one call, from its record until the caller no longer cares.
 
 use std::ops::{AddAssign, SubAssign};
 use std::time::Duration;
@@ -16,7 +16,7 @@ pub(super) struct Served {
     pub asked: Asked,
     /// The piece that completed the request's head was a copy.
     pub again: bool,
-    /// The caller has been told to be patient, so it will not notice soon if the answer is lost.
+    /// The caller has been told `Working`, so it will not notice soon if the answer is lost.
     pub told_working: bool,
     pub stage: Stage,
 }
@@ -73,7 +73,7 @@ pub(in crate::express) struct Tally {
 
 impl Tally {
     /// What a call counts for until it is finished, beside what it holds: room for any response that is short by
-    /// either end's terms. A longer one is the driver's to count.
+    /// either end's parameters. A longer one is the driver's to count.
     pub fn of_being_unfinished(channel: &Channel) -> Self {
         let heads = [channel.ours.short_bytes, channel.theirs.short_bytes, channel.theirs.prefix_bytes];
         Self {

@@ -10,7 +10,7 @@ use crate::units::{Priority, Seq, SessionId, Tag};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
 use crate::wire::frame::Frame;
 use crate::wire::handshake::{Hello, Preamble, Welcome};
-use crate::wire::{Sealed, SessionHeader, Terms, VERSION, kind};
+use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
 
 /// Where the member is. No host of the network is.
@@ -18,14 +18,14 @@ pub const MEMBER: usize = 9;
 /// For a packet to arrive and its answer to be sent.
 const MOMENT: std::time::Duration = US;
 
-pub fn usual_terms() -> Terms {
-    Config::default().terms_for(address(0))
+pub fn usual_parameters() -> Parameters {
+    Config::default().parameters_for(address(0))
 }
 
 /// The member's end of one session.
 pub struct Member {
     pub id: SessionId,
-    pub terms: Terms,
+    pub parameters: Parameters,
     pub next_number: u64,
     is_caller: bool,
     secret: Secret,
@@ -33,25 +33,25 @@ pub struct Member {
 
 impl Member {
     /// Asks host 0 for a session.
-    pub fn greet(network: &mut Network, nonce: u8, terms: Terms) -> Option<Self> {
+    pub fn start_handshake(network: &mut Network, nonce: u8, parameters: Parameters) -> Option<Self> {
         let (keys, nonce) = (Keys::from(key(1)), [nonce; 16]);
         let hello = Hello {
             preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce },
             key: keys.first().id.0.into(),
             sent_at: 0.into(),
             previous: 0.into(),
-            terms,
+            parameters,
             waited_us: 0.into(),
             server: address(0).into(),
         };
         send(network, [hello.as_bytes(), &keys.first().sign(hello.as_bytes())].concat());
         network.run(MOMENT);
         let welcome = *Sealed::<Welcome>::parse(latest(network, kind::WELCOME).next()?).ok()?.header;
-        (welcome.preamble.nonce == nonce).then(|| Self::new(&welcome, terms, true))
+        (welcome.preamble.nonce == nonce).then(|| Self::new(&welcome, parameters, true))
     }
 
     /// Answers the latest hello of host 0 with a session of this name.
-    pub fn welcome(network: &mut Network, id: SessionId, terms: Terms) -> Option<Self> {
+    pub fn welcome(network: &mut Network, id: SessionId, parameters: Parameters) -> Option<Self> {
         network.run(MOMENT);
         let hello = *Sealed::<Hello>::parse(latest(network, kind::HELLO).next()?).ok()?.header;
         let welcome = Welcome {
@@ -59,18 +59,18 @@ impl Member {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: [7; 16],
-            terms,
+            parameters,
         };
         send(network, [welcome.as_bytes(), &Keys::from(key(1)).first().sign(welcome.as_bytes())].concat());
-        Some(Self::new(&welcome, terms, false))
+        Some(Self::new(&welcome, parameters, false))
     }
 
-    fn new(welcome: &Welcome, terms: Terms, is_caller: bool) -> Self {
+    fn new(welcome: &Welcome, parameters: Parameters, is_caller: bool) -> Self {
         let id = SessionId(welcome.session.get());
         let server = address(if is_caller { 0 } else { MEMBER }).into();
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
-        Self { id, terms, next_number: 0, is_caller, secret }
+        Self { id, parameters, next_number: 0, is_caller, secret }
     }
 
     pub fn is_caller(&self) -> bool {

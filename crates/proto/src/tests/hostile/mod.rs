@@ -4,17 +4,17 @@
 //! peer, and their calls to each other must all succeed.
 
 mod input;
+mod insider;
 pub(super) mod member;
+mod outsider;
 mod parser;
-mod stranger;
-mod traitor;
 
 #[cfg(test)]
 mod replay;
 
+pub use self::insider::attack_with_key;
+pub use self::outsider::attack_without_key;
 pub use self::parser::attack_parser;
-pub use self::stranger::attack_without_key;
-pub use self::traitor::attack_with_key;
 
 use std::sync::LazyLock;
 

@@ -11,8 +11,8 @@ pub fn attack_parser(bytes: &[u8]) {
     let _ = String::from_utf8_lossy(bytes).parse::<Keys>();
     let _ = Sealed::<SessionHeader>::parse(bytes);
     let _ = bulk::Packet::parse(bytes);
-    let _ = Sealed::<Hello>::parse(bytes).map(|hello| hello.header.terms.validate());
-    let _ = Sealed::<Welcome>::parse(bytes).map(|welcome| welcome.header.terms.validate());
+    let _ = Sealed::<Hello>::parse(bytes).map(|hello| hello.header.parameters.validate());
+    let _ = Sealed::<Welcome>::parse(bytes).map(|welcome| welcome.header.parameters.validate());
 
     let mut body = bytes;
     while let Ok(Some((frame, data))) = Frame::read(&mut body) {

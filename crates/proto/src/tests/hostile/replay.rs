@@ -23,12 +23,12 @@ fn the_parser_withstands_any_bytes() {
 
 /// Rules K6, K7, S4 and S6.
 #[test]
-fn an_endpoint_withstands_a_stranger() {
-    withstands("stranger", super::attack_without_key);
+fn an_endpoint_withstands_an_outsider() {
+    withstands("outsider", super::attack_without_key);
 }
 
 /// Rules W5 and O2.
 #[test]
 fn an_endpoint_withstands_a_member_that_follows_no_rules() {
-    withstands("traitor", super::attack_with_key);
+    withstands("insider", super::attack_with_key);
 }

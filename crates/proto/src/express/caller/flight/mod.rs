@@ -1,7 +1,7 @@
 //! A call that has left: its request, kept for copies, and what its server has said so far (rules R1 to R3).
 //!
-//! A flight belongs to one session and one number in it, from launch to landing, and that session outlives it.
-//! Whatever it has asked of the bulk lane is finished or called off by the time it has landed.
+//! A flight belongs to one session and one number in it, from start to finish, and that session outlives it.
+//! Whatever it has asked of the bulk lane is finished or called off by the time it has finished.
 //!
 //! This file holds a flight's state, its start and its end. `replies` takes what the server says, and `probes`
 //! asks when it says nothing.
@@ -35,7 +35,7 @@ pub(super) struct Flight {
     method: Method,
     one_way: bool,
     deadline: Time,
-    launched_at: Time,
+    started_at: Time,
     request: Outgoing,
     /// The bulk lane has the rest of the request.
     sending: bool,
@@ -76,7 +76,7 @@ enum Reply {
 
 impl Flight {
     /// Numbers a call in `session`, and sends its request.
-    pub fn launch<T>(
+    pub fn start<T>(
         now: Time,
         handle: CallHandle,
         call: NewCall,
@@ -96,7 +96,7 @@ impl Flight {
             method: call.method,
             one_way: call.one_way,
             deadline,
-            launched_at: now,
+            started_at: now,
             sending: request.is_long(),
             request,
             reply: Reply::Silence,
@@ -115,7 +115,7 @@ impl Flight {
     }
 
     /// Cleans up after a call that has ended.
-    pub fn land<T>(mut self, session: &mut Session, ok: bool, shared: &mut Shared<T>) {
+    pub fn finish<T>(mut self, session: &mut Session, ok: bool, shared: &mut Shared<T>) {
         let receiving = matches!(self.reply, Reply::InBulk { .. });
         self.stop_sending(session, shared);
         if receiving && !ok {

@@ -32,7 +32,7 @@ impl Flight {
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         timeout_at.max(match self.reply {
             Reply::Working if !self.sending => {
-                self.active_at + (2 * (self.active_at - self.launched_at)).clamp(MIN_POLL, MAX_POLL)
+                self.active_at + (2 * (self.active_at - self.started_at)).clamp(MIN_POLL, MAX_POLL)
             }
             // Thousands of long messages may be waiting, so the polls of one session share packets.
             Reply::Working | Reply::InBulk { .. } => {
@@ -94,6 +94,6 @@ impl Flight {
         if !self.sending || self.cancelled.is_some() {
             return Time::NEVER;
         }
-        self.deadline - ((self.deadline - self.launched_at) / LAST_CHANCE_PARTS).min(MAX_LAST_CHANCE)
+        self.deadline - ((self.deadline - self.started_at) / LAST_CHANCE_PARTS).min(MAX_LAST_CHANCE)
     }
 }

@@ -49,21 +49,21 @@ impl Flight {
         let echo = says.echo().filter(|_| !is_later_piece);
         (self.active_at, self.probes, self.is_overdue) = (now, 0, false);
         self.put_off_to = now;
-        session.prove(self.launched_at);
+        session.prove(self.started_at);
         if let Some(echo) = echo {
             let rtt = session.time_round_trip((now, waited), self.sent_at(now, echo), echo);
             self.ceiling = Rto::ceiling(rtt);
             rto.sample(rtt);
         }
         if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
-            session.response_time = now - waited - self.launched_at;
+            session.response_time = now - waited - self.started_at;
         }
         earning
     }
 
     /// When we sent the frame that `echo` answers.
     fn sent_at(&self, now: Time, echo: Echo) -> Time {
-        echo.stamp.before(now).max(self.launched_at)
+        echo.stamp.before(now).max(self.started_at)
     }
 
     /// Takes one frame about this call. Returns the call's result if that is now known.

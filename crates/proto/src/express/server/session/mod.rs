@@ -1,7 +1,7 @@
 //! The calls of one session, at their server.
 //!
-//! A number is marked before anything is done or said about its call (rule O2), and a call has an entry only
-//! if this was the first that was heard of it. Entries come and go; marks stay.
+//! A number is recorded before anything is done or said about its call (rule O2), and a call has an entry only
+//! if this was the first that was heard of it. Entries come and go; records stay.
 //!
 //! This file keeps the entries and frees them. `requests` takes a call from its first frame to the
 //! application, `answers` sends what became of it, and `probes` tells a caller who asks how it stands.
@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Common;
-use super::marks::Marks;
+use super::duplicates::DuplicateTable;
 use super::served::{Asked, Served, Stage, Tally, Target};
 use crate::express::channel::Channel;
 use crate::express::head::Incoming;
@@ -42,7 +42,7 @@ pub(super) struct Session {
     pub hello_nonce: [u8; 16],
     /// A frame has shown that the hello was no replay.
     pub is_confirmed: bool,
-    marks: Marks,
+    seen: DuplicateTable,
     /// In order of number. Throughout this module, `at` is an index into it.
     calls: VecDeque<Served>,
     tally: Tally,
@@ -56,7 +56,7 @@ impl Session {
             due: Time::NEVER,
             hello_nonce,
             is_confirmed: false,
-            marks: Marks::default(),
+            seen: DuplicateTable::default(),
             calls: VecDeque::new(),
             tally: Tally::default(),
         }
@@ -76,11 +76,11 @@ impl Session {
         }
         match says {
             Says::Request { floor, method, time_left, one_way, piece, .. } => {
-                if floor > self.marks.floor() {
-                    self.marks.raise_floor(floor);
+                if floor > self.seen.floor() {
+                    self.seen.raise_floor(floor);
                     self.release(Seq(0)..floor, turn);
                 }
-                if !self.marks.is_marked(seq) {
+                if !self.seen.is_recorded(seq) {
                     let head = Incoming::new(piece, &self.channel.ours);
                     let stage = match turn.common.draining {
                         true => Stage::Judged(Verdict::Draining),
@@ -99,7 +99,7 @@ impl Session {
             Says::Fetch(gap, _) => self.tell(seq, gap, turn),
             Says::Cancel(_) => self.cancel(seq, asked, turn)?,
             Says::Ack { end } => {
-                self.marks.mark(seq..end)?;
+                self.seen.record(seq..end)?;
                 self.release(seq..end, turn);
             }
             _ => return Err(Dropped::Malformed),

@@ -38,7 +38,7 @@ impl Session {
     /// send.
     pub(super) fn tell<T>(&mut self, seq: Seq, gap: Gap, turn: &mut Turn<'_, T>) {
         let says = match self.position(seq).map(|at| (at, &self.calls[at].stage)) {
-            None if !self.marks.is_marked(seq) => return,
+            None if !self.seen.is_recorded(seq) => return,
             None => Says::Verdict(Verdict::Forgotten),
             Some((_, Stage::Arriving(..))) => return,
             Some((at, Stage::InBulk(_) | Stage::Running { .. })) => {
@@ -55,7 +55,7 @@ impl Session {
     pub(super) fn lacks(&self, seq: Seq) -> Option<Gap> {
         match self.position(seq).map(|at| &self.calls[at].stage) {
             Some(Stage::Arriving(_, head)) => Some(head.gap()),
-            _ => (!self.marks.is_marked(seq)).then_some(Gap::ALL),
+            _ => (!self.seen.is_recorded(seq)).then_some(Gap::ALL),
         }
     }
 }

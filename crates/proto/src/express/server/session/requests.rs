@@ -23,7 +23,7 @@ const MAX_HELD_BYTES: usize = 1 << 30;
 const PARTS_OF_FREE: usize = 3;
 
 impl Session {
-    /// Marks a new number and gives its call an entry.
+    /// Records a new number and gives its call an entry.
     pub(super) fn admit<T>(
         &mut self,
         seq: Seq,
@@ -37,7 +37,7 @@ impl Session {
         if self.tally.committed() * PARTS_OF_FREE >= limit.saturating_sub(turn.common.tally.committed()) {
             return Err(Dropped::NoRoom);
         }
-        self.marks.mark(seq..seq.next())?;
+        self.seen.record(seq..seq.next())?;
         self.tally += stage.tally(&self.channel);
         turn.common.tally += stage.tally(&self.channel);
         let served =
@@ -46,7 +46,7 @@ impl Session {
         Ok(())
     }
 
-    /// Adds a piece to the head of a marked call. A head that is now whole is dispatched if it is the whole
+    /// Adds a piece to the head of a recorded call. A head that is now whole is dispatched if it is the whole
     /// request, and otherwise handed to the bulk lane.
     pub(super) fn add_request<T>(
         &mut self,
@@ -106,14 +106,14 @@ impl Session {
         turn.shared.counters.requests_dispatched += 1;
     }
 
-    /// A cancellation may overtake its request, so it marks the number as the request would have (rule O4).
+    /// A cancellation may overtake its request, so it records the number as the request would have (rule O4).
     pub(super) fn cancel<T>(
         &mut self,
         seq: Seq,
         asked: Asked,
         turn: &mut Turn<'_, T>,
     ) -> Result<(), Dropped> {
-        if !self.marks.is_marked(seq) {
+        if !self.seen.is_recorded(seq) {
             self.admit(seq, asked, MAX_TIMEOUT, Stage::Judged(Verdict::Cancelled), turn)?;
             turn.shared.counters.cancels_early += 1;
         }

@@ -18,12 +18,12 @@ use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
 
-/// A session that has been silent for this long is no longer vouched for. It will soon be forgotten, and a
+/// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
 /// call that was sent to it just then would end in doubt.
-const VOUCH_FOR: Duration = Duration::from_secs(50);
+const VALID_FOR: Duration = Duration::from_secs(50);
 /// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to
 /// a new session would make the real caller give up the old one's calls. So such a hello is ignored until its
-/// caller has been greeting for this long, which happens only if the caller really has moved.
+/// caller has been sending hellos for this long, which happens only if the caller really has moved.
 const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.
 const MAX_HELLOS: usize = 16_384;
@@ -49,14 +49,14 @@ impl Server {
         {
             return Err(Dropped::Replayed);
         }
-        let vouched = |id: &SessionId| {
+        let is_valid = |id: &SessionId| {
             self.sessions.get(id).is_some_and(|session| {
                 let channel = &session.channel;
-                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VOUCH_FOR
+                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VALID_FOR
             })
         };
-        let previous = Some(SessionId(hello.previous.get())).filter(vouched);
-        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(vouched);
+        let previous = Some(SessionId(hello.previous.get())).filter(is_valid);
+        let opened = self.hellos.get(&(hello.preamble.nonce, from)).copied().filter(is_valid);
         if opened.is_some_and(|id| self.sessions[&id].is_confirmed) {
             // This is a copy of a hello whose caller has had its welcome. After a rush of hellos, most of
             // those still in the socket are such copies, and answering them would be wasted work.
@@ -82,7 +82,7 @@ impl Server {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: self.incarnation,
-            terms: channel.ours,
+            parameters: channel.ours,
         };
         let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
         shared.outbox.push_handshake(channel.local, (channel.peer, path), &[welcome.as_bytes(), &trailer])
@@ -110,8 +110,8 @@ impl Server {
         self.last_id.0 += 1;
         let id = Route(hello.preamble.nonce[0]).name(self.last_id.0);
         let keyed = (credential.id, credential.secret(hello.server, &hello_id.0, &self.incarnation, id.0));
-        let ours = shared.config.terms_for(from);
-        let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.terms);
+        let ours = shared.config.parameters_for(from);
+        let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.parameters);
         let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
         self.timers.set(id, &mut session.due, now + REST_AFTER);
         self.hellos.insert(hello_id, id);
@@ -155,5 +155,5 @@ fn hello_for_us<'a, T>(
     if ![to].iter().chain(&shared.config.aliases).any(|&ours| hello.server == ours.into()) {
         return reject(kind::MISDIRECTED, Dropped::Stray);
     }
-    hello.terms.validate().map(|()| hello)
+    hello.parameters.validate().map(|()| hello)
 }

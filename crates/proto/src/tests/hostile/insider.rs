@@ -7,7 +7,7 @@ use bytes::Bytes;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::input::Input;
-use super::member::{self, MEMBER, Member, usual_terms};
+use super::member::{self, MEMBER, Member, usual_parameters};
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::handoff::MessageId;
 use crate::path::Path;
@@ -16,7 +16,7 @@ use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId, Time};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
 use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
 use crate::wire::handshake::Reset;
-use crate::wire::{Terms, kind};
+use crate::wire::{Parameters, kind};
 use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
 
 /// Room for two of the longest messages, so that the limits are reached and one peer may not take it all.
@@ -72,8 +72,10 @@ impl Attack<'_> {
         match input.below(16) {
             0 => self.honest.start(network, input),
             1 | 2 => wait(network, input),
-            3 => sessions.extend(Member::greet(network, input.byte(), terms(input))),
-            4 => sessions.extend(Member::welcome(network, SessionId(input.number(64) ^ 4), terms(input))),
+            3 => sessions.extend(Member::start_handshake(network, input.byte(), parameters(input))),
+            4 => {
+                sessions.extend(Member::welcome(network, SessionId(input.number(64) ^ 4), parameters(input)))
+            }
             5 => self.make_victim_call(),
             6 => self.make_victim_act(),
             choice if !sessions.is_empty() => {
@@ -124,7 +126,7 @@ impl Attack<'_> {
         let length = if input.flag() { input.number(29) as usize } else { input.pick(&LENGTHS) };
         let (offset, bytes) = match input.flag() {
             true => (input.number(16) as usize, input.number(11) as usize),
-            false => (0, usual_terms().head_bytes(length)),
+            false => (0, usual_parameters().head_bytes(length)),
         };
         let piece = Piece { length, offset, again: input.flag() };
         let says = match session.is_caller() {
@@ -155,11 +157,11 @@ impl Attack<'_> {
     fn serve_grants(&mut self, at: usize, seq: Seq) {
         let (session, input) = (&self.sessions[at], &mut self.input);
         let message = session.message(seq, true);
-        let (Some(&length), Ok(())) = (self.announced.get(&message), session.terms.validate()) else {
+        let (Some(&length), Ok(())) = (self.announced.get(&message), session.parameters.validate()) else {
             return;
         };
-        let packet_bytes = session.terms.packet_bytes.min(usual_terms().packet_bytes).get().into();
-        let (head_bytes, chunk_bytes) = (usual_terms().head_bytes(length), chunk_bytes_in(packet_bytes));
+        let packet_bytes = session.parameters.packet_bytes.min(usual_parameters().packet_bytes).get().into();
+        let (head_bytes, chunk_bytes) = (usual_parameters().head_bytes(length), chunk_bytes_in(packet_bytes));
         let layout = Layout { length, head_bytes, chunk_bytes };
         let grants =
             session.grants(&self.network, message, layout).skip(input.below(3)).take(1 + input.below(6));
@@ -199,12 +201,12 @@ impl Attack<'_> {
     }
 }
 
-fn terms(input: &mut Input<'_>) -> Terms {
-    let mut fields = usual_terms().as_bytes().to_vec();
+fn parameters(input: &mut Input<'_>) -> Parameters {
+    let mut fields = usual_parameters().as_bytes().to_vec();
     for _ in 0..input.below(3) {
         fields[2 * input.below(6)..][..2].copy_from_slice(&(input.number(16) as u16).to_be_bytes());
     }
-    Terms::read_from_bytes(&fields).expect("the length is unchanged")
+    Parameters::read_from_bytes(&fields).expect("the length is unchanged")
 }
 
 /// Any frame that has no data, whichever end should say it.

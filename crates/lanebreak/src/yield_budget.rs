@@ -18,13 +18,13 @@ const SAVINGS: Duration = Duration::from_millis(6);
 
 /// Long yields may take one part in `PARTS` of the time.
 #[derive(Default)]
-pub(crate) struct Courtesy<const PARTS: u32> {
+pub(crate) struct YieldBudget<const PARTS: u32> {
     /// When the long yields so far will have been paid for.
     paid_at: AtomicU64,
 }
 
-impl<const PARTS: u32> Courtesy<PARTS> {
-    pub fn give_way(&self, clock: Clock) {
+impl<const PARTS: u32> YieldBudget<PARTS> {
+    pub fn try_yield(&self, clock: Clock) {
         let now = clock.now();
         if self.may_yield(now) {
             std::thread::yield_now();
@@ -45,5 +45,5 @@ impl<const PARTS: u32> Courtesy<PARTS> {
 }
 
 #[cfg(test)]
-#[path = "courtesy_tests.rs"]
+#[path = "yield_budget_tests.rs"]
 mod tests;

@@ -12,10 +12,10 @@ use crate::units::Priority;
 use crate::wire::handshake::Hello;
 use crate::wire::kind;
 
-/// Hosts from this one on do not exist, so what is sent to them goes to the stranger.
-const STRANGER: usize = 2;
+/// Hosts from this one on do not exist, so what is sent to them goes to the outsider.
+const OUTSIDER: usize = 2;
 
-/// The stranger runs no handler, moves no call to another host, ends no call,
+/// The outsider runs no handler, moves no call to another host, ends no call,
 /// leaves nothing behind, and gets back no more than it sent.
 pub fn attack_without_key(bytes: &[u8]) {
     let (mut network, mut honest, input) = (Network::new(2), HonestCalls::default(), &mut Input(bytes));
@@ -28,7 +28,7 @@ pub fn attack_without_key(bytes: &[u8]) {
             _ => {
                 let packet = forge(&network, input);
                 let delay = if poses_as_a_router(&packet) { MS } else { Duration::ZERO };
-                sent_bytes += if host_at(packet.from) >= STRANGER { packet.bytes.len() } else { 0 };
+                sent_bytes += if host_at(packet.from) >= OUTSIDER { packet.bytes.len() } else { 0 };
                 network.inject(packet, network.now + delay);
             }
         }
@@ -37,7 +37,7 @@ pub fn attack_without_key(bytes: &[u8]) {
     network.run(100 * MS);
     assert_eq!(network.executed.len(), honest.0.len());
     assert!(network.executed.iter().all(|(host, request)| request.peer == address(1 - host)), "misdirected");
-    let answers = network.sent.iter().filter(|packet| host_at(packet.to) >= STRANGER);
+    let answers = network.sent.iter().filter(|packet| host_at(packet.to) >= OUTSIDER);
     assert!(answers.map(|packet| packet.bytes.len()).sum::<usize>() <= sent_bytes, "amplified");
     network.assert_nothing_is_left();
 }
@@ -55,7 +55,7 @@ fn poses_as_a_router(packet: &Packet) -> bool {
 fn forge(network: &Network, input: &mut Input<'_>) -> Packet {
     let seen = network.sent.iter().rev().nth(input.number(10) as usize).cloned();
     let blank = Packet {
-        from: address(STRANGER),
+        from: address(OUTSIDER),
         path: crate::Path::FIRST,
         to: address(0),
         priority: Priority::TOP,

@@ -2,11 +2,11 @@ use super::*;
 
 /// The part of ten seconds that a thread gives away, if each turn takes 50 us and each yield `takes` so long.
 fn part_given_away(takes: Duration) -> f64 {
-    let (courtesy, mut now, mut given) = (Courtesy::<32>::default(), Time(0), Duration::ZERO);
+    let (yield_budget, mut now, mut given) = (YieldBudget::<32>::default(), Time(0), Duration::ZERO);
     while now < Time(0) + Duration::from_secs(10) {
         now = now + Duration::from_micros(50);
-        if courtesy.may_yield(now) {
-            courtesy.on_yield(now, now + takes);
+        if yield_budget.may_yield(now) {
+            yield_budget.on_yield(now, now + takes);
             (now, given) = (now + takes, given + takes);
         }
     }

@@ -1,7 +1,7 @@
 //! A [`Reader`] lets an event loop or a pool of threads that is not Tokio's read the sockets.
 //!
-//! It is a guest in each partition that it reads. Nothing depends on a guest: if one stops coming, the endpoint's
-//! [own thread](super::own_thread) takes over as it does from a blocked runtime, and rings until the guest is back.
+//! It registers with each partition that it reads. Nothing depends on it: if it stops coming, the endpoint's
+//! [own thread](super::own_thread) takes over as it does from a blocked runtime, and rings until the reader is back.
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -27,10 +27,10 @@ pub struct Reader {
     partitions: Vec<Partition>,
     /// Watches their sockets and the doorbell. It is edge-triggered, since a level would wake every thread.
     epoll: OwnedFd,
-    guest: Arc<Guest>,
+    event_loop: Arc<EventLoop>,
 }
 
-struct Guest {
+struct EventLoop {
     /// The thread that made the reader. Calls that are polled there count on it.
     thread: ThreadId,
     doorbell: OwnedFd,
@@ -38,18 +38,18 @@ struct Guest {
 
 /// The readers of one partition.
 #[derive(Default)]
-pub(super) struct Guests(Mutex<Vec<Arc<Guest>>>);
+pub(super) struct EventLoops(Mutex<Vec<Arc<EventLoop>>>);
 
 impl Reader {
     pub(crate) fn new(partitions: Vec<Partition>) -> io::Result<Self> {
         // It begins rung, so that the first read makes itself known, or learns that the endpoint has closed.
         let doorbell = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let guest = Arc::new(Guest { thread: thread::current().id(), doorbell });
-        let reader = Self { partitions, epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, guest };
+        let event_loop = Arc::new(EventLoop { thread: thread::current().id(), doorbell });
+        let reader = Self { partitions, epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, event_loop };
         let watch =
             |fd, key| epoll::add(&reader.epoll, fd, EventData::new_u64(key), EventFlags::IN | EventFlags::ET);
-        watch(reader.guest.doorbell.as_fd(), DOORBELL)?;
-        reader.partitions.iter().for_each(|partition| guests(partition).push(reader.guest.clone()));
+        watch(reader.event_loop.doorbell.as_fd(), DOORBELL)?;
+        reader.partitions.iter().for_each(|partition| event_loops(partition).push(reader.event_loop.clone()));
         for (position, partition) in (0..).zip(reader.to_read()) {
             watch(partition.shared().port.socket.as_fd(), position)?;
         }
@@ -69,7 +69,7 @@ impl Reader {
 
     /// Ends one thread's wait, or else the next.
     pub fn wake(&self) {
-        self.guest.ring();
+        self.event_loop.ring();
     }
 
     fn read_within(&self, timeout: Option<&Timespec>) -> bool {
@@ -102,7 +102,7 @@ impl AsFd for Reader {
 impl Drop for Reader {
     fn drop(&mut self) {
         for partition in &self.partitions {
-            guests(partition).retain(|guest| !Arc::ptr_eq(guest, &self.guest));
+            event_loops(partition).retain(|event_loop| !Arc::ptr_eq(event_loop, &self.event_loop));
         }
     }
 }
@@ -113,30 +113,30 @@ impl fmt::Debug for Reader {
     }
 }
 
-impl Guest {
+impl EventLoop {
     /// Each write is an edge, so the count need never be read. It cannot fill in a lifetime.
     fn ring(&self) {
         let _ = rustix::io::write(&self.doorbell, &1_u64.to_ne_bytes());
     }
 }
 
-impl Guests {
+impl EventLoops {
     pub fn ring(&self) {
-        self.lock().iter().for_each(|guest| guest.ring());
+        self.lock().iter().for_each(|event_loop| event_loop.ring());
     }
 
-    fn lock(&self) -> MutexGuard<'_, Vec<Arc<Guest>>> {
+    fn lock(&self) -> MutexGuard<'_, Vec<Arc<EventLoop>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Partition {
     /// Whether this thread's event loop has a [`Reader`] here.
-    pub fn has_this_thread_as_guest(&self) -> bool {
-        guests(self).iter().any(|guest| guest.thread == thread::current().id())
+    pub fn has_event_loop_on_this_thread(&self) -> bool {
+        event_loops(self).iter().any(|event_loop| event_loop.thread == thread::current().id())
     }
 }
 
-fn guests(partition: &Partition) -> MutexGuard<'_, Vec<Arc<Guest>>> {
-    partition.shared().readers.guests.lock()
+fn event_loops(partition: &Partition) -> MutexGuard<'_, Vec<Arc<EventLoop>>> {
+    partition.shared().readers.event_loops.lock()
 }

@@ -34,7 +34,7 @@ const HELLOS_TO_DISPROVE: u32 = 8;
 pub(super) struct Nonce(pub [u8; 16]);
 
 /// A hello that has had no welcome yet.
-pub(super) struct Greeting {
+pub(super) struct Handshake {
     pub due: Time,
     /// What to tell calls whose time runs out meanwhile.
     pub trouble: Refusal,
@@ -51,7 +51,7 @@ pub(super) struct Greeting {
     is_overdue: bool,
 }
 
-impl Greeting {
+impl Handshake {
     /// A hello has no tail-loss probe, since a server takes longer over one than over a call.
     fn timeout_at(&self, rto: &Rto) -> Time {
         rto.due(rto.timeout(), self.sent_at, self.hellos)
@@ -59,24 +59,30 @@ impl Greeting {
 }
 
 impl<T> Caller<T> {
-    /// Greets a peer, unless a hello is on its way. If one is overdue, the next is the first try of the call that
+    /// Starts a handshake, unless a hello is on its way. If one is overdue, the next is the first try of the call that
     /// needs it, and so does not wait for the budget.
-    pub(super) fn greet(&mut self, now: Time, key: PeerKey, bypasses: bool, shared: &mut Shared<T>) {
+    pub(super) fn start_handshake(
+        &mut self,
+        now: Time,
+        key: PeerKey,
+        bypasses: bool,
+        shared: &mut Shared<T>,
+    ) {
         let peer = &mut self.peers[key];
         let cluster_key = shared.keys.first().id;
-        match &peer.greeting {
-            Some(greeting) if greeting.key == cluster_key && !greeting.is_overdue => return,
-            Some(greeting) if greeting.key == cluster_key => {
-                peer.steering.on_timeout(now, greeting.sent_at, &self.paths);
+        match &peer.handshake {
+            Some(handshake) if handshake.key == cluster_key && !handshake.is_overdue => return,
+            Some(handshake) if handshake.key == cluster_key => {
+                peer.steering.on_timeout(now, handshake.sent_at, &self.paths);
             }
             _ => {
                 let session = peer.session.and_then(|id| self.sessions.get(&id));
                 let previous =
                     peer.session.filter(|_| session.is_some_and(|it| it.channel.key == cluster_key));
-                self.end_greeting(key);
+                self.end_handshake(key);
                 self.last_nonce = Nonce(u128::from_be_bytes(self.last_nonce.0).wrapping_add(1).to_be_bytes());
-                self.greetings.insert(self.last_nonce, key);
-                self.peers[key].greeting = Some(Box::new(Greeting {
+                self.handshakes.insert(self.last_nonce, key);
+                self.peers[key].handshake = Some(Box::new(Handshake {
                     due: Time::NEVER,
                     trouble: Refusal::Unreachable,
                     hinted_after: 0,
@@ -94,16 +100,16 @@ impl<T> Caller<T> {
         self.send_hello(now, key, !bypasses && !self.peers[key].is_silent(), shared);
     }
 
-    /// Puts a greeting in line to retry, if its timeout has not grown meanwhile.
-    pub(super) fn review_greeting(&mut self, now: Time, key: PeerKey) {
-        let Some(greeting) = &mut self.peers[key].greeting else { return };
-        let at = greeting.timeout_at(&self.rto);
+    /// Puts a handshake in line to retry, if its timeout has not grown meanwhile.
+    pub(super) fn review_handshake(&mut self, now: Time, key: PeerKey) {
+        let Some(handshake) = &mut self.peers[key].handshake else { return };
+        let at = handshake.timeout_at(&self.rto);
         if now < at {
-            return self.timers.set(Timer::Greeting(key), &mut greeting.due, at);
+            return self.timers.set(Timer::Handshake(key), &mut handshake.due, at);
         }
-        (greeting.due, greeting.is_overdue) = (Time::NEVER, true);
-        self.window.release(&mut greeting.slot);
-        let sent_at = greeting.sent_at;
+        (handshake.due, handshake.is_overdue) = (Time::NEVER, true);
+        self.window.release(&mut handshake.slot);
+        let sent_at = handshake.sent_at;
         let deadline = self.peers[key]
             .waiting
             .iter()
@@ -116,35 +122,35 @@ impl<T> Caller<T> {
     /// Repeats a hello that is overdue, unless no call needs it any more. Returns whether it did.
     pub(super) fn retry_hello(&mut self, now: Time, key: PeerKey, shared: &mut Shared<T>) -> bool {
         let peer = &self.peers[key];
-        if peer.greeting.as_ref().is_none_or(|greeting| !greeting.is_overdue) {
+        if peer.handshake.as_ref().is_none_or(|handshake| !handshake.is_overdue) {
             return false;
         }
         let is_needed = peer.calls > 0;
         match is_needed {
-            true => self.greet(now, key, false, shared),
+            true => self.start_handshake(now, key, false, shared),
             // A welcome clears a watched peer however late it comes.
             false if peer.is_watched => {}
-            false => self.end_greeting(key),
+            false => self.end_handshake(key),
         }
         is_needed
     }
 
-    fn end_greeting(&mut self, key: PeerKey) {
-        if let Some(mut greeting) = self.peers[key].greeting.take() {
-            self.window.release(&mut greeting.slot);
-            self.greetings.remove(&greeting.nonce);
+    fn end_handshake(&mut self, key: PeerKey) {
+        if let Some(mut handshake) = self.peers[key].handshake.take() {
+            self.window.release(&mut handshake.slot);
+            self.handshakes.remove(&handshake.nonce);
         }
     }
 
     fn send_hello(&mut self, now: Time, key: PeerKey, takes_slot: bool, shared: &mut Shared<T>) {
-        let Peer { address, greeting: Some(greeting), steering, .. } = &mut self.peers[key] else { return };
+        let Peer { address, handshake: Some(handshake), steering, .. } = &mut self.peers[key] else { return };
         let hello = Hello {
-            preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: greeting.nonce.0 },
-            key: greeting.key.0.into(),
+            preamble: Preamble { kind: kind::HELLO, version: VERSION, nonce: handshake.nonce.0 },
+            key: handshake.key.0.into(),
             sent_at: steering.current().pack(now.0).into(),
-            previous: greeting.previous.map_or(0, |id| id.0).into(),
-            terms: shared.config.terms_for(*address),
-            waited_us: to_micros(now - greeting.began),
+            previous: handshake.previous.map_or(0, |id| id.0).into(),
+            parameters: shared.config.parameters_for(*address),
+            waited_us: to_micros(now - handshake.began),
             server: (*address).into(),
         };
         let trailer = shared.keys.first().sign(hello.as_bytes());
@@ -152,16 +158,16 @@ impl<T> Caller<T> {
         let _ =
             shared.outbox.push_handshake(None, (*address, steering.current()), &[hello.as_bytes(), &trailer]);
         shared.counters.hellos_sent += 1;
-        if greeting.hellos >= greeting.hinted_after + HELLOS_TO_DISPROVE {
+        if handshake.hellos >= handshake.hinted_after + HELLOS_TO_DISPROVE {
             // Whoever gave the hint has fallen silent too.
-            greeting.trouble = Refusal::Unreachable;
+            handshake.trouble = Refusal::Unreachable;
         }
-        (greeting.sent_at, greeting.hellos, greeting.is_overdue) = (now, greeting.hellos + 1, false);
+        (handshake.sent_at, handshake.hellos, handshake.is_overdue) = (now, handshake.hellos + 1, false);
         if takes_slot {
-            self.window.take(&mut greeting.slot);
+            self.window.take(&mut handshake.slot);
         }
-        let at = greeting.timeout_at(&self.rto);
-        self.timers.set(Timer::Greeting(key), &mut greeting.due, at);
+        let at = handshake.timeout_at(&self.rto);
+        self.timers.set(Timer::Handshake(key), &mut handshake.due, at);
     }
 
     pub fn handle_welcome(
@@ -172,15 +178,15 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let welcome = Sealed::<Welcome>::parse(packet)?.header;
         let nonce = Nonce(welcome.preamble.nonce);
-        let peer = *self.greetings.get(&nonce).ok_or(Dropped::Stray)?;
+        let peer = *self.handshakes.get(&nonce).ok_or(Dropped::Stray)?;
         let address = self.peers[peer].address;
-        let greeting = self.peers[peer].greeting.as_deref_mut().ok_or(Dropped::Stray)?;
-        let Greeting { key, previous, began, .. } = *greeting;
+        let handshake = self.peers[peer].handshake.as_deref_mut().ok_or(Dropped::Stray)?;
+        let Handshake { key, previous, began, .. } = *handshake;
         let credential = shared.keys.find(key).filter(|credential| credential.verify(packet));
         let credential = credential.ok_or(Dropped::Unauthentic)?;
         let (path, sent_at) = Path::unpack(welcome.sent_at.get());
         let (id, sent_at) = (SessionId(welcome.session.get()), Time(sent_at).clamp(began, now.max(began)));
-        welcome.terms.validate()?;
+        welcome.parameters.validate()?;
         if previous != Some(id) && (id.0 == 0 || self.sessions.contains_key(&id)) {
             return Err(Dropped::Malformed);
         }
@@ -203,7 +209,7 @@ impl<T> Caller<T> {
 
         if previous == Some(id) {
             // If we have forgotten the session meanwhile, we no longer know its next number and cannot use
-            // it. Any call that waits then starts another greeting, which asks for a new session.
+            // it. Any call that waits then starts another handshake, which asks for a new session.
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.prove(sent_at);
                 (session.rtt, session.channel.path) = (now - sent_at, path);
@@ -211,8 +217,8 @@ impl<T> Caller<T> {
             }
         } else {
             let keyed = (key, credential.secret(address.into(), &nonce.0, &welcome.incarnation, id.0));
-            let ours = shared.config.terms_for(address);
-            let channel = Channel::new(Side::Caller, id, (None, address), keyed, ours, welcome.terms);
+            let ours = shared.config.parameters_for(address);
+            let channel = Channel::new(Side::Caller, id, (None, address), keyed, ours, welcome.parameters);
             let session = Box::new(Session::new(now, channel, sent_at));
             let session = self.sessions.entry(id).or_insert(session);
             session.channel.path = path;
@@ -232,7 +238,7 @@ impl<T> Caller<T> {
                 backlog,
             );
         }
-        self.end_greeting(peer);
+        self.end_handshake(peer);
         self.release_waiting(now, peer, shared);
         self.peers.tidy(peer);
         self.stop_watching(now, address);
@@ -254,15 +260,15 @@ impl<T> Caller<T> {
     /// should long have reached (rule F3).
     pub fn handle_reject(&mut self, now: Time, packet: &[u8], shared: &mut Shared<T>) -> Result<(), Dropped> {
         let reject = Reject::ref_from_bytes(packet).map_err(|_| Dropped::Malformed)?;
-        let peer = *self.greetings.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
-        let greeting = self.peers[peer].greeting.as_mut().ok_or(Dropped::Stray)?;
-        greeting.hinted_after = greeting.hellos;
-        greeting.trouble = match (reject.kind, reject.version) {
+        let peer = *self.handshakes.get(&Nonce(reject.nonce)).ok_or(Dropped::Stray)?;
+        let handshake = self.peers[peer].handshake.as_mut().ok_or(Dropped::Stray)?;
+        handshake.hinted_after = handshake.hellos;
+        handshake.trouble = match (reject.kind, reject.version) {
             (kind::MISDIRECTED, _) => Refusal::UnknownAddress,
             (_, VERSION) => Refusal::KeyMismatch,
             (_, theirs) => Refusal::VersionMismatch { theirs },
         };
-        if greeting.trouble != Refusal::KeyMismatch || greeting.hellos < HELLOS_TO_DISPROVE {
+        if handshake.trouble != Refusal::KeyMismatch || handshake.hellos < HELLOS_TO_DISPROVE {
             return Ok(());
         }
         while let Some(&handle) = self.peers[peer].waiting.front() {
@@ -285,7 +291,7 @@ impl<T> Caller<T> {
         session.proven_at = None;
         let peer = self.peers.find(session.channel.peer).filter(|_| session.calls().len() > 0);
         if let Some(peer) = peer.filter(|&peer| self.peers[peer].session == Some(id)) {
-            self.greet(now, peer, true, shared);
+            self.start_handshake(now, peer, true, shared);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::units::{Chunks, GrantNumber, Priority, Tag, Time};
 
 /// From a partition to the scheduler. Opaque to whoever carries it.
 #[derive(Debug)]
-pub struct News(pub(super) Tag, pub(super) Event);
+pub struct Feedback(pub(super) Tag, pub(super) Event);
 
 #[derive(Debug)]
 pub(super) enum Event {
