@@ -105,7 +105,7 @@ impl Held {
 /// The buffers that one operation has lent.
 #[derive(Default)]
 pub struct Loans {
-    count: Option<Arc<Outstanding>>,
+    outstanding: Option<Arc<Outstanding>>,
     /// By where each run of memory to fill starts: where it ends, and the number of the response that it is for. They
     /// never overlap, since two lanes may write at once.
     rooms: BTreeMap<usize, (usize, usize)>,
@@ -173,7 +173,7 @@ impl Loans {
     pub fn payload(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Payload> {
         let (py, mut object) = (object.py(), object);
         if let Ok(lent) = object.cast_exact::<Lent>().map(Bound::get) {
-            lock(&self.count().held).notices.push(lent.on_return.clone_ref(py));
+            lock(&self.outstanding().held).notices.push(lent.on_return.clone_ref(py));
             object = lent.message.bind(py);
         }
         Ok(self.for_sending(py, Pieces::of(object, false)?))
@@ -238,21 +238,22 @@ impl Loans {
 
     /// Ready once the lanes have let go of every buffer.
     pub fn poll_returned(&self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(outstanding) = &self.count else { return Poll::Ready(()) };
+        let Some(outstanding) = &self.outstanding else { return Poll::Ready(()) };
         outstanding.waker.register(context.waker());
         if outstanding.count.load(SeqCst) == 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Ends the exports now if they have been returned, else leaves that to the janitor.
     pub fn settle(self, py: Python<'_>) {
-        if let Some(outstanding) = self.count.filter(|outstanding| outstanding.count.load(SeqCst) == 0) {
+        if let Some(outstanding) = self.outstanding.filter(|outstanding| outstanding.count.load(SeqCst) == 0)
+        {
             let held = std::mem::take(&mut *lock(&outstanding.held));
             held.end(py);
         }
     }
 
     fn lend(&mut self, Pieces { exports, runs }: Pieces) -> impl Iterator<Item = Loan> {
-        let outstanding = self.count();
+        let outstanding = self.outstanding();
         lock(&outstanding.held).exports.extend(exports);
         runs.into_iter().map(|memory| {
             outstanding.count.fetch_add(1, SeqCst);
@@ -261,7 +262,7 @@ impl Loans {
     }
 
     fn outstanding(&mut self) -> &Arc<Outstanding> {
-        self.count.get_or_insert_with(|| {
+        self.outstanding.get_or_insert_with(|| {
             Arc::new(Outstanding {
                 held: Mutex::default(),
                 count: AtomicUsize::new(0),
