@@ -18,4 +18,4 @@ The second was the cautious choice, and did nothing, presumably because an avera
 `relapse` and `backlog` have the same figures as before, and a pause of a third of slow hosts still fails no call.
 
 **What is left.** The first seed is still slow. There is one window for all peers, so a lossy peer that gets about half of a caller's calls still looks like a shared bottleneck.
-A window for each peer, under the shared one, is the real cure.
+[What was done about that](congestion-is-a-queue.md) is another entry.

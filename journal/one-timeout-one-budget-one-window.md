@@ -1,5 +1,7 @@
 # One timeout, one retry budget, one window
 
+The window has [changed since](congestion-is-a-queue.md), and that entry has the later figures.
+
 ## The problem
 
 After an outage of 0.4 s under a load that fitted, short calls never came back: a fifth to a half failed until the load stopped, at nine packets a call. A backlog made a queue of
