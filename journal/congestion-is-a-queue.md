@@ -61,15 +61,15 @@ Simulated, with plain hosts, on seeds 7001 to 7003: `cargo run --release -p lane
 | `paused-140` | no failure; back in 1.0 to 1.1 s; 2.29 packets a call | met |
 | `paused-200` | 59, 1 and 1,068 fail; back never, in 3.7 and in 3.1 s. `slow-hosts-frozen` fails 3 and 1 (two seeds), and 8,773 before | **missed** |
 | `overload-deep-2`, `-5` | 97 to 100% to whole steps; no unknown; no other step fails; back in 0.6 to 1.4 s | met |
-| `overload-shallow-2` (two seeds) | 96%; 0.04% of failures unknown; no other step fails; back in 1.2 s | met; five times was not measured |
+| `overload-shallow-2`, `-5` | 96%; at most 0.04% of failures unknown; no other step fails; back in 0.2 to 1.2 s | met |
 | `overload-port-25`, `-250` | 92 and 96%; at most 16 unknown; no other step fails; back within 0.4 s | met |
 | `hot-port`, `hot-socket`, `hot-socket-4` | the last ends within 1.6, 1.3 and 1.5 times what endless buffers need. `hot-port` was 6.9 times | met |
 | `dead-rack`, `dead-rack-loss` | the others' P99 is 0.92 to 1.10 times what it was | met |
 | `calm` | 2.14 packets a call | **missed** |
 | `relapse-small` | 166, 10 and 138 fail | **missed** |
-| `lossy-peer-5`, the audit's case | no failure; P99 of healthy peers 1.1 to 1.7 ms | met |
+| `lossy-peer-5`, the audit's case | no failure; P99 of healthy peers 1.1 to 1.7 ms. The old rules pass the first seed too | met |
 | `lossy-peer-2`, `-noisy` | P99 of the healthy peer's new calls 1.4 to 2.4 ms, where they used to fail. But up to 10,163 of its calls are shed from the backlog that the caller's own jitter left, behind calls to the lossy peer | **missed** |
-| `noise-jitter`, `noise-both` | no failure, but a P99 of 1.1 to 1.2 s under 10 ms of jitter. Presumably a copy that overtakes its original passes for a loss | **missed** |
+| `noise-jitter`, `noise-both` | no failure, but a P99 of 1.1 to 1.2 s under 10 ms of jitter. **With jitter alone it was 0.22 s before this change** (one seed). Presumably a copy that overtakes its original passes for a loss | **missed** |
 
 P99 by `lanebreak sim NAME --warm --seed N`, beside the second baseline's protocol. `fleet` was not run, and the baseline's `fleet-600` did not finish in the time that it was given.
 
