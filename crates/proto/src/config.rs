@@ -26,8 +26,6 @@ pub struct Config {
     pub mtu: usize,
     /// The link's rate, if known. Senders pace to it, and receivers start from it.
     pub link: Option<Rate>,
-    /// What the bulk socket can hold. If that is little, no more is granted at once.
-    pub socket_bytes: usize,
     /// The memory for long messages that are arriving. One peer may use half.
     pub memory_bytes: usize,
     /// How the protocol behaves.
@@ -42,7 +40,6 @@ impl Default for Config {
             partitions: 1,
             mtu: 1_500,
             link: None,
-            socket_bytes: 1 << 30,
             memory_bytes: 2 << 30,
             tuning: Tuning::default(),
         }

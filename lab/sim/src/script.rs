@@ -29,6 +29,7 @@ pub(crate) struct Script<'a> {
 #[derive(Clone, Debug)]
 pub(crate) struct HostScript {
     pub config: Config,
+    pub socket_bytes: usize,
     pub clock: Clock,
     /// Whether its threads sleep, share cores, and pay for all that they do.
     pub is_plain: bool,
@@ -79,7 +80,6 @@ impl<'a> Script<'a> {
             aliases: Vec::new(),
             mtu: topology.mtu as usize,
             link: (!options.no_link_rate).then(|| Rate::from_gbps(topology.link_gbps)),
-            socket_bytes: topology.socket_buffer_bytes as usize,
             memory_bytes: Config::default().memory_bytes,
             tuning: if options.classic { Tuning::classic() } else { Tuning::default() },
         };
@@ -87,7 +87,8 @@ impl<'a> Script<'a> {
         let busy = FxHashSet::from_iter(busy.flat_map(|fault| fault.target.hosts(fault.action, topology)));
         let host = |number| {
             let is_plain = options.hosts == Hosts::Plain || busy.contains(&Host(number));
-            HostScript { config: config.clone(), clock: Clock::TRUE, is_plain }
+            let socket_bytes = topology.socket_buffer_bytes as usize;
+            HostScript { config: config.clone(), socket_bytes, clock: Clock::TRUE, is_plain }
         };
         let mut key = [0; 32];
         fastrand::Rng::with_seed(options.seed).fill(&mut key);

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread::JoinHandle;
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Config, Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
+use lanebreak_proto::{Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
 use lanebreak_udp::{Fallback, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
@@ -112,7 +112,7 @@ impl BulkLane {
         let shard = |socket| {
             Ok(Shard { mailbox: Mailbox::new()?, socket: Arc::downgrade(socket), stats: Mutex::default() })
         };
-        let config = Config { socket_bytes: sockets[0].receive_buffer_bytes(), ..settings.config.clone() };
+        let config = settings.config.clone();
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,

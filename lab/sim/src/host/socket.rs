@@ -23,12 +23,7 @@ impl Socket {
     /// On a plain host, Linux allows twice what was asked for, and charges its overhead against that.
     pub fn new(host: &HostScript) -> Self {
         let (times, overhead_bytes) = if host.is_plain { (2, BATCH_OVERHEAD_BYTES) } else { (1, 0) };
-        Self {
-            queue: VecDeque::new(),
-            bytes: 0,
-            capacity_bytes: times * host.config.socket_bytes,
-            overhead_bytes,
-        }
+        Self { queue: VecDeque::new(), bytes: 0, capacity_bytes: times * host.socket_bytes, overhead_bytes }
     }
 
     /// Returns `false` if the packet does not fit.

@@ -55,10 +55,10 @@ impl Universe {
         let chance = &mut Chance(Rng::with_seed(seed));
         let topology = topology(chance);
         let true_clocks = chance.one_in(2);
-        let hosts = (0..topology.hosts()).map(|_| HostScript {
-            config: config(chance, &topology),
-            clock: if true_clocks { Clock::TRUE } else { clock(chance) },
-            is_plain: false,
+        let hosts = (0..topology.hosts()).map(|_| {
+            let (config, socket_bytes) = config(chance, &topology);
+            let clock = if true_clocks { Clock::TRUE } else { clock(chance) };
+            HostScript { config, socket_bytes, clock, is_plain: false }
         });
         let mut universe = Self {
             hosts: hosts.collect(),
@@ -131,15 +131,18 @@ fn topology(chance: &mut Chance) -> Topology {
     }
 }
 
-fn config(chance: &mut Chance, topology: &Topology) -> Config {
+/// A host's settings, and what its sockets hold.
+fn config(chance: &mut Chance, topology: &Topology) -> (Config, usize) {
     let usual = Config::default();
-    Config {
+    let mtu = if chance.one_in(5) { 576 } else { topology.mtu as usize };
+    let link = (!chance.one_in(3)).then(|| Rate::from_gbps(topology.link_gbps));
+    let socket_bytes = chance.spread(100_000, 8_000_000) as usize;
+    let config = Config {
         partition: 0,
         partitions: 1,
         aliases: Vec::new(),
-        mtu: if chance.one_in(5) { 576 } else { topology.mtu as usize },
-        link: (!chance.one_in(3)).then(|| Rate::from_gbps(topology.link_gbps)),
-        socket_bytes: chance.spread(100_000, 8_000_000) as usize,
+        mtu,
+        link,
         memory_bytes: if chance.one_in(3) { traffic::MAX_BYTES as usize } else { usual.memory_bytes },
         tuning: match chance.0.u32(..8) {
             0 => Tuning::classic(),
@@ -151,7 +154,8 @@ fn config(chance: &mut Chance, topology: &Topology) -> Config {
             2 => Tuning { fixed_rto: Some(Duration::from_nanos(chance.spread(MS, 20 * MS))), ..usual.tuning },
             _ => usual.tuning,
         },
-    }
+    };
+    (config, socket_bytes)
 }
 
 /// From 2% slow, which is all that the slack below the deadline allows, to 10% fast.

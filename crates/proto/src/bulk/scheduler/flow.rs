@@ -13,7 +13,7 @@ use crate::rtt::{Rtt, drift_over};
 use crate::units::{Rate, Time};
 use crate::wire::bulk::MAX_HELD;
 
-/// Loss cuts no window below what carries this on an empty path, or random loss on a long path would make calls miss
+/// Loss cuts no window below what carries this with no queue of ours, or random loss on a long path would make calls miss
 /// their deadlines.
 const LEAST_GBPS: f64 = 0.1;
 
@@ -86,7 +86,7 @@ impl Flow {
         self.base_rtt / 4 + allowance + if is_split { self.rtt.upper() } else { Duration::ZERO }
     }
 
-    pub fn least_window_bytes(&self, chunk_bytes: usize) -> usize {
-        Rate::from_gbps(LEAST_GBPS).bytes_in(self.base_rtt).max(chunk_bytes)
+    pub fn least_window_bytes(&self, round_trip: Duration, chunk_bytes: usize) -> usize {
+        Rate::from_gbps(LEAST_GBPS).bytes_in(self.base_rtt.max(round_trip)).max(chunk_bytes)
     }
 }

@@ -110,9 +110,7 @@ impl Scheduler {
             self.pacer.on_idle();
             return None;
         }
-        // Each partition has a socket of its own.
-        let cap_bytes =
-            self.pacer.cap_bytes().min(self.socket_bytes * self.partitions.min(self.candidates.len()));
+        let cap_bytes = self.pacer.cap_bytes();
         // No flow gets all of the cap while another could use it, so that a slow sender does not hold the link.
         let has_others = self.candidates.len() > 1;
         let share_bytes = if has_others { cap_bytes / 2 } else { cap_bytes };
@@ -132,7 +130,7 @@ impl Scheduler {
                 _ if self.flows[&message.flow].is_queued => share_bytes.min(INITIAL_BYTES.max(trial_bytes)),
                 _ => share_bytes,
             };
-            let window_bytes = self.window_bytes(message.flow).min(most_bytes).min(self.socket_bytes);
+            let window_bytes = self.window_bytes(message.flow).min(most_bytes);
             let chunk_bytes = message.chunk_bytes();
             // A grant is at most half a window, so that the other half keeps the path busy meanwhile.
             let batch = self.pacer.quantum_bytes() / (chunk_bytes + BARE_BYTES);

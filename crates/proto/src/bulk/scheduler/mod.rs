@@ -53,7 +53,6 @@ const MAX_HOLD: Duration = Duration::from_micros(500);
 /// Decides what the senders of an endpoint's long messages may send.
 pub struct Scheduler {
     partitions: usize,
-    socket_bytes: usize,
     known_rate: Option<Rate>,
     fixed_probe_timeout: Option<Duration>,
     messages: FxHashMap<Tag, Inbound>,
@@ -90,7 +89,6 @@ impl Scheduler {
     pub fn new(config: &Config, partitions: usize) -> Self {
         Self {
             partitions,
-            socket_bytes: config.socket_bytes,
             known_rate: config.goodput(),
             fixed_probe_timeout: config.tuning.fixed_rto,
             messages: FxHashMap::default(),
@@ -294,7 +292,7 @@ impl Scheduler {
             flow.congestion.on_loss();
             self.counters.chunks_lost += loss.chunks as u64;
             self.reordering = MIN_REORDERING.max(self.reordering * 15 / 16);
-            let least_bytes = flow.least_window_bytes(message.chunk_bytes());
+            let least_bytes = flow.least_window_bytes(self.pacer.round_trip(), message.chunk_bytes());
             flow.window
                 .iter_mut()
                 .for_each(|window| window.on_loss(now, loss.issued, loss.chunks, least_bytes));

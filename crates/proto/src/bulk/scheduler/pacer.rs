@@ -124,7 +124,7 @@ impl Pacer {
     }
 
     /// What a grant takes with no queue of ours.
-    fn round_trip(&self) -> Duration {
+    pub fn round_trip(&self) -> Duration {
         self.unqueued.unwrap_or_default() + self.bottleneck.ambient()
     }
 
