@@ -71,7 +71,7 @@ fn on_two_cores_a_built_in_scenario_is_scaled_down_and_the_summary_says_so_first
     let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
     sched_setaffinity(None, &two).unwrap();
-    let said = expect_exit(lab.args(["lab", "cut", "--out"]).arg(folders.out()), 0);
+    let said = expect_exit(lab.args(["lab", "overload", "--out"]).arg(folders.out()), 0);
     assert!(said.starts_with("WARNING: This machine is too small") && said.contains("scaled down"), "{said}");
     assert!(Workload::read(&folders.out()).unwrap().topology.link_gbps < 1.0);
 }
