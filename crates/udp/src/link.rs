@@ -3,9 +3,11 @@
 //! Asked through a socket and not `/sys`, which may show another network namespace.
 
 use std::collections::BTreeSet;
-use std::ffi::CStr;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::AsRawFd;
+
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
 
 use crate::sys::check;
 
@@ -33,31 +35,32 @@ pub fn link_toward(peer: IpAddr) -> Option<Link> {
 pub fn link_of(local: IpAddr) -> Option<Link> {
     let local = local.to_canonical();
     if local.is_loopback() {
-        return link_named(b"lo");
+        return link_named("lo");
     }
-    link_named(&assigned_addresses().into_iter().find(|assigned| assigned.ip == local)?.interface)
+    link_named(&assigned_addresses().find(|assigned| assigned.ip == local)?.interface)
 }
 
 /// The interfaces by which a socket on `wildcard` can reach other hosts: those that are up, and have an address that
 /// it can use. An IPv6 link-local one does not count, since every interface has one.
 pub fn links_of_wildcard(wildcard: IpAddr) -> Vec<Link> {
     let is_usable = |&Assigned { ip, flags, .. }: &Assigned| {
-        flags & (libc::IFF_UP | libc::IFF_LOOPBACK) == libc::IFF_UP
+        flags.contains(InterfaceFlags::IFF_UP)
+            && !flags.contains(InterfaceFlags::IFF_LOOPBACK)
             && match ip {
                 IpAddr::V4(_) => true,
                 IpAddr::V6(ip) => wildcard.is_ipv6() && !ip.is_unicast_link_local(),
             }
     };
-    let usable = assigned_addresses().into_iter().filter(is_usable);
+    let usable = assigned_addresses().filter(is_usable);
     let names = BTreeSet::from_iter(usable.map(|assigned| assigned.interface));
     names.iter().filter_map(|name| link_named(name)).collect()
 }
 
-fn link_named(name: &[u8]) -> Option<Link> {
+fn link_named(name: &str) -> Option<Link> {
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).ok()?;
     // SAFETY: a request holds only integers and raw pointers, for which all zeros is a valid value.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-    request.ifr_name.iter_mut().zip(name).for_each(|(to, from)| *to = *from as _);
+    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, from)| *to = from as _);
     // SAFETY: the call fills in `request`, after which `ifru_mtu` is its meaningful variant.
     let mtu = unsafe {
         check(libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFMTU as _, &mut request)).ok()?;
@@ -68,8 +71,8 @@ fn link_named(name: &[u8]) -> Option<Link> {
 }
 
 /// A veth or TUN device claims 10 Gbit/s whatever lies behind it, and pacing to that would be a limit.
-fn is_hardware(name: &[u8]) -> bool {
-    std::path::Path::new("/sys/class/net").join(&*String::from_utf8_lossy(name)).join("device").exists()
+fn is_hardware(name: &str) -> bool {
+    std::path::Path::new("/sys/class/net").join(name).join("device").exists()
 }
 
 fn speed(socket: &socket2::Socket, mut request: libc::ifreq) -> Option<u64> {
@@ -96,41 +99,17 @@ fn speed(socket: &socket2::Socket, mut request: libc::ifreq) -> Option<u64> {
 /// One address of an interface.
 struct Assigned {
     ip: IpAddr,
-    interface: Vec<u8>,
-    flags: libc::c_int,
+    interface: String,
+    flags: InterfaceFlags,
 }
 
-fn assigned_addresses() -> Vec<Assigned> {
-    let mut list = std::ptr::null_mut();
-    // SAFETY: the list, with the names and addresses that it points at, is valid until it is freed here.
-    unsafe {
-        if check(libc::getifaddrs(&mut list)).is_err() {
-            return Vec::new();
-        }
-        let entries = std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref());
-        let assigned = Vec::from_iter(entries.filter_map(|entry| {
-            // An address may carry a label, as in `eth0:1`.
-            let interface =
-                CStr::from_ptr(entry.ifa_name).to_bytes().split(|&byte| byte == b':').next()?.to_vec();
-            Some(Assigned { ip: ip_at(entry.ifa_addr)?, interface, flags: entry.ifa_flags as _ })
-        }));
-        libc::freeifaddrs(list);
-        assigned
-    }
-}
-
-/// # Safety
-///
-/// `address` is null, or points at a whole socket address of the family that it names.
-unsafe fn ip_at(address: *const libc::sockaddr) -> Option<IpAddr> {
-    // SAFETY: as the caller promises.
-    unsafe {
-        match i32::from(address.as_ref()?.sa_family) {
-            libc::AF_INET => {
-                Some((*address.cast::<libc::sockaddr_in>()).sin_addr.s_addr.to_ne_bytes().into())
-            }
-            libc::AF_INET6 => Some((*address.cast::<libc::sockaddr_in6>()).sin6_addr.s6_addr.into()),
-            _ => None,
-        }
-    }
+fn assigned_addresses() -> impl Iterator<Item = Assigned> {
+    getifaddrs().into_iter().flatten().filter_map(|entry| {
+        let address = entry.address?;
+        let v4 = address.as_sockaddr_in().map(|address| address.ip().into());
+        let ip = v4.or_else(|| Some(address.as_sockaddr_in6()?.ip().into()))?;
+        // An address may carry a label, as in `eth0:1`.
+        let interface = entry.interface_name.split(':').next()?.into();
+        Some(Assigned { ip, interface, flags: entry.flags })
+    })
 }
