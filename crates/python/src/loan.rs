@@ -257,7 +257,7 @@ impl Loans {
         lock(&outstanding.held).exports.extend(exports);
         runs.into_iter().map(|memory| {
             outstanding.count.fetch_add(1, SeqCst);
-            Loan { memory, count: outstanding.clone() }
+            Loan { memory, outstanding: outstanding.clone() }
         })
     }
 
@@ -286,7 +286,7 @@ impl Drop for Outstanding {
 /// One run of memory, while the lanes have it. As with a system call, Python code must leave it alone meanwhile.
 struct Loan {
     memory: *mut [u8],
-    count: Arc<Outstanding>,
+    outstanding: Arc<Outstanding>,
 }
 
 // SAFETY: the memory is plain bytes, which any thread may use.
@@ -301,8 +301,8 @@ impl AsRef<[u8]> for Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if self.count.count.fetch_sub(1, SeqCst) == 1 {
-            self.count.waker.wake();
+        if self.outstanding.count.fetch_sub(1, SeqCst) == 1 {
+            self.outstanding.waker.wake();
         }
     }
 }

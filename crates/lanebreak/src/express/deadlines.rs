@@ -2,7 +2,8 @@
 //!
 //! The protocol ends every call in time, but only if it gets a turn. A thread that loses its core while it holds the
 //! partition could put that off for as long as the scheduler likes. So the endpoint's own thread also knows of every
-//! call that somebody sleeps on, and ends it "unknown" if the protocol is late.
+//! call that somebody sleeps on, and ends it "unknown" if the protocol is late. So does the
+//! [watchdog](super::watchdog).
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError, Weak};
@@ -16,7 +17,7 @@ use crate::slot::Slot;
 pub(super) struct Deadlines {
     /// Since the last sweep. Most have ended by the next.
     new: SegQueue<Weak<Slot>>,
-    /// By when they are overdue. Only the endpoint's own threads lock this.
+    /// By when they are overdue. Only the endpoint's own threads and the watchdog lock this.
     old: Mutex<BTreeMap<(Time, usize), Weak<Slot>>>,
 }
 

@@ -23,6 +23,7 @@ mod sender;
 mod state;
 mod threads;
 mod turn_lock;
+mod watchdog;
 
 /// What the hand-over is built from. Its model check puts other types here.
 mod sync {
@@ -195,6 +196,7 @@ impl Partition {
     /// Has the endpoint's own thread see to it that this call ends in time.
     pub fn watch_deadline(&self, slot: &Arc<Slot>) {
         self.shared().deadlines.watch(Arc::downgrade(slot));
+        self.lanes().express.threads.watchdog.on_deadline();
         self.leave_signs(presence::VISITED);
     }
 }

@@ -10,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use lanebreak_udp::Doorbell;
 
 use super::own_thread::OwnThread;
+use super::watchdog::Watchdog;
 use crate::Role;
 use crate::lanes::Lanes;
 
@@ -24,15 +25,24 @@ pub(crate) struct Threads {
     polls: bool,
     stopping: AtomicBool,
     handles: Mutex<Vec<JoinHandle<()>>>,
+    pub(super) watchdog: Watchdog,
 }
 
 impl Threads {
     pub(super) fn new(most: usize, running: usize, polls: bool) -> Self {
         let doorbells = (0..most).map(|_| OnceLock::new()).collect();
-        Self { doorbells, running: running.into(), polls, stopping: false.into(), handles: Mutex::default() }
+        Self {
+            doorbells,
+            running: running.into(),
+            polls,
+            stopping: false.into(),
+            handles: Mutex::default(),
+            watchdog: Watchdog::default(),
+        }
     }
 
     pub fn start(&self, lanes: &Arc<Lanes>) -> io::Result<()> {
+        self.watchdog.start(lanes)?;
         let mut handles = self.handles();
         (0..self.running()).try_for_each(|number| spawn(lanes, number).map(|handle| handles.push(handle)))
     }
@@ -72,6 +82,7 @@ impl Threads {
 
     pub fn ask_to_stop(&self) {
         self.stopping.store(true, SeqCst);
+        self.watchdog.wake();
         self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
     }
 

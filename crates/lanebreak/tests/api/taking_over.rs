@@ -105,8 +105,8 @@ fn closing_frees_the_ports_though_the_runtime_that_reads_them_is_blocked() {
     start(server.address()).unwrap();
 }
 
-/// A request that stops whichever thread drops it, as the scheduler might.
-struct Trap(mpsc::Sender<()>, mpsc::Receiver<()>);
+/// A request that stops whichever thread drops it, as the scheduler might. It says which thread that is.
+struct Trap(mpsc::Sender<thread::ThreadId>, mpsc::Receiver<()>);
 
 impl AsRef<[u8]> for Trap {
     fn as_ref(&self) -> &[u8] {
@@ -116,7 +116,7 @@ impl AsRef<[u8]> for Trap {
 
 impl Drop for Trap {
     fn drop(&mut self) {
-        let _ = (self.0.send(()), self.1.recv());
+        let _ = (self.0.send(thread::current().id()), self.1.recv());
     }
 }
 
@@ -131,7 +131,7 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
         trapped.cancel();
         trapped.wait()
     });
-    sprung.recv().unwrap();
+    let stopped = sprung.recv().unwrap();
 
     let runtime = runtime(1);
     let timed_step = || {
@@ -146,9 +146,39 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
         assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
 
-    drop(release);
-    assert_eq!(holder.join().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
+    if stopped == holder.thread().id() {
+        drop(release);
+        assert_eq!(holder.join().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
+    } else {
+        // The endpoint's own thread had the lock, and took the cancellation. So the holder is a waiter like the others.
+        assert_eq!(holder.join().unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+        drop(release);
+    }
     assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
+}
+
+#[test]
+fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
+    const HUNG_AFTER: Duration = Duration::from_secs(30);
+    let (server, client) = (bind(echo_builder()), bind(builder()));
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
+    // Nobody waits for this call, so the endpoint's own thread fires its timer and drops its request.
+    let (hasty, peer) = (client.with_timeout(Duration::from_millis(100)), silent.local_addr().unwrap());
+    let starter = thread::spawn(move || hasty.call(peer, "echo", Bytes::from_owner(Trap(spring, released))));
+    sprung.recv().unwrap();
+
+    let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
+    let call = client.call(server.address(), "echo", "");
+    runtime.spawn(async move { tell.send(call.await) });
+    let blocking =
+        lanebreak::internal::block_for(pin!(client.call(server.address(), "echo", "")), HUNG_AFTER);
+    let task = told.recv_timeout(HUNG_AFTER).ok();
+    drop(release);
+    for result in [blocking, task] {
+        assert_eq!(result.expect("the call hung").unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    }
+    starter.join().unwrap().wait().unwrap_err();
 }
 
 #[test]
