@@ -27,7 +27,7 @@ A switch's test that never saw its backlog was blamed on a panel mapped from dis
 | SIGTERM | Half of a call of 1.74 s was a request that proved nothing | A short request, and the same slow response |
 | grpc-go's `cancel_after_begin` | It fails if the server's answer beats the client's own cancellation | The server is paused for that case |
 | The switch's backlog | A sender that stalled built too little, and the test waited for ever | It sends again |
-| Scaling down on two cores | `crash` keeps its 320 processes at any scale. On idle cores hardly a call succeeded, and the last ended 22 ms inside the promise | `overload`, which owes the same promises, and ends 120 ms inside them. `cut` owes every call, and failed under load |
+| Scaling down on two cores | `crash` keeps its 320 processes at any scale. On idle cores hardly a call succeeded, and the last ended 22 ms inside the promise | `overload`, which ends 120 ms inside it, in a program of its own. Beside the other labs, it and `cut` failed half their runs |
 | A cut path on the kernel rack | No packet was lost, most likely because the calls at 200 ms came before the cut | They come at 1.2 s, and wait as long for its end |
 | Several | A backtrace, of a handler's panic or of Tokio's without `enable_io`, can block a runtime for seconds | No hook runs |
 

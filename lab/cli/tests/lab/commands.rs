@@ -2,8 +2,7 @@
 
 use std::fs;
 
-use lanebreak_workload::{Row, SECOND, Workload};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use lanebreak_workload::{Row, SECOND};
 
 use crate::support::*;
 
@@ -63,15 +62,4 @@ fn handlers_take_their_service_time_side_by_side() {
         history.calls[history.executions[at].row].ended_ns.unwrap() - history.executions[at].at_ns
     };
     assert!((0..20).all(|at| took(at) >= slow.service_ns));
-}
-
-#[test]
-fn on_two_cores_a_built_in_scenario_is_scaled_down_and_the_summary_says_so_first() {
-    let (folders, mut lab) = (Folders::new(&workload([])), lanebreak());
-    let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
-    sched_setaffinity(None, &two).unwrap();
-    let said = expect_exit(lab.args(["lab", "overload", "--out"]).arg(folders.out()), 0);
-    assert!(said.starts_with("WARNING: This machine is too small") && said.contains("scaled down"), "{said}");
-    assert!(Workload::read(&folders.out()).unwrap().topology.link_gbps < 1.0);
 }
