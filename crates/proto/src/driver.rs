@@ -49,7 +49,7 @@ pub fn thread_of(partition: usize, each: usize, threads: usize) -> usize {
 /// How long the application may leave a socket unread before the own thread takes it, on a host whose sends take
 /// `per_send`. A thread in the midst of one full read and its sends is slow, and not blocked. Reading for it would only
 /// move the queue from the socket to its tasks, and take its core to do so: a receive livelock.
-pub fn patience(per_send: Duration) -> Duration {
+pub fn takeover_delay(per_send: Duration) -> Duration {
     (per_send * 2 * BATCHES_PER_READ as u32).clamp(LOOK_EVERY, 10 * LOOK_EVERY)
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
-use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY, patience};
+use lanebreak_proto::driver::{CallerLoad, LOOK_EVERY, takeover_delay};
 use lanebreak_udp::Inbox;
 
 use super::Partition;
@@ -196,7 +196,8 @@ impl Post {
             self.visited_until = now + LEASE;
         }
         let is_delegated = self.is_delegated(now);
-        let is_overdue = now + LEASE + LOOK_EVERY >= self.attended_until + patience(shared.sender.per_send());
+        let is_overdue =
+            now + LEASE + LOOK_EVERY >= self.attended_until + takeover_delay(shared.sender.per_send());
         let is_neglected =
             is_look && self.signs & ATTENDED == 0 && is_overdue && (is_delegated || shared.has_backlog());
         let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;

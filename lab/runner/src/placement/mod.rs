@@ -19,7 +19,7 @@ mod traffic;
 use std::collections::BTreeMap;
 
 pub use load::Load;
-pub use nearness::{Vigil, nearest_first};
+pub use nearness::{KeepAwake, nearest_first};
 pub use seat::{Scheduling, Seat, Waiting, waiting_of};
 
 use crate::Tuned;

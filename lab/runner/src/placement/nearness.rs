@@ -21,9 +21,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Keeps every core awake until it is dropped, with a thread that yields to any other. A hypervisor may move a core
 /// that sleeps, so without this the distances could change before the run's own threads had begun to poll.
-pub struct Vigil(Arc<Survey>);
+pub struct KeepAwake(Arc<Survey>);
 
-impl Drop for Vigil {
+impl Drop for KeepAwake {
     fn drop(&mut self) {
         self.0.is_over.store(true, Release);
     }
@@ -31,7 +31,7 @@ impl Drop for Vigil {
 
 /// The cores, in an order in which each is as near as can be to all before it. If the survey runs out of time,
 /// they keep the order that they had.
-pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, Vigil) {
+pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, KeepAwake) {
     let survey = Arc::new(Survey::new(cores.len()));
     let start = |(own, &core)| {
         let (survey, (tell, told)) = (survey.clone(), mpsc::channel());
@@ -48,7 +48,7 @@ pub fn nearest_first(cores: &[usize]) -> (Vec<usize>, Vigil) {
     let distances: Option<Vec<_>> = answers.iter().map(|told| told.recv().ok()?).collect();
     let order = distances
         .map_or(cores.to_vec(), |distances| gather(&distances).into_iter().map(|at| cores[at]).collect());
-    (order, Vigil(survey))
+    (order, KeepAwake(survey))
 }
 
 /// Orders the rows of a table of distances: the most central first, and then always the nearest to those before.

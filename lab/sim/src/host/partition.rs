@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak_proto::driver::{CallerLoad, patience};
+use lanebreak_proto::driver::{CallerLoad, takeover_delay};
 use lanebreak_proto::{
     Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Route, Sink, Time, ToBulk,
     ToExpress, Verdict,
@@ -80,7 +80,7 @@ impl ExpressLane {
             application: Application::default(),
             orders: Vec::new(),
             egress,
-            grace_ns: patience(Duration::from_nanos(script.workload.topology.packet_cost_ns + SEND_NS))
+            grace_ns: takeover_delay(Duration::from_nanos(script.workload.topology.packet_cost_ns + SEND_NS))
                 .as_nanos() as u64,
             caller_load: CallerLoad::default(),
             callers_in_use: 1,

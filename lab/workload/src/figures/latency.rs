@@ -61,7 +61,7 @@ impl Samples {
 
     /// The least sample that `share` of the samples do not exceed.
     pub fn quantile(&self, share: f64) -> Time {
-        // Without the nudge, rounding would make 0.99 of 100 samples a hair more than 99.
+        // Without the epsilon, rounding would make 0.99 of 100 samples a hair more than 99.
         let rank = (share * self.0.len() as f64 - 1e-6).ceil() as usize;
         Time::from_ns(self.0[rank.clamp(1, self.0.len()) - 1])
     }

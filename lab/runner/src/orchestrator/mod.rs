@@ -128,14 +128,14 @@ fn conduct(
     if options.rack == RackKind::Kernel {
         load.leave_out_switches();
     }
-    let (placement, vigil) = match options.hosts {
+    let (placement, keep_awake) = match options.hosts {
         Hosts::Plain if machine.can_poll() => {
             (Placement::plain(cores, machine.occupied_cores(), &mut load, true), None)
         }
         Hosts::Plain => (Placement::plain_unclaimed(cores, &mut load), None),
         Hosts::Tuned if machine.can_poll() => {
-            let (cores, vigil) = nearest_first(cores);
-            (Placement::new(&cores, machine.occupied_cores(), &load), Some(vigil))
+            let (cores, keep_awake) = nearest_first(cores);
+            (Placement::new(&cores, machine.occupied_cores(), &load), Some(keep_awake))
         }
         Hosts::Tuned => (Placement::all_sleeping(cores), None),
     };
@@ -146,7 +146,7 @@ fn conduct(
     lay_out_children_alike();
 
     let mut cluster = Cluster::new(workload, options, &load, &placement)?;
-    let events = session::run(workload, &mut cluster, vigil, interrupt)?;
+    let events = session::run(workload, &mut cluster, keep_awake, interrupt)?;
     let mut history = history::gather(workload, cluster, events)?;
 
     history.counters.bare_echo_us = bare_echo.map(|echo| echo.as_secs_f64() * 1e6);

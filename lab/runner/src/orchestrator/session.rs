@@ -16,7 +16,7 @@ use super::faults::Faults;
 use super::switches::Switch;
 use crate::clock::{TraceClock, monotonic_ns};
 use crate::ledger::{HUNG_AFTER_NS, Stage};
-use crate::placement::Vigil;
+use crate::placement::KeepAwake;
 
 /// How often the lab looks at its processes, and at the short requests that they have copied out.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -38,7 +38,7 @@ struct Session<'a> {
 pub fn run(
     workload: &Workload,
     cluster: &mut Cluster,
-    vigil: Option<Vigil>,
+    keep_awake: Option<KeepAwake>,
     interrupt: &AtomicBool,
 ) -> anyhow::Result<Vec<Event>> {
     let style = ProgressStyle::with_template("{msg:9} {bar:40} {percent:>3}%")?;
@@ -47,7 +47,7 @@ pub fn run(
     let ledger = cluster.ledger;
     let mut session = Session { cluster, interrupt, bar };
     session.start(workload)?;
-    drop(vigil);
+    drop(keep_awake);
     thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
