@@ -19,4 +19,4 @@ One round of `steps-few --rack kernel` with cold memory, three runs each, in tur
 
 Small pages cost about as much in all, but 2 us at a time, on several threads, between packets. So both mechanisms went, and with them the last reason to reserve memory.
 
-**The wrong guess** was last round's: that fewer, larger faults must be cheaper. It was measured as a mean, on one thread.
+**The wrong guess** was the first version's: that fewer, larger faults must be cheaper. It was measured as a mean, on one thread.
