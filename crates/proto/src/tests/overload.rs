@@ -147,3 +147,13 @@ fn a_message_that_is_well_under_way_is_not_refused_for_a_later_flood() {
     (1..=SENDERS).for_each(|host| _ = network.call(host, 0, SINK, payload(20 * SHARD_BYTES)));
     assert_eq!(network.finish(call).map(drop), Ok(()));
 }
+
+/// Rule G3. Only one of these fits, and on so long a path each could hold much of the credit.
+#[test]
+fn the_link_is_not_shared_among_messages_that_cannot_all_finish() {
+    let (mut network, shard) = (network(None), payload(30 * SHARD_BYTES));
+    network.port_rate = Rate::from_gbps(GBPS);
+    network.script = Box::new(|_| vec![5 * MS]);
+    let calls = Vec::from_iter((1..=SENDERS).map(|host| network.call(host, 0, SINK, shard.clone())));
+    assert_eq!(calls.into_iter().filter(|&call| network.finish(call).is_ok()).count(), 1);
+}
