@@ -30,7 +30,8 @@ pub fn packets_per_second(source: SocketAddr, relay: SocketAddr, sink: SocketAdd
     sink.set_nonblocking(true)?;
     let window = socket_recv_buffer_size(&sink)? / PACKET_CHARGE;
     let mut packet = [&[DATA, 0][..], &TAG].concat();
-    let (header_bytes, mut rng) = (packet.len(), Rng::with_seed(crate::setting("SEED")));
+    // The run's own seed would give the payloads' bytes, which must never be seen on the wire.
+    let (header_bytes, mut rng) = (packet.len(), Rng::with_seed(!crate::setting::<u64>("SEED")));
     packet.resize(PACKET_BYTES, 0);
 
     let (arrived, began) = (AtomicUsize::new(0), Instant::now());
