@@ -86,7 +86,10 @@ fn endpoints(
 ) -> anyhow::Result<f64> {
     let server = remote.show(Subject::Endpoint { style: Style::PollingBulk, threads })?;
     let sender = |index| {
-        Style::PollingBulk.builder(remote.keys.clone(), move |_| Seat::Near(index)).bind(remote.local())
+        Style::PollingBulk
+            .builder(remote.keys.clone(), move |_| Seat::Near(index))
+            .threads(Lane::Bulk, 1)
+            .bind(remote.local())
     };
     let senders = (0..senders).map(sender).collect::<Result<Vec<_>, _>>()?;
     let send_for = |span| {
