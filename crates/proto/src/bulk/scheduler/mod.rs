@@ -199,7 +199,10 @@ impl Scheduler {
             flow.is_queued = round_trip.queued > self.pacer.target();
         }
         let bytes = arrival.chunks.len() * chunk_bytes;
-        let marked_bytes = if self.pacer.heeds_marks() { arrival.marked * chunk_bytes } else { 0 };
+        // TCP's queue may lie just around the threshold for marks, which then hold a window at one chunk. So while time
+        // is short, a mark counts only with more delay than the target.
+        let heeds_marks = self.pacer.heeds_marks() && (flow.is_queued || !self.pacer.is_laxity_low);
+        let marked_bytes = if heeds_marks { arrival.marked * chunk_bytes } else { 0 };
         let queued = (arrival.at - issued).saturating_sub(arrival.held + flow.base_rtt);
         // The pacer keeps queues too short for marks to last, so delay counts too.
         let congested = if queued > self.pacer.target() { arrival.chunks.len() } else { arrival.marked };

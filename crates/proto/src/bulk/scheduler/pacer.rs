@@ -118,7 +118,9 @@ impl Pacer {
 
     pub fn on_grant(&mut self, now: Time, bytes: usize) {
         if let Some(pace) = self.bottleneck.pace(self.delay()).filter(|_| self.fixed_cap_bytes.is_none()) {
-            let catch_up = self.round_trip().max(CATCH_UP).max(pace.time_for(CATCH_UP_BYTES));
+            // While time is short, a burst costs less than an idle link.
+            let least = if self.is_laxity_low { INTERVAL } else { CATCH_UP };
+            let catch_up = self.round_trip().max(least).max(pace.time_for(CATCH_UP_BYTES));
             self.shaper.charge(now, pace.time_for(bytes), catch_up);
         }
     }
