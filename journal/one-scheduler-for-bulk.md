@@ -25,7 +25,7 @@ On the final code, 30,000 new swarm seeds all passed, and of 100 generated loads
 
 ## Mechanisms
 
-The last column is what was seen to fail before the mechanism was there, or the test that is aimed at it. It is no systematic ablation.
+The last column is what was seen to fail before the mechanism was there, or the test that is aimed at it. It is no systematic ablation: [that came later](what-bulk-needs.md#the-ablation).
 
 | Mechanism | Source | Without it |
 |---|---|---|
