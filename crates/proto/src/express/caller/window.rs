@@ -156,7 +156,8 @@ impl Window {
             limit => limit.filter(|_| binds || backlog.is_some()).map(|limit| limit + limit.recip()),
         }
         .map(|limit| limit.clamp(MIN_TRIES, MAX_TRIES));
-        self.shallow_for = match has_overflowed {
+        // Needless retries can empty the budget too, as when jitter begins, so only a loss proves a shallow buffer.
+        self.shallow_for = match is_lost {
             true => LOSSY_AFTER_LOSS,
             false => self.shallow_for.saturating_sub(self.limit.is_none().into()),
         };
