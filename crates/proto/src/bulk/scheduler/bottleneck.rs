@@ -36,8 +36,9 @@ const LEAST_GBPS: f64 = 0.01;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
     pub rate: Rate,
-    /// The mean time that a grant and its chunks cannot but take, and what they queued on top of that.
-    pub base: Duration,
+    /// The queue that a path of this length is allowed.
+    pub least_margin: Duration,
+    /// The mean time that grants and their chunks queued.
     pub delay: Duration,
     /// There was at times nothing to grant, so the rate is not the network's limit (BBR's "application-limited").
     pub was_idle: bool,
@@ -113,7 +114,7 @@ impl Bottleneck {
         let queue = TARGET_QUEUE
             + time_for(HOPS, self.fastest)
             + share.saturating_sub(time_for(SHARE_PACKETS, self.fastest));
-        queue.max(self.ambient.max(self.last.map_or(Duration::ZERO, |last| last.base)) / 4)
+        queue.max(self.ambient / 4).max(self.last.map_or(Duration::ZERO, |last| last.least_margin))
     }
 
     pub fn is_starting(&self) -> bool {
@@ -135,7 +136,11 @@ impl Bottleneck {
     /// No message is left. What shared the link with the last ones says little of the next.
     pub fn pause(&mut self) {
         self.rate = self.known.or(self.rate);
-        if !self.is_starting() {
+        if self.rate.zip(self.fastest).is_some_and(|(rate, fastest)| rate.times(STARTUP_GAIN) < fastest)
+            && self.known.is_none()
+        {
+            self.phase = Phase::startup(self.rate, Duration::ZERO);
+        } else if !self.is_starting() {
             self.phase = Phase::Steady;
         }
     }

@@ -32,8 +32,10 @@ impl Link {
                 queued += self.queue_us / 40.0;
             }
             let (rate, delay) = (Rate::from_gbps(used * self.gbps), micros(queued + self.noise_us));
-            self.belief
-                .on_sample(Sample { rate, base: micros(20.0), delay, was_idle: false }, self.is_laxity_low);
+            self.belief.on_sample(
+                Sample { rate, least_margin: micros(5.0), delay, was_idle: false },
+                self.is_laxity_low,
+            );
             (all_used, all_queued) = (all_used + used, all_queued + queued);
         }
         (all_used / intervals as f64, all_queued / intervals as f64)

@@ -168,10 +168,12 @@ impl Pacer {
         let Interval { bytes, marked_bytes, was_idle, .. } = std::mem::replace(interval, next);
         let delay = sum.queued / count;
         let unqueued = *self.unqueued.insert(sum.whole / count - delay);
-        // When time is short, the queue may grow to cover for late hosts too.
-        let base = if self.is_laxity_low { unqueued } else { sum.base / count };
-        self.bottleneck
-            .on_sample(Sample { rate: Rate::of(bytes, length), base, delay, was_idle }, self.is_laxity_low);
+        // When time is short, the queue may be longer, and cover for late hosts too.
+        let least_margin = if self.is_laxity_low { unqueued / 2 } else { sum.base / count / 4 };
+        self.bottleneck.on_sample(
+            Sample { rate: Rate::of(bytes, length), least_margin, delay, was_idle },
+            self.is_laxity_low,
+        );
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             self.marked_intervals = self.marked_intervals.saturating_add(1);
