@@ -7,7 +7,7 @@
 //! | Fires timers | whoever reads, or the own thread at its next look | the own thread, on time |
 //! | Answers hellos, takes the bulk lane's reports, and helps with sends | the own thread | the own thread |
 //!
-//! On a plain host the own thread also reads a socket that the workers have neglected for longer than its patience. Workers
+//! On a plain host the own thread also reads a socket that the workers have neglected for longer than `takeover_delay`. Workers
 //! that are giving a partition's answers have not neglected it.
 
 use std::time::Duration;
