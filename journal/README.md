@@ -147,6 +147,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 |---|---|---|
 | [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
 | [Putting the house in order](putting-the-house-in-order.md) | The public API, the field's words, and which duplicates were merged | |
+| [A stranger's reading](a-strangers-reading.md) | The README tried and the protocol explained back, by somebody who knew neither | |
 | [What a hostile reading of the protocol found](hostile-review.md) | Five bugs, found by reading the first version | |
 | [The audit of the first version](audit-of-the-first-version.md) | The black box, promise by promise | [an audit of the second version](audit-of-the-second-version.md) |
 | [Earlier audits](earlier-audits.md) | The audits that built the black box | [the audit of the first version](audit-of-the-first-version.md) |
