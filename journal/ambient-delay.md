@@ -67,3 +67,15 @@ The code did not shrink by it: the rule that replaced them is as long as they we
 - A port that drops before it delays much can pass for ambient too. With one of eight paths cut on the kernel rack, 7% of chunks were lost, for 1% before.
 - Jitter of 50 to 300 us costs a tenth to a fifth of the link in the simulator: 7.1, 8.0 and 7.2 Gbit/s at 50, 150 and 300 us, where the old pacer had 6.9, 6.9 and 7.9.
 - On busy hosts we get about a tenth less than the old pacer did, for a shorter tail.
+
+## After the audit
+
+An independent audit on busy VMs with stock socket buffers found long calls taking two to five times as long as TCP's (which was BBR there), and some that fitted were refused. Three things changed.
+The figures are of single runs on six busy VMs, in Gbit/s.
+
+- **Credit is no longer capped at the socket's size.** Most of it is at the sender or in the network, and an overflow is a loss like any other. Lone calls of 7.4 MB went from 0.10-0.21 to 0.28-0.41, where TCP had 0.29-0.38,
+  and a pull of 50 x 2 MB from 0.61 to 0.68, where TCP had 1.06. A cap of the socket plus one round trip lay between. The simulated `small-busy-pull` lost a tenth by it.
+- **The window's floor under loss is taken over the whole round trip**, with the time in hosts, and not over the empty network's.
+- **While time is short, the margin is half a round trip.** A quarter gave 0.66 and a step P99 of 41 ms; a whole one 0.81 and 349 ms, and stalled `sixty_receivers_behind_one_slow_uplink`; TCP had 1.20 and 134 ms. A half passes that test, and was not run in this trial.
+
+A receiver also starts up again after a pause, if its rate is under half the best that it has seen. That was reasoned from the audit's lone calls, and not measured by itself.
