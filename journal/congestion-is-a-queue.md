@@ -129,3 +129,5 @@ and the 10 ms in which a welcome to a new session was doubted. **Kept though not
 - That the lossy peer was cured, after two seeds. The three that were kept for the end showed what is left.
 - That the regression under jitter came from copies that overtake. It came from needless retries, which empty the retry budget when jitter begins. An empty budget passed for an overflow, which set the short target, which held for as long as the window bound.
   Now only a loss proves a shallow buffer: on seed 7001, `noise-jitter` has a P99 of 62 ms, not 1,122, and `packets-burst` stalls for 591. `noise-both`, with loss as well, is as before.
+- That a window which binds means a congested caller. An independent audit saw one dead peer make it bind, so that a handshake was skipped, and a call to a server that had restarted 4.8 s before ended unknown.
+  The handshake is now skipped only while calls wait for the window. The shrunk `relapse` fails 5 calls by it, not 1.

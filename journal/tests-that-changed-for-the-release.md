@@ -47,3 +47,8 @@ No test was deleted without a successor, and none was newly ignored. The lab's s
 | The bench's senders | One bulk thread each, not eight on one core | No limit is involved. Its figures for `one message at a time` and `many senders` cannot be compared with older ones |
 | Rigs | Addresses of their own, panels in memory, runtimes with I/O, a panic with no hook, `sync` before the tests, and `asyncio.TimeoutError` | **As strict.** No limit, load or assertion changed |
 | Renames, and the lab's tests' move to `lab/cli` | | **The same** |
+
+## What was done about it
+
+The review's remedies for the first five weaker rows were applied as it gave them: `crash` on two cores is back as an ignored long check, the cut path's calls are at 0.6 s, and the window's three tests have their old limits or the floor of 80.
+The hiccup, the slow handler under loss and the doubling wait went with their designs, and stay as they are.

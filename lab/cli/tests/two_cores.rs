@@ -10,12 +10,22 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 #[test]
 fn on_two_cores_a_built_in_scenario_is_scaled_down_and_the_summary_says_so_first() {
+    run_on_two_cores("overload");
+}
+
+#[test]
+#[ignore = "a long check: its 320 hosts need two cores that nothing else uses"]
+fn on_two_cores_a_crash_breaks_no_promise() {
+    run_on_two_cores("crash");
+}
+
+fn run_on_two_cores(scenario: &str) {
     let (folder, mut lab) = (tempfile::tempdir().unwrap(), Command::new(env!("CARGO_BIN_EXE_lanebreak")));
     let (allowed, mut two, out) =
         (sched_getaffinity(None).unwrap(), CpuSet::new(), folder.path().join("out"));
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
     sched_setaffinity(None, &two).unwrap();
-    let said = exit::expect_exit(lab.args(["lab", "overload", "--out"]).arg(&out), 0);
+    let said = exit::expect_exit(lab.args(["lab", scenario, "--out"]).arg(&out), 0);
     assert!(said.starts_with("WARNING: This machine is too small") && said.contains("scaled down"), "{said}");
     assert!(Workload::read(&out).unwrap().topology.link_gbps < 1.0);
 }

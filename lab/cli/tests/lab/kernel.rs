@@ -132,14 +132,14 @@ fn what_it_cannot_do_is_bad_input_that_says_where_it_works() {
 
 #[test]
 fn a_cut_path_of_either_rack_loses_some_pairs_packets_and_leaves_others_alone() {
-    let rows = (0..6).flat_map(|src| (6..12).map(move |dst| call(1200, src, dst)));
+    let rows = (0..6).flat_map(|src| (6..12).map(move |dst| call(600, src, dst)));
     let mut workload =
-        Workload { faults: vec![fault(Action::PathLoss, 2 * SECOND, 100.0)], ..workload(rows) };
+        Workload { faults: vec![fault(Action::PathLoss, 14 * SECOND / 10, 100.0)], ..workload(rows) };
     (workload.topology.hosts_per_rack, workload.topology.paths) = (6, 4);
     for rack in ["process", "kernel"].into_iter().filter(|&rack| rack == "process" || has_namespaces()) {
         let history = run(&workload, &["--rack", rack, "--warm"]);
         assert_all_ok(&history);
         assert!(history.counters.details["packets_lost"] > 0, "{rack}");
-        assert!(history.calls.iter().any(|call| call.ended_ns.unwrap() < 2 * SECOND), "{rack}");
+        assert!(history.calls.iter().any(|call| call.ended_ns.unwrap() < 14 * SECOND / 10), "{rack}");
     }
 }

@@ -111,7 +111,9 @@ impl<T> Caller<T> {
         let Stage::Unsent(unsent) = &mut call.stage else { return };
         let (key, peer) = (call.peer, &mut self.peers[call.peer]);
         let session = peer.session.and_then(|id| self.sessions.get_mut(&id));
-        let congested_at = self.window.congested_at().filter(|_| !peer.is_watched);
+        // A dead peer is enough to make the window bind. Only calls that wait for it make a handshake too dear.
+        let congested_at =
+            self.window.congested_at().filter(|_| !peer.is_watched && !self.backlog.is_empty());
         let Some(session) = session.filter(|session| session.is_trusted(now, congested_at, &shared.keys))
         else {
             while peer.waiting.front().is_some_and(|&first| !self.calls.contains_key(first)) {

@@ -55,7 +55,7 @@ fn neither_loss_without_a_queue_nor_jitter_nor_a_little_loss_at_a_short_queue_ma
 fn a_hiccup_is_forgotten_once_the_answers_are_quick_again() {
     let mut trial = Trial::new();
     trial.answer(40, |_, _| LATE);
-    assert!(trial.window.limit.is_some());
+    assert!(trial.window.limit.is_some_and(|limit| limit > 80.0));
     assert_eq!(trial.answer(250, |_, _| GOOD), None);
 }
 
@@ -72,7 +72,7 @@ fn once_a_buffer_overflows_a_short_queue_counts_too_for_as_long_as_it_binds() {
     assert!(
         trial.answer(150, |number, now| if number % 5 == 0 { lost(now, 3 * MS) } else { short }).is_some()
     );
-    assert_eq!(trial.answer(500, |_, _| short), Some(MIN_TRIES));
+    assert_eq!(trial.answer(200, |_, _| short), Some(MIN_TRIES));
 }
 
 #[test]
@@ -95,9 +95,11 @@ fn only_what_was_lost_since_it_bound_shrinks_it() {
 
 #[test]
 fn a_caller_whose_steps_have_waited_long_yields_less() {
-    let [patient, pressed] = [Duration::ZERO, 1_500 * MS]
-        .map(|wait| Trial { backlog: Some(wait), ..Trial::congested() }.answer(20, |_, _| LATE).unwrap());
-    assert!(patient + 10.0 < pressed);
+    let [patient, pressed] = [Duration::ZERO, 1_500 * MS].map(|wait| {
+        let mut trial = Trial { backlog: Some(wait), ..Trial::congested() };
+        [trial.answer(20, |_, _| LATE), trial.answer(5, |_, now| lost(now, 45 * MS))].map(Option::unwrap)
+    });
+    assert!(patient[0] + 10.0 < pressed[0] && patient[0] - patient[1] > 4.0 * (pressed[0] - pressed[1]));
 }
 
 #[test]
