@@ -1,15 +1,20 @@
 //! The ports above an endpoint's two, from which it sends on paths other than the first.
 //!
 //! Each is opened when it is first needed, only sends, and is shared by all threads. It is only borrowed: an endpoint
-//! that binds it later gets it, and everything that arrives there. One that cannot be had costs a path, and no more.
+//! that binds it later gets it, and everything that arrives there. One that cannot be had costs a path, and only
+//! until it is free: any program may hold a port for a moment.
 
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Once, OnceLock};
+use std::sync::{Mutex, Once, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Express, Path, bulk_address};
 use lanebreak_udp::{Options, Socket};
+
+/// How often a port that is taken is tried again. A try costs some ten system calls.
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// What a socket sends. Grants have their own on each port, so that they never wait for room behind data.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,11 +24,19 @@ pub(crate) enum Traffic {
     Data,
 }
 
+#[derive(Default)]
+struct Slot {
+    /// `None` once the endpoint has closed without it.
+    socket: OnceLock<Option<Socket>>,
+    /// When the port was last found taken. Whoever sets `socket` holds this.
+    failed_at: Mutex<Option<Instant>>,
+}
+
 pub(crate) struct SourcePorts {
     address: SocketAddr,
     offloads: bool,
     /// By traffic, then by path.
-    sockets: [[OnceLock<Option<Socket>>; Path::COUNT]; 3],
+    slots: [[Slot; Path::COUNT]; 3],
     /// A bit for each path whose express port could not be had.
     lacking: AtomicU8,
     told_of_taken: Once,
@@ -33,8 +46,8 @@ pub(crate) struct SourcePorts {
 impl SourcePorts {
     /// Those of the endpoint at `address`.
     pub fn new(address: SocketAddr, offloads: bool) -> Self {
-        let (sockets, lacking) = Default::default();
-        Self { address, offloads, sockets, lacking, told_of_taken: Once::new(), told_of_closed: Once::new() }
+        let (slots, lacking) = Default::default();
+        Self { address, offloads, slots, lacking, told_of_taken: Once::new(), told_of_closed: Once::new() }
     }
 
     /// Whether the endpoint that has bound `address` can have all its source ports, and is on none of a neighbour's.
@@ -55,7 +68,20 @@ impl SourcePorts {
         if path == Path::FIRST {
             return None;
         }
-        self.sockets[traffic as usize][path.index()].get_or_init(|| self.open(traffic, path)).as_ref()
+        let slot = &self.slots[traffic as usize][path.index()];
+        slot.socket.get().map_or_else(|| self.open_if_due(traffic, path, Instant::now()), Option::as_ref)
+    }
+
+    fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<&Socket> {
+        let Slot { socket, failed_at } = &self.slots[traffic as usize][path.index()];
+        let mut failed_at = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if socket.get().is_none() && failed_at.is_none_or(|at| now >= at + RETRY_EVERY) {
+            match self.open(traffic, path) {
+                Some(opened) => _ = socket.set(Some(opened)),
+                None => *failed_at = Some(now),
+            }
+        }
+        socket.get()?.as_ref()
     }
 
     fn open(&self, traffic: Traffic, path: Path) -> Option<Socket> {
@@ -63,8 +89,9 @@ impl SourcePorts {
         let options = Options { offloads: self.offloads, ..Options::default() };
         let source = path.source(lane).ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into());
         let opened = source.and_then(|source| Socket::borrow_port(source, &options));
+        let bit = u8::from(traffic == Traffic::Express) << path.index();
         if let Err(reason) = &opened {
-            self.lacking.fetch_or(u8::from(traffic == Traffic::Express) << path.index(), Relaxed);
+            self.lacking.fetch_or(bit, Relaxed);
             self.told_of_taken.call_once(|| {
                 tracing::warn!(
                     endpoint = %self.address, path = path.index(), %reason,
@@ -72,18 +99,21 @@ impl SourcePorts {
                      from the endpoint's own free"
                 );
             });
+        } else {
+            self.lacking.fetch_and(!bit, Relaxed);
         }
         opened.ok()
     }
 
-    /// Tells a partition which paths to draw no more, and returns whether the rest seem closed to it.
+    /// Tells a partition which paths not to draw, and returns whether the rest seem closed to it.
     pub fn confer<T>(&self, express: &mut Express<T>) -> bool {
         let lacking = self.lacking.load(Relaxed);
         if lacking != 0 {
-            Path::all()
-                .filter(|path| lacking & 1 << path.index() != 0)
-                .for_each(|path| express.exclude_path(path));
+            // Nothing else would ask for a path that is not drawn.
+            let paths = Path::all().filter(|path| lacking & 1 << path.index() != 0);
+            paths.for_each(|path| _ = self.get(Traffic::Express, path));
         }
+        express.exclude_paths(lacking);
         express.other_paths_seem_closed()
     }
 
@@ -99,10 +129,13 @@ impl SourcePorts {
 
     /// Frees the ports, and opens no more.
     pub fn close(&self) {
-        self.sockets
-            .iter()
-            .flatten()
-            .flat_map(|socket| socket.get_or_init(|| None))
-            .for_each(Socket::release);
+        for Slot { socket, failed_at } in self.slots.iter().flatten() {
+            let _not_opening = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
+            socket.get_or_init(|| None).iter().for_each(Socket::release);
+        }
     }
 }
+
+#[cfg(test)]
+#[path = "source_ports_tests.rs"]
+mod tests;

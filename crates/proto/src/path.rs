@@ -81,6 +81,8 @@ pub(crate) struct Paths {
     first: Path,
     /// A bit for each path that may be drawn.
     drawable: u8,
+    /// A bit for each path on which this end cannot send for now.
+    excluded: u8,
     /// How many more trials may fail before the other ports seem closed, as by a firewall.
     credit: u8,
 }
@@ -88,16 +90,16 @@ pub(crate) struct Paths {
 impl Paths {
     pub fn new(fixed: Option<Path>) -> Self {
         let drawable = if fixed.is_some() { 0 } else { u8::MAX };
-        Self { first: fixed.unwrap_or_default(), drawable, credit: FIRST_CREDIT }
+        Self { first: fixed.unwrap_or_default(), drawable, excluded: 0, credit: FIRST_CREDIT }
     }
 
     pub fn first(&self) -> Path {
         self.first
     }
 
-    /// This end cannot send on `path`.
-    pub fn exclude(&mut self, path: Path) {
-        self.drawable &= !(1 << path.0);
+    /// This end cannot send on the paths that have a bit in `paths`, and can on the others.
+    pub fn exclude(&mut self, paths: u8) {
+        self.excluded = paths;
     }
 
     pub fn seem_closed(&self) -> bool {
@@ -114,7 +116,7 @@ impl Paths {
     /// The switches' hash is as good as random, so drawing in turn loses nothing, and repeats no path too soon.
     fn draw(&self, after: Path, settled: Path) -> Option<Path> {
         let in_turn = (1..=Path::COUNT as u8).map(|step| Path::from_low_bits(after.0 + step));
-        in_turn.into_iter().find(|&path| path != settled && self.drawable & 1 << path.0 != 0)
+        in_turn.into_iter().find(|&path| path != settled && self.drawable & !self.excluded & 1 << path.0 != 0)
     }
 }
 

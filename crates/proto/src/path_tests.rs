@@ -34,10 +34,12 @@ fn a_drawn_path_is_kept_only_if_it_brings_an_answer() {
 }
 
 #[test]
-fn a_path_that_cannot_be_sent_on_is_never_drawn() {
+fn a_path_that_cannot_be_sent_on_is_not_drawn_until_it_can() {
     let mut paths = Paths::new(None);
-    Path::all().filter(|path| ![0, 5].contains(&path.0)).for_each(|path| paths.exclude(path));
+    paths.exclude(!(1 << 0 | 1 << 5));
     assert_eq!(tries(&mut Steering::new(Path::FIRST), &paths, 4), [5, 0, 5, 5]);
+    paths.exclude(0);
+    assert_eq!(tries(&mut Steering::new(Path::FIRST), &paths, 1), [1]);
     assert_eq!(tries(&mut Steering::new(Path(2)), &Paths::new(Some(Path(2))), 4), [2; 4]);
 }
 

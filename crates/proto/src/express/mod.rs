@@ -27,7 +27,6 @@ use crate::config::{Config, MAX_MTU};
 use crate::counters::Counters;
 use crate::crypto::{self, Keys};
 use crate::handoff::{ToBulk, ToExpress};
-use crate::path::Path;
 use crate::route::Destination;
 use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
@@ -102,9 +101,9 @@ impl<T> Express<T> {
         self.shared.keys = keys;
     }
 
-    /// Learns that the driver cannot send on `path`, so that it is drawn no more.
-    pub fn exclude_path(&mut self, path: Path) {
-        self.caller.paths.exclude(path);
+    /// Learns on which paths the driver cannot send for now, as a bit for each. Those are not drawn.
+    pub fn exclude_paths(&mut self, paths: u8) {
+        self.caller.paths.exclude(paths);
     }
 
     /// Whether live peers seem not to get what is sent on any path but the first, as behind a firewall (rule P3).
