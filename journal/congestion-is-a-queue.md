@@ -3,7 +3,7 @@
 ## The problem
 
 The caller has [one window for all peers](one-timeout-one-budget-one-window.md), and it took every loss for congestion. So [one lossy peer](one-lossy-peer.md) could hold up the calls to all the others.
-Writing the cases down as one program, `lab/sim/examples/recovery`, showed two more holes. Steps that overloaded one server's port were never shed: 124,000 calls ended unknown, and 37% of the port went to whole steps.
+Writing the cases down as one program, now `lanebreak recovery`, showed two more holes. Steps that overloaded one server's port were never shed: 124,000 calls ended unknown, and 37% of the port went to whole steps.
 And a rush of first contacts never bound the window, since a welcome told it nothing.
 
 ## What was chosen
@@ -50,7 +50,7 @@ and 1 with reads of 8 packets and any read counting as a sign of life. The libra
 
 ## Results
 
-Simulated, with plain hosts, on seeds 7001 to 7003: `cargo run --release -p lanebreak-sim --example recovery -- 7001,7002,7003`. **None of this was run in the lab.**
+Simulated, with plain hosts, on seeds 7001 to 7003: `lanebreak recovery --seeds 7001..7004`. **None of this was run in the lab.**
 
 | Case | Result | |
 |---|---|---|

@@ -8,6 +8,7 @@ mod generate;
 mod host;
 mod interrupt;
 mod merge;
+mod recovery;
 mod run;
 mod scenario;
 mod sim;
@@ -28,8 +29,10 @@ enum Command {
     Sim(sim::Arguments),
     /// Write a random workload that fits, for `lab` or `sim`
     Generate(generate::Arguments),
-    /// Run many such workloads, and report the share with no error and what bulk cost their steps
+    /// Run many such workloads, and report the share with no error and how their steps compare
     Survey(survey::Arguments),
+    /// Put short calls through outages and overloads, and say how they came back
+    Recovery(recovery::Arguments),
     /// Simulate many small networks that seeds invent, with every kind of fault
     Swarm(swarm::Arguments),
     /// Be one host of a scenario, on a real network
@@ -59,6 +62,7 @@ impl Command {
             Self::Sim(arguments) => arguments.run(),
             Self::Generate(arguments) => arguments.run(),
             Self::Survey(arguments) => arguments.run(),
+            Self::Recovery(arguments) => arguments.run(),
             Self::Swarm(arguments) => arguments.run(),
             Self::Host(arguments) => arguments.run(),
             Self::Merge(arguments) => arguments.run(),

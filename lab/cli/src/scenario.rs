@@ -105,7 +105,7 @@ pub fn conclude(dir: &Path, workload: &Workload, history: &History) -> anyhow::R
     Ok(report.exit_code().into())
 }
 
-fn parse_scale(text: &str) -> anyhow::Result<f64> {
+pub fn parse_scale(text: &str) -> anyhow::Result<f64> {
     Some(text.parse()?).filter(|scale| (0.001..=60.0).contains(scale)).context("use 0.001 to 60")
 }
 

@@ -1,11 +1,11 @@
-//! `lanebreak survey`: runs the generated workloads of many seeds, each with and without its bulk, and reports on them all.
+//! `lanebreak survey`: runs the generated workloads of many seeds, each beside a yardstick, and reports on them all.
 
 use std::ops::Range;
 use std::process::ExitCode;
 
 use indicatif::ProgressBar;
 use lanebreak_runner::Machine;
-use lanebreak_workload::{Finding, Survey, Workload, scenarios};
+use lanebreak_workload::{Finding, Survey, Yardstick, scenarios};
 use rayon::prelude::*;
 
 use super::interrupt;
@@ -18,7 +18,7 @@ pub struct Arguments {
     /// From A up to but not including B, or one seed. Those from 1000000 on are kept for reporting, and are not named
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..100")]
     seeds: Range<u64>,
-    /// Run them one by one in the lab, and over TCP too, in place of the simulator. Needs root, or `unshare -Ur`
+    /// Run them one by one in the lab, beside TCP, in place of the simulator. Needs root, or `unshare -Ur`
     #[arg(long)]
     lab: bool,
     /// How the hosts are set up
@@ -59,29 +59,20 @@ impl Arguments {
             ..Default::default()
         };
         let run = |workload| lanebreak_sim::simulate(workload, options, |_| ());
-        let [whole, short] = &workloads(seed);
-        Ok(Finding::new(seed, [(whole, &run(whole)?), (short, &run(short)?)], None))
+        let whole = &scenarios::generate(seed);
+        let short = &whole.without_bulk();
+        Ok(Finding::new(seed, whole, &run(whole)?, Yardstick::WithoutBulk(short, &run(short)?)))
     }
 
     fn in_the_lab(&self, seed: u64, machine: &Machine) -> anyhow::Result<Finding> {
         let Self { hosts, no_priorities, .. } = *self;
         let scenario = ScenarioArguments { seed, hosts, no_priorities, ..Default::default() };
-        let run = |workload: &Workload, transport| {
+        let workload = &scenarios::generate(seed);
+        let run = |transport| {
             let options = scenario.lab_options(transport, &workload.topology);
             interrupt::catching(|asked| lanebreak_runner::run(workload, machine, &options, asked))
         };
-        let [whole, short] = &workloads(seed);
-        let (with, without) = (run(whole, TransportName::Lanebreak)?, run(short, TransportName::Lanebreak)?);
-        Ok(Finding::new(
-            seed,
-            [(whole, &with), (short, &without)],
-            Some(&run(whole, TransportName::TcpDscp)?),
-        ))
+        let (ours, over_tcp) = (run(TransportName::Lanebreak)?, run(TransportName::TcpDscp)?);
+        Ok(Finding::new(seed, workload, &ours, Yardstick::Tcp(&over_tcp)))
     }
-}
-
-fn workloads(seed: u64) -> [Workload; 2] {
-    let whole = scenarios::generate(seed);
-    let short = whole.without_bulk();
-    [whole, short]
 }

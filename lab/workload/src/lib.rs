@@ -13,6 +13,7 @@ mod history;
 mod input;
 mod payloads;
 pub mod promises;
+pub mod recovery;
 mod report;
 pub mod scenarios;
 mod survey;
@@ -26,7 +27,7 @@ pub use history::{
 pub use input::{Action, Fault, Host, Load, Phase, Row, Target, Tolerance, Topology, Workload};
 pub use payloads::Payloads;
 pub use report::{Comparison, Facts, Report, Standing, check, conclude};
-pub use survey::{Finding, Survey};
+pub use survey::{Finding, Survey, Yardstick};
 
 /// A microsecond, in the nanoseconds that every time in this crate is counted in.
 pub const US: u64 = 1_000;

@@ -1,4 +1,4 @@
-//! What many generated workloads came to: how many had no error, what the others' errors were, and what bulk cost steps.
+//! What many generated workloads came to: how many had no error, what the others' errors were, and how their steps compare.
 //!
 //! Seeds that are reserved for reporting are counted, and never named.
 
@@ -24,11 +24,21 @@ pub struct Finding {
     /// Each kind of thing that went wrong, with how many calls it hit.
     troubles: BTreeMap<String, usize>,
     has_errors: bool,
+    has_stalled: bool,
     breaks_a_rule: bool,
-    /// From their issue: with bulk, and without.
+    /// From their issue: ours, and the yardstick's.
     step_p99_us: [f64; 2],
     /// `None` unless TCP was asked.
     did_fit: Option<bool>,
+}
+
+/// The run that a seed's steps are compared with.
+#[derive(Clone, Copy, Debug)]
+pub enum Yardstick<'a> {
+    /// Our own run of [`Workload::without_bulk`], whose errors and stalls count too.
+    WithoutBulk(&'a Workload, &'a History),
+    /// TCP's run of the same workload, which also tells whether that fits.
+    Tcp(&'a History),
 }
 
 /// The findings of many seeds. Its `Display` is the report.
@@ -47,30 +57,33 @@ impl Workload {
 }
 
 impl Finding {
-    /// Takes the runs of a seed's workload and of [`Workload::without_bulk`], and TCP's run of the first if there is one.
-    pub fn new(seed: u64, runs: [(&Workload, &History); 2], over_tcp: Option<&History>) -> Self {
-        let reports = runs.map(|(workload, history)| Report::new(workload, history));
+    /// Takes our run of a seed's workload.
+    pub fn new(seed: u64, workload: &Workload, history: &History, yardstick: Yardstick) -> Self {
+        let (other, did_fit) = match yardstick {
+            Yardstick::WithoutBulk(workload, history) => ((workload, history), None),
+            Yardstick::Tcp(history) => ((workload, history), Some(did_fit(workload, history))),
+        };
+        let runs = [(workload, history), other].map(|run| (run.0, run.1, Report::new(run.0, run.1)));
+        let ours = if did_fit.is_some() { &runs[..1] } else { &runs[..] };
         let mut troubles = BTreeMap::new();
-        for ((run, report), prefix) in runs.iter().zip(&reports).zip(["", "without bulk: "]) {
-            let found = troubles_of(run.0, run.1, report);
+        for ((workload, history, report), prefix) in ours.iter().zip(["", "without bulk: "]) {
+            let found = troubles_of(workload, history, report);
             troubles.extend(found.into_iter().map(|(kind, calls)| (format!("{prefix}{kind}"), calls)));
         }
-        let (workload, _) = runs[0];
         let mut conditions = Vec::from_iter(workload.faults.iter().map(|fault| fault.action.name()));
         conditions.sort_unstable();
         let step_p99_us =
             |report: &Report| Some(report.figures.steps.as_ref()?.from_issue.flood.as_ref()?.p99_us.0);
+        let histories = || ours.iter().map(|run| run.1);
         Self {
             seed,
             conditions: if conditions.is_empty() { "no fault".into() } else { conditions.join(" + ") },
             troubles,
-            has_errors: runs
-                .iter()
-                .flat_map(|(_, history)| &history.calls)
-                .any(|call| call.outcome.is_error()),
-            breaks_a_rule: reports.iter().any(|report| report.exit_code() != 0),
-            step_p99_us: reports.each_ref().map(|report| step_p99_us(report).unwrap_or(f64::INFINITY)),
-            did_fit: over_tcp.map(|history| did_fit(workload, history)),
+            has_errors: histories().flat_map(|history| &history.calls).any(|call| call.outcome.is_error()),
+            has_stalled: histories().any(|history| history.counters.longest_stall_ms >= Some(STALLS_MS[1])),
+            breaks_a_rule: ours.iter().any(|run| run.2.exit_code() != 0),
+            step_p99_us: runs.each_ref().map(|run| step_p99_us(&run.2).unwrap_or(f64::INFINITY)),
+            did_fit,
         }
     }
 
@@ -81,8 +94,8 @@ impl Finding {
 
     /// Infinite if more than one step in a hundred failed.
     fn step_ratio(&self) -> f64 {
-        let [with_bulk, without] = self.step_p99_us;
-        if with_bulk.is_finite() { with_bulk / without } else { with_bulk }
+        let [ours, yardstick] = self.step_p99_us;
+        if ours.is_finite() { ours / yardstick } else { ours }
     }
 }
 
@@ -115,13 +128,18 @@ impl Survey {
         self.0.iter().filter(|finding| finding.did_fit != Some(false))
     }
 
+    fn is_beside_tcp(&self) -> bool {
+        self.0.iter().any(|finding| finding.did_fit.is_some())
+    }
+
     fn write_shares(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut by_conditions = BTreeMap::from([("", Vec::from_iter(self.fitting()))]);
         self.fitting()
             .for_each(|finding| by_conditions.entry(&finding.conditions).or_default().push(finding));
+        let yardstick = if self.is_beside_tcp() { "TCP's" } else { "that without bulk" };
         writeln!(
             f,
-            "| Conditions | Seeds | With no error | Step P99 over that without bulk: median | P90 | worst |"
+            "| Conditions | Seeds | With no error | Step P99 over {yardstick}: median | P90 | worst |"
         )?;
         writeln!(f, "|---|---|---|---|---|---|")?;
         for (conditions, findings) in by_conditions.iter().filter(|(_, findings)| !findings.is_empty()) {
@@ -171,13 +189,21 @@ impl fmt::Display for Survey {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.write_shares(f)?;
         self.write_troubles(f)?;
+        let count = |wanted: fn(&&Finding) -> bool| self.fitting().filter(wanted).count();
+        let (seeds, troubled) = (count(|_| true), count(|it| it.has_errors || it.has_stalled));
+        writeln!(f, "\nWith an error or a stall of {} ms: {troubled} of {seeds} seeds", STALLS_MS[1])?;
         let mut by_ratio = Vec::from_iter(self.fitting());
         by_ratio.sort_by(|a, b| b.step_ratio().total_cmp(&a.step_ratio()));
         let slowest = name(by_ratio.iter().map(|finding| finding.seed));
         if !slowest.is_empty() {
-            writeln!(f, "\nBulk cost steps most in seeds {slowest}")?;
+            writeln!(f, "\nSteps compare worst in seeds {slowest}")?;
         }
-        if self.0.iter().any(|finding| finding.did_fit.is_some()) {
+        if self.is_beside_tcp() {
+            writeln!(
+                f,
+                "\nStep P99 no worse than TCP's: {} of {seeds} seeds",
+                count(|it| it.step_ratio() <= 1.0)
+            )?;
             let unfit = Vec::from_iter(self.0.iter().filter(|finding| finding.did_fit == Some(false)));
             let seeds = name(unfit.iter().map(|finding| finding.seed));
             writeln!(

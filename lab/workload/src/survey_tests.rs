@@ -1,4 +1,4 @@
-use super::{Finding, Survey};
+use super::{Finding, Survey, Yardstick};
 use crate::{CallRecord, Execution, History, Host, MS, Outcome, Row, Topology, Workload};
 
 /// A step of one call, and a pull.
@@ -18,7 +18,9 @@ fn history(calls: &[(u64, Outcome)]) -> History {
 fn finding(seed: u64, pull: Outcome, tcp_ms: Option<u64>) -> Finding {
     let (with, without) = (history(&[(3, Outcome::Ok), (9, pull)]), history(&[(2, Outcome::Ok)]));
     let over_tcp = tcp_ms.map(|ms| history(&[(1, Outcome::Ok), (ms, Outcome::Ok)]));
-    Finding::new(seed, [(&workload(), &with), (&workload().without_bulk(), &without)], over_tcp.as_ref())
+    let short = workload().without_bulk();
+    let yardstick = over_tcp.as_ref().map_or(Yardstick::WithoutBulk(&short, &without), Yardstick::Tcp);
+    Finding::new(seed, &workload(), &with, yardstick)
 }
 
 #[test]
@@ -32,6 +34,14 @@ fn a_survey_gives_the_share_with_no_error_the_cost_of_bulk_and_errors_by_kind() 
 fn an_error_counts_only_if_tcp_carried_the_load_in_time() {
     let failed = |tcp_ms| finding(1, Outcome::Unknown, tcp_ms).has_failed();
     assert!(failed(None) && failed(Some(1_200)) && !failed(Some(1_201)));
+}
+
+#[test]
+fn steps_are_compared_with_tcps_on_the_seeds_that_fit() {
+    let findings = [(Outcome::Ok, 9), (Outcome::Unknown, 9), (Outcome::Unknown, 1_201)];
+    let report = Survey(findings.map(|(pull, tcp_ms)| finding(1, pull, Some(tcp_ms))).into()).to_string();
+    assert!(report.contains("| **all** | 2 | 1 (50%) | 3.00 |"), "{report}");
+    assert!(report.contains("500 ms: 1 of 2 seeds") && report.contains("TCP's: 0 of 2 seeds"), "{report}");
 }
 
 #[test]

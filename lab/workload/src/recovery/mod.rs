@@ -1,55 +1,32 @@
-//! How short calls come back from outages and overloads, a line for each case and seed.
-//!
-//!     cargo run --release -p lanebreak-sim --example recovery -- 1,2,3 deep- overload
-//!
-//! runs the cases whose names begin so, or with no names all of them, on those seeds.
+//! How short calls come back from outages and overloads: the cases, and one judge for the simulator and the lab.
 
 mod cases;
 
-use lanebreak_sim::{Options, simulate};
-use lanebreak_workload::{History, MS, Outcome, Row, SECOND};
-use rayon::prelude::*;
-
-use self::cases::{Case, Figure};
+use self::cases::Figure;
+pub use self::cases::{Case, build, names};
+use crate::promises::Status;
+use crate::{History, MS, Outcome, Report, Row, SECOND, Workload};
 
 const SLOT_NS: u64 = 100 * MS;
+/// With a P99 above this before the trouble, there was no service to come back to.
+const HEALTHY_P99_US: u64 = 50_000;
 const NEVER: u64 = u64::MAX;
 
 /// A row of the trace, and how long its call took if it succeeded.
 type Timed<'a> = (&'a Row, u64);
 
-fn main() {
-    let mut arguments = std::env::args().skip(1);
-    let seeds = arguments.next().unwrap_or("1".into());
-    let prefixes = Vec::from_iter(arguments);
-    let is_chosen = |name: &&String| prefixes.is_empty() || prefixes.iter().any(|it| name.starts_with(it));
-    let names = cases::names();
-    let runs = names.iter().filter(is_chosen).flat_map(|name| {
-        seeds
-            .split(',')
-            .map(move |seed| (name, seed.parse().expect("seeds are numbers, with commas between")))
-    });
-    let lines: Vec<_> = Vec::from_iter(runs).into_par_iter().map(|(name, seed)| line(name, seed)).collect();
-    println!("{}", lines.join("\n"));
-}
-
-fn run(case: &Case, seed: u64) -> History {
-    let options = Options { seed, hosts: case.hosts, warm: case.warm, stand_ins: true, ..Options::default() };
-    simulate(&case.workload, options, |_| ()).unwrap()
-}
-
-fn timed<'a>(case: &'a Case, history: &History) -> Vec<Timed<'a>> {
-    let calls = case.workload.trace.iter().zip(&history.calls);
+fn timed<'a>(workload: &'a Workload, history: &History) -> Vec<Timed<'a>> {
+    let calls = workload.trace.iter().zip(&history.calls);
     let calls = calls.filter(|(_, call)| call.outcome != Outcome::CallerDown);
     Vec::from_iter(calls.map(|(row, call)| {
         (row, call.ended_ns.filter(|_| call.outcome == Outcome::Ok).map_or(NEVER, |ns| ns - row.start_ns))
     }))
 }
 
-fn line(name: &str, seed: u64) -> String {
-    let mut case = cases::build(name, seed);
-    let history = run(&case, seed);
-    let (calls, counters) = (timed(&case, &history), &history.counters);
+/// Has `run` carry the case's workload, and says in a line how that went.
+pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> Result<String, E> {
+    let history = run(&case.workload)?;
+    let (calls, counters) = (timed(&case.workload, &history), &history.counters);
     let figure = match case.figure {
         Figure::Back { over_ns } => back(&calls, over_ns),
         Figure::Overload { capacity_per_s, crosses } => {
@@ -64,23 +41,27 @@ fn line(name: &str, seed: u64) -> String {
         }
         Figure::Last { from_ns } => {
             let last_us = percentile_us((between(&calls, from_ns, NEVER), 100));
-            let topology = &mut case.workload.topology;
+            let mut endless = case.workload.clone();
+            let topology = &mut endless.topology;
             [topology.port_buffer_bytes, topology.uplink_buffer_bytes, topology.socket_buffer_bytes] =
                 [1 << 30; 3];
-            let needed_us = percentile_us((between(&timed(&case, &run(&case, seed)), from_ns, NEVER), 100));
+            let needed_us = percentile_us((between(&timed(&endless, &run(&endless)?), from_ns, NEVER), 100));
             format!("last {last_us} us, with endless buffers {needed_us}")
         }
     };
     let count =
         |wanted: fn(Outcome) -> bool| history.calls.iter().filter(|call| wanted(call.outcome)).count();
-    format!(
-        "{name:<20}{seed:>4} {:>7} fail {:>5} unknown {:.3} packets {:>6} drops, stall {:>4.0} ms, {figure}",
+    let verdicts = Report::new(&case.workload, &history).verdicts;
+    let broken = verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
+    Ok(format!(
+        "{:>7} fail {:>5} unknown {:.3} packets {:>6} drops, stall {:>4.0} ms, {figure}{}",
         count(Outcome::is_error),
         count(|outcome| outcome == Outcome::Unknown),
         counters.details["packets_sent"] as f64 / history.calls.len() as f64,
         counters.switch_drops + counters.kernel_drops,
         counters.longest_stall_ms.unwrap_or_default(),
-    )
+        String::from_iter(broken.map(|verdict| format!(", BROKE {}", verdict.promise))),
+    ))
 }
 
 fn between<'a>(calls: &'a [Timed<'a>], from_ns: u64, to_ns: u64) -> &'a [Timed<'a>] {
@@ -102,6 +83,7 @@ fn back(calls: &[Timed], over_ns: u64) -> String {
     let usual_us = p99_us(if over_ns == 0 { slots - 10 } else { 10 }, 10);
     let is_calm = Vec::from_iter((over_ns / SLOT_NS..slots).map(|slot| p99_us(slot, 1) <= 2 * usual_us));
     match is_calm.windows(5).position(|five| !five.contains(&false)) {
+        _ if usual_us > HEALTHY_P99_US => format!("usual P99 {usual_us} us, never healthy"),
         None => format!("usual P99 {usual_us} us, never back"),
         Some(first) => {
             let later = is_calm[first..].iter().filter(|&&is_calm| !is_calm).count();

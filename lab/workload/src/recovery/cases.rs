@@ -2,22 +2,27 @@
 
 use std::ops::Range;
 
-use lanebreak_sim::Hosts;
-use lanebreak_workload::{Action, Fault, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios};
+use crate::{Action, Fault, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios};
 
 const TROUBLE_NS: u64 = 2 * SECOND;
 /// What uplinks of 0.15 Gbit/s carry of those calls, of which two in three cross them.
 const CAPACITY_PER_S: f64 = 176_000.0;
 
+/// A load, its trouble, and how to run and judge it.
+#[derive(Debug)]
 pub struct Case {
+    /// What to run.
     pub workload: Workload,
-    pub hosts: Hosts,
+    /// Whether the hosts are tuned, rather than plain.
+    pub tuned: bool,
+    /// Whether sessions are opened before time zero.
     pub warm: bool,
-    pub figure: Figure,
+    pub(super) figure: Figure,
 }
 
 /// What to report, beside the failures and the packets.
-pub enum Figure {
+#[derive(Debug)]
+pub(super) enum Figure {
     /// How soon service is back after the trouble is over.
     Back { over_ns: u64 },
     /// How much of a bottleneck goes to whole steps. Its capacity counts only the calls that cross it.
@@ -28,6 +33,7 @@ pub enum Figure {
     Last { from_ns: u64 },
 }
 
+/// The name of every case.
 pub fn names() -> Vec<String> {
     let troubles = ["10", "100", "400", "800", "cold", "warm", "burst"];
     let at_70 = ["deep", "shallow", "packets"].map(|limit| troubles.map(|it| format!("{limit}-{it}")));
@@ -81,6 +87,20 @@ impl Builder {
     fn outage(&mut self, action: Action, targets: impl Iterator<Item = u32>, ms: u64) -> Figure {
         self.workload.faults.extend(targets.map(|target| Fault::outage(TROUBLE_NS, action, target, ms * MS)));
         Figure::Back { over_ns: TROUBLE_NS + ms * MS }
+    }
+
+    fn shrink(&mut self, scale: f64, figure: &mut Figure) {
+        let Self { workload: Workload { topology, trace, .. }, chance } = self;
+        let steps = trace.chunk_by(|a, b| a.step.is_some() && a.step == b.step);
+        *trace = steps.filter(|_| chance.f64() < scale).flatten().copied().collect();
+        let links = [&mut topology.link_gbps, &mut topology.uplink_gbps];
+        links.into_iter().chain(&mut topology.switch_packets_per_s).for_each(|rate| *rate *= scale);
+        for bytes in [&mut topology.port_buffer_bytes, &mut topology.uplink_buffer_bytes] {
+            *bytes = (*bytes as f64 * scale) as u64;
+        }
+        if let Figure::Overload { capacity_per_s, .. } = figure {
+            *capacity_per_s *= scale;
+        }
     }
 
     /// Sets up a bottleneck, and returns the calls a second that fill it.
@@ -197,10 +217,12 @@ impl Builder {
     }
 }
 
-pub fn build(name: &str, seed: u64) -> Case {
+/// The case of one of the [`names`]. `scale` shrinks its links, its buffers and its load alike, so that every queue
+/// takes as long to fill and to drain.
+pub fn build(name: &str, seed: u64, scale: f64) -> Case {
     let workload = Workload::new(Topology::new(3, 40, 10.0, 100.0));
     let mut builder = Builder { workload, chance: fastrand::Rng::with_seed(seed) };
-    let figure = match name.split('-').collect::<Vec<_>>()[..] {
+    let mut figure = match name.split('-').collect::<Vec<_>>()[..] {
         ["relapse", "uplink"] => {
             builder.bottleneck("deep");
             builder.usual_steps(0..8 * SECOND, SECOND, 70_000.0);
@@ -238,10 +260,10 @@ pub fn build(name: &str, seed: u64) -> Case {
         _ => unreachable!("{name} is not among the names"),
     };
     builder.workload.trace.sort_by_key(|row| row.start_ns);
-    let hosts = if name == "relapse-small" { Hosts::Tuned } else { Hosts::Plain };
+    builder.shrink(scale, &mut figure);
     Case {
         workload: builder.workload,
-        hosts,
+        tuned: name == "relapse-small",
         warm: !name.ends_with("cold") && name != "relapse-small",
         figure,
     }
