@@ -113,7 +113,7 @@ impl<'a> Network<'a> {
             jitters: vec![Default::default(); hosts],
             path_faults: vec![Faults::default(); fabric.racks],
             forwarders: vec![fabric.forwarder(); fabric.racks],
-            neighbours: Neighbours::new(fabric),
+            neighbours: Neighbours::new(fabric, seed),
             switch_is_dead: vec![false; fabric.racks],
             held: SlotMap::with_key(),
             dice: Dice::new(seed),

@@ -1,8 +1,12 @@
 //! The streams of `neighbour` faults. Each comes from a host of its own in the target's rack, outside the trace, and so
 //! shares only the switch and the target's port with the transport.
+//!
+//! Each packet is late by a random part of its own time on the link (Floyd and Jacobson, "On traffic phase effects").
+//! An exact stream would refill a full port at the very instant that a packet left, lose nothing, and lock all else out.
 
 use std::collections::BTreeMap;
 
+use fastrand::Rng;
 use lanebreak_switch::model::{ETHERNET_BYTES, Fabric};
 use lanebreak_workload::{Host, MS, SECOND, US};
 use slotmap::SlotMap;
@@ -29,20 +33,23 @@ struct Stream {
     cubic: Cubic,
     /// The one event on the agenda that counts.
     wake_ns: u64,
-    /// When its link has sent the last packet.
+    /// When its link has sent the last packet, and when the next may reach the switch.
     free_ns: u64,
+    ready_ns: u64,
+    rng: Rng,
 }
 
 pub(super) struct Neighbours {
     fabric: Fabric,
+    seed: u64,
     streams: SlotMap<StreamId, Stream>,
     /// Payload bytes, by slot of the trace's time.
     pub delivered: BTreeMap<u64, u64>,
 }
 
 impl Neighbours {
-    pub fn new(fabric: Fabric) -> Self {
-        Self { fabric, streams: SlotMap::with_key(), delivered: BTreeMap::new() }
+    pub fn new(fabric: Fabric, seed: u64) -> Self {
+        Self { fabric, seed, streams: SlotMap::with_key(), delivered: BTreeMap::new() }
     }
 
     /// Starts or stops streams until `count` of them go to `to`.
@@ -50,10 +57,18 @@ impl Neighbours {
         let running =
             Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.to == to).map(|(id, _)| id));
         running.iter().skip(count).for_each(|&id| _ = self.streams.remove(id));
-        for _ in running.len()..count {
+        for nth in running.len()..count {
             let now_ns = agenda.now_ns();
             let cubic = Cubic::new(now_ns, SEND_BUFFER_BYTES / f64::from(self.fabric.mtu));
-            let id = self.streams.insert(Stream { to, cubic, wake_ns: now_ns, free_ns: now_ns });
+            let rng = Rng::with_seed(self.seed ^ u64::from(to.0) << 32 ^ (nth as u64) << 16);
+            let id = self.streams.insert(Stream {
+                to,
+                cubic,
+                wake_ns: now_ns,
+                free_ns: now_ns,
+                ready_ns: now_ns,
+                rng,
+            });
             agenda.add(now_ns, Event::Stream(id));
         }
     }
@@ -65,9 +80,12 @@ impl Neighbours {
         let number = stream.cubic.poll_transmit(now_ns);
         if number.is_ok() {
             let bits = 8 * u64::from(self.fabric.mtu + ETHERNET_BYTES);
-            stream.free_ns = now_ns + (bits * SECOND).div_ceil(self.fabric.link_bits_per_second);
+            let packet_ns = (bits * SECOND).div_ceil(self.fabric.link_bits_per_second);
+            // Lateness does not add up, so the stream keeps its link's rate.
+            stream.free_ns = now_ns.max(stream.free_ns + packet_ns);
+            stream.ready_ns = stream.free_ns + stream.rng.u64(1..=packet_ns);
         }
-        stream.wake_ns = number.err().unwrap_or(stream.free_ns);
+        stream.wake_ns = number.err().unwrap_or(stream.ready_ns);
         agenda.add(stream.wake_ns, Event::Stream(id));
         Some(Datagram::segment(stream.to, (id, number.ok()?), self.fabric.mtu))
     }
@@ -79,8 +97,8 @@ impl Neighbours {
         // The acknowledgement crosses two cables, and the packet that it lets out one more.
         let at_ns = agenda.now_ns() + HOSTS_NS + 3 * self.fabric.delay_ns;
         stream.cubic.expect_ack(at_ns, number);
-        if at_ns.max(stream.free_ns) < stream.wake_ns {
-            stream.wake_ns = at_ns.max(stream.free_ns);
+        if at_ns.max(stream.ready_ns) < stream.wake_ns {
+            stream.wake_ns = at_ns.max(stream.ready_ns);
             agenda.add(stream.wake_ns, Event::Stream(id));
         }
     }
