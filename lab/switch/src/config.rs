@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::AddressPlan;
+use crate::model::Flow;
 
 /// The settings of one rack's switch. A switch that is started again with the same ones takes over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +29,23 @@ pub struct Config {
     /// A folder in which to write `rack-R-start-N.pcap`: the first 256 bytes of each packet that this switch
     /// delivers to a host, as it was before any corruption.
     pub pcap_folder: Option<PathBuf>,
+    /// What is wrong with the switch for as long as it runs.
+    pub flaws: Flaws,
+}
+
+/// Ways in which a switch may be badly set up. The default has none.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Flaws {
+    /// It sets every packet's DSCP to 0. On loopback only.
+    pub clears_dscp: bool,
+    /// A firewall drops what is not both from and to one of a host's first so many ports.
+    pub open_ports: Option<u16>,
+}
+
+impl Flaws {
+    pub(crate) fn blocks(&self, flow: Flow) -> bool {
+        self.open_ports.is_some_and(|open| flow.source_port.max(flow.destination_port) >= open)
+    }
 }
 
 impl Config {
@@ -43,6 +61,7 @@ impl Config {
             bulk: threads,
             helping: false,
             pcap_folder: None,
+            flaws: Flaws::default(),
         }
     }
 

@@ -20,7 +20,7 @@ mod relay;
 mod switch;
 
 pub use addresses::{AddressPlan, HOST_PORTS, Reservation};
-pub use config::{Config, Lane, Role, Threads, Waiting};
+pub use config::{Config, Flaws, Lane, Role, Threads, Waiting};
 pub use deliveries::{Delivery, DeliverySampler};
 pub use namespace::Namespace;
 pub use panel::{Counter, Lag, LaneLag, Panel, PortId, QueueSample, Statistics};

@@ -17,7 +17,7 @@ use crate::clock::now_ns;
 use crate::medium::{DropCount, Loopback, Medium, Tun};
 use crate::model::{Fabric, Flow, Forwarder};
 use crate::relay::{Relay, SharedPort, SharedRelay, Worker};
-use crate::{Config, Counter, Lane, Panel, PortId, QueueSample, Role};
+use crate::{Config, Counter, Flaws, Lane, Panel, PortId, QueueSample, Role};
 
 /// Is the switch of `config.rack` until the process ends. Returns only an error.
 ///
@@ -50,6 +50,7 @@ pub fn run_until(
 pub(crate) struct Rack {
     pub(crate) number: usize,
     pub(crate) fabric: Fabric,
+    pub(crate) flaws: Flaws,
     pub(crate) panel: Panel,
     pub(crate) capture: Option<Capture>,
     pub(crate) forwarder: Option<CachePadded<Mutex<Forwarder>>>,
@@ -65,7 +66,15 @@ impl Rack {
         let capture =
             config.pcap_folder.as_ref().map(|folder| Capture::create(&folder.join(pcap_name))).transpose()?;
         let forwarder = fabric.forwarder().map(|forwarder| Mutex::new(forwarder).into());
-        Ok(Self { number: config.rack, fabric, panel, capture, forwarder, ports: ports.collect() })
+        Ok(Self {
+            number: config.rack,
+            fabric,
+            flaws: config.flaws,
+            panel,
+            capture,
+            forwarder,
+            ports: ports.collect(),
+        })
     }
 
     /// The port with this [`PortId::index`].

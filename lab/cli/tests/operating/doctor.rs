@@ -1,11 +1,11 @@
 use std::net::SocketAddr;
 
 use lanebreak::{Builder, Endpoint, Key};
+use lanebreak_switch::Flaws;
 use lanebreak_switch::model::Fabric;
 
 use crate::address::own_address;
 use crate::rack::Racks;
-use crate::relay::Relay;
 use crate::support::*;
 
 /// The doctor notices any socket among the ports of either end. So each end has an address of its own.
@@ -18,25 +18,29 @@ fn examine(site: &Site, peer: SocketAddr, code: i32) -> String {
     site.run(&format!("doctor {peer} --gentle --bind {}", own_address()), code)
 }
 
-/// What the doctor says through a hop with these MTUs.
-fn through_relay(mtus: [usize; 2], code: i32) -> String {
-    let site = Site::new();
-    let mut relay = Relay::bind();
-    let server = bind(site.builder().alias(relay.address));
-    let client = own_address();
-    relay.start([client, server.address()], mtus);
-    site.run(&format!("doctor {} --gentle --bind {client}", relay.address), code)
+/// What the doctor at host 0 says of host 1.
+fn across(racks: Racks, options: &str, code: i32) -> String {
+    let (site, plan) = (Site::new(), &racks.plan);
+    let (peer, own) = (plan.peer_address(0, 1), plan.bind_address(0));
+    let _server = site.builder().alias(peer).bind(plan.bind_address(1)).unwrap();
+    site.run(&format!("doctor {peer} --bind {own}{options}"), code)
+}
+
+/// What the doctor says through a switch with this MTU that clears DSCP, and passes only so many of each host's ports.
+fn through_bad_hop(mtu: u32, open_ports: u16, code: i32) -> String {
+    let fabric = Fabric { racks: 1, hosts_per_rack: 2, mtu, ..Fabric::default() };
+    across(
+        Racks::flawed(fabric, Flaws { clears_dscp: true, open_ports: Some(open_ports) }),
+        " --gentle",
+        code,
+    )
 }
 
 /// What the doctor says across an uplink that is much slower than the hosts' links, so that a queue forms there.
 fn through_switches(priorities: bool) -> String {
     let fabric =
         Fabric { hosts_per_rack: 1, uplink_bits_per_second: 20_000_000, priorities, ..Fabric::default() };
-    let site = Site::new();
-    let racks = Racks::start(fabric);
-    let plan = &racks.plan;
-    let _server = site.builder().alias(plan.peer_address(0, 1)).bind(plan.bind_address(1)).unwrap();
-    site.run(&format!("doctor {} --bind {}", plan.peer_address(0, 1), plan.bind_address(0)), 0)
+    across(Racks::start(fabric), "", 0)
 }
 
 #[test]
@@ -69,7 +73,7 @@ fn a_wrong_key_and_a_dead_peer_are_told_apart() {
 
 #[test]
 fn a_hop_that_clears_dscp_is_found_in_both_directions() {
-    let said = through_relay([1_500, 1_500], 0);
+    let said = through_bad_hop(1_500, 2, 0);
     assert_says(&said, "56 arrives as 0");
     assert_says(&said, "DSCP back poor");
     assert_says(&said, "paths     poor     Only 1 of 8 work");
@@ -77,12 +81,12 @@ fn a_hop_that_clears_dscp_is_found_in_both_directions() {
 
 #[test]
 fn a_hop_with_a_small_mtu_is_measured() {
-    assert_says(&through_relay([1_420, 1_420], 1), "Use --mtu 1420,");
+    assert_says(&through_bad_hop(1_420, 2, 1), "Use --mtu 1420,");
 }
 
 #[test]
 fn a_firewall_on_the_bulk_port_is_named() {
-    assert_says(&through_relay([1_500, 0], 1), "Short calls work and long ones do not");
+    assert_says(&through_bad_hop(1_500, 1, 1), "Short calls work and long ones do not");
 }
 
 #[test]

@@ -10,7 +10,6 @@ mod exit;
 mod faults;
 mod pipes;
 mod rack;
-mod relay;
 mod service;
 mod support;
 #[path = "../common/transfer_wire.rs"]

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 
 use lanebreak_switch::model::Fabric;
-use lanebreak_switch::{AddressPlan, Config, Panel, Reservation, run_until};
+use lanebreak_switch::{AddressPlan, Config, Flaws, Panel, Reservation, run_until};
 use tempfile::TempDir;
 
 pub struct Racks {
@@ -20,12 +20,17 @@ pub struct Racks {
 
 impl Racks {
     pub fn start(fabric: Fabric) -> Self {
+        Self::flawed(fabric, Flaws::default())
+    }
+
+    pub fn flawed(fabric: Fabric, flaws: Flaws) -> Self {
         let (plan, _ports) = AddressPlan::reserve(fabric).unwrap();
         let folder = TempDir::new_in("/dev/shm").unwrap();
         let mut racks =
             Self { plan, panels: Vec::new(), stop: Arc::default(), switches: Vec::new(), _ports, folder };
         for rack in 0..fabric.racks {
-            let config = Config::new(racks.plan.clone(), rack, racks.folder.path().join(rack.to_string()));
+            let panel = racks.folder.path().join(rack.to_string());
+            let config = Config { flaws, ..Config::new(racks.plan.clone(), rack, panel) };
             racks.panels.push(Panel::create(&config.panel, &fabric, rack).unwrap());
             let stop = racks.stop.clone();
             racks.switches.push(std::thread::spawn(move || run_until(&config, |_| {}, &stop).unwrap()));

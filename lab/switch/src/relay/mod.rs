@@ -111,10 +111,14 @@ impl<'a, M: Medium> Relay<'a, M> {
     }
 
     /// A batch enters the model at the time the kernel got it, so that a late read does not make a burst.
-    fn admit(&mut self, arrival: Arrival) {
-        let Some(ingress) = self.rack.ingress(arrival.flow) else {
+    fn admit(&mut self, mut arrival: Arrival) {
+        let flaws = &self.rack.flaws;
+        let Some(ingress) = self.rack.ingress(arrival.flow).filter(|_| !flaws.blocks(arrival.flow)) else {
             return self.tally.add(Counter::Strays, 1);
         };
+        if flaws.clears_dscp {
+            arrival.dscp = 0;
+        }
         if self.rack.holds(arrival.flow.source) {
             self.tally.add(Counter::FromHosts, arrival.packets() as u64);
         }
