@@ -1,10 +1,11 @@
-//! Holds what the clients and the server recorded against each promise.
+//! Gives what the clients and the server recorded to the lab's checker, and adds what only gRPC promises.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use lanebreak_grpc::OUTCOME_KEY;
 use lanebreak_grpc_testbed::{Ending, Record, Witness, eventually};
+use lanebreak_workload::{CallRecord, Execution, Host, Outcome, Row, Topology, Workload, promises};
 use tonic::{Code, Status};
 
 use crate::load::{Attempt, Kind, Load};
@@ -24,11 +25,9 @@ impl History {
         let attempts = load.stop().await;
         let all_ended = async || witness.records().iter().all(|record| record.ended.is_some());
         eventually("every handler ends", all_ended).await;
-        let mut executions = HashMap::new();
-        for record in witness.records() {
-            assert!(!record.spoilt, "a request was spoilt: {record:?}");
-            assert!(executions.insert(record.call, record.clone()).is_none(), "ran twice: {record:?}");
-        }
+        let records = witness.records();
+        assert_whole_and_once(&attempts, &records);
+        let executions = HashMap::from_iter(records.into_iter().map(|record| (record.call, record)));
         attempts.iter().for_each(|attempt| check(attempt, executions.get(&attempt.call)));
         let history = Self { attempts, executions };
         println!("{} calls, of which {} failed", history.attempts.len(), history.failures().count());
@@ -101,12 +100,39 @@ pub fn outcome(status: &Status) -> Option<&str> {
     status.metadata().get(OUTCOME_KEY)?.to_str().ok()
 }
 
+/// Each call is the row of its number, from host 0 to host 1.
+fn assert_whole_and_once(attempts: &[Attempt], records: &[Record]) {
+    let mut workload = Workload::new(Topology::new(1, 2, 10.0, 10.0));
+    workload.trace = vec![Row::new(0, Host(0), Host(1), 0, 0); attempts.len()];
+    let mut calls =
+        vec![CallRecord { issued_ns: None, ended_ns: None, outcome: Outcome::Hung }; attempts.len()];
+    for attempt in attempts {
+        calls[attempt.call as usize].outcome = match attempt.result.as_ref().map_err(outcome) {
+            _ if attempt.spoilt => Outcome::Corrupt,
+            Ok(()) => Outcome::Ok,
+            Err(Some("not-executed")) => Outcome::NotExecuted,
+            // "Executed" is said of the far proxy, which may not have reached the server.
+            Err(_) => Outcome::Unknown,
+        };
+    }
+    let executions = Vec::from_iter(records.iter().map(|record| Execution {
+        row: record.call as usize,
+        host: Host(1),
+        incarnation: 0,
+        at_ns: 0,
+        intact: !record.spoilt,
+    }));
+    let history = lanebreak_workload::History { calls, executions, ..Default::default() };
+    for verdict in promises::safety(&workload, &history) {
+        assert_eq!(verdict.status, promises::Status::Kept, "{verdict:?}");
+    }
+}
+
+/// A stream succeeds only if it is complete.
 fn check(attempt: &Attempt, execution: Option<&Record>) {
     let finished = execution.filter(|record| matches!(record.ended, Some((Ending::Finished, _))));
     let broken = match &attempt.result {
-        _ if attempt.spoilt => "a response was spoilt",
         Ok(()) if finished.is_none() => "it succeeded, but its handler did not finish",
-        Err(status) if outcome(status) == Some("not-executed") && execution.is_some() => "it was executed",
         _ if attempt.kind != Kind::Scatter
             && finished.is_some_and(|run| Some(run.notes_read) != attempt.sent) =>
         {

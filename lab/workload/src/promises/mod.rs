@@ -77,14 +77,20 @@ impl Verdict {
     }
 }
 
+/// Checks Whole and Once, which need no times, and so hold for streams and other calls that have no deadline.
+pub fn safety(workload: &Workload, history: &History) -> [Verdict; 2] {
+    [whole::check(workload, history), once::check(workload, history)]
+}
+
 /// Checks every rule whose breach fails a run: all but the timing promise, Fast.
 pub fn rules(workload: &Workload, history: &History) -> Vec<Verdict> {
     assert_eq!(workload.trace.len(), history.calls.len(), "a history has one record for each row");
     let outages = Outages::new(&workload.topology, &history.events);
+    let [whole, once] = safety(workload, history);
     vec![
-        whole::check(workload, history),
+        whole,
         ends::check(workload, history, &outages),
-        once::check(workload, history),
+        once,
         moves::check(workload, history),
         errors::check(workload, history, &outages),
     ]
