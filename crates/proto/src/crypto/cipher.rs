@@ -1,13 +1,10 @@
 //! Seals and opens packets: AEGIS-128L (RFC 10032) with a key, CRC32C without. The layout is the same for both.
 
-use std::fmt;
-
 use aegis::aegis128l::{Aegis128L, Key, Nonce};
 use crc_fast::crc32_iscsi as crc32c;
 
 use super::expand;
-use crate::units::Tag;
-use crate::units::{Leg, MessageId};
+use crate::units::{Leg, MessageId, Tag};
 
 pub(crate) const TRAILER_BYTES: usize = 16;
 
@@ -28,17 +25,14 @@ pub(crate) enum Purpose {
 }
 
 /// What the two ends of a session share, and nobody else.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Secret(..)")]
 pub(crate) struct Secret {
-    bytes: [u8; 32],
-    encrypt: bool,
+    pub(super) bytes: [u8; 32],
+    pub(super) encrypt: bool,
 }
 
 impl Secret {
-    pub(super) fn new(bytes: [u8; 32], encrypt: bool) -> Self {
-        Self { bytes, encrypt }
-    }
-
     pub fn cipher(&self, purpose: Purpose) -> Cipher {
         let material: [u8; 32] = match purpose {
             Purpose::FromCaller(epoch) => self.derive(b"caller", epoch),
@@ -61,19 +55,14 @@ impl Secret {
     }
 }
 
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Secret(..)")
-    }
-}
-
 /// Tells a session's messages apart.
 fn number(message: MessageId) -> u64 {
     message.seq.0 << 1 | u64::from(message.leg == Leg::Response)
 }
 
 /// Protects one direction. Whoever seals must never use a number twice for different bytes.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Cipher(..)")]
 pub(crate) struct Cipher {
     key: Option<Key>,
     iv: Nonce,
@@ -111,12 +100,6 @@ impl Cipher {
     fn for_packet(&self, number: u64) -> Option<Aegis128L<TRAILER_BYTES>> {
         let nonce = u128::from_be_bytes(self.iv) ^ u128::from(number);
         self.key.as_ref().map(|key| Aegis128L::new(key, &nonce.to_be_bytes()))
-    }
-}
-
-impl fmt::Debug for Cipher {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Cipher(..)")
     }
 }
 

@@ -1,17 +1,20 @@
 //! Cluster keys: what makes a host a member.
 
-use std::fmt::{self, Write};
 use std::str::FromStr;
 
 use aws_lc_rs::{constant_time, hmac};
+use derive_more::{From, Into};
+use hex::FromHex;
 use zerocopy::IntoBytes;
+use zerocopy::network_endian::U32;
 
 use super::cipher::{self, Secret, Trailer};
 use super::expand;
 use crate::units::ServerAddress;
 
 /// A 256-bit key shared by a cluster. Written as 64 hexadecimal digits.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, derive_more::Debug, PartialEq, Eq, From, Into)]
+#[debug("Key(..)")]
 pub struct Key([u8; 32]);
 
 impl Key {
@@ -25,28 +28,7 @@ impl Key {
 
     /// The key's text. Keep it out of logs.
     pub fn to_hex(&self) -> String {
-        self.0.iter().fold(String::new(), |mut text, byte| {
-            let _ = write!(text, "{byte:02x}");
-            text
-        })
-    }
-}
-
-impl From<[u8; 32]> for Key {
-    fn from(bytes: [u8; 32]) -> Self {
-        Self(bytes)
-    }
-}
-
-impl From<Key> for [u8; 32] {
-    fn from(key: Key) -> Self {
-        key.0
-    }
-}
-
-impl fmt::Debug for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Key(..)")
+        hex::encode(self.0)
     }
 }
 
@@ -59,14 +41,13 @@ impl FromStr for Key {
     type Err = ParseKeyError;
 
     fn from_str(text: &str) -> Result<Self, ParseKeyError> {
-        let digits: Option<Vec<u32>> = text.trim().chars().map(|digit| digit.to_digit(16)).collect();
-        let digits = digits.filter(|digits| digits.len() == 64).ok_or(ParseKeyError)?;
-        Ok(Self(std::array::from_fn(|i| (digits[2 * i] << 4 | digits[2 * i + 1]) as u8)))
+        FromHex::from_hex(text.trim()).map(Self).map_err(|_| ParseKeyError)
     }
 }
 
 /// Names a key in a hello without revealing it. Zero stands for no key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, From)]
+#[from(U32)]
 pub(crate) struct KeyId(pub u32);
 
 /// The keys that an endpoint holds. It calls with the first, and accepts callers with any.
@@ -150,12 +131,6 @@ impl Credential {
         session: u64,
     ) -> Secret {
         let info = [b"lanebreak session", server.as_bytes(), nonce, incarnation, &session.to_be_bytes()];
-        Secret::new(expand(&self.key.0, &info), self.signer.is_some())
-    }
-}
-
-impl From<zerocopy::network_endian::U32> for KeyId {
-    fn from(raw: zerocopy::network_endian::U32) -> Self {
-        Self(raw.get())
+        Secret { bytes: expand(&self.key.0, &info), encrypt: self.signer.is_some() }
     }
 }

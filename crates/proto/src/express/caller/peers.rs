@@ -7,8 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::{Index, IndexMut};
 
+use derive_more::{Index, IndexMut};
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
@@ -65,8 +65,10 @@ impl Peer {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Index, IndexMut)]
 pub(super) struct Peers {
+    #[index]
+    #[index_mut]
     peers: SlotMap<PeerKey, Peer>,
     keys: FxHashMap<SocketAddr, PeerKey>,
     lines: BTreeSet<(Place, PeerKey)>,
@@ -162,19 +164,5 @@ impl Peers {
             self.lines.remove(&(old, key));
         }
         self.lines.extend(place.map(|place| (place, key)));
-    }
-}
-
-impl Index<PeerKey> for Peers {
-    type Output = Peer;
-
-    fn index(&self, key: PeerKey) -> &Peer {
-        &self.peers[key]
-    }
-}
-
-impl IndexMut<PeerKey> for Peers {
-    fn index_mut(&mut self, key: PeerKey) -> &mut Peer {
-        &mut self.peers[key]
     }
 }

@@ -1,7 +1,8 @@
 //! What a server keeps of one call, from its record until the caller no longer cares.
 
-use std::ops::{AddAssign, SubAssign};
 use std::time::Duration;
+
+use derive_more::{AddAssign, SubAssign};
 
 use crate::express::channel::Channel;
 use crate::express::head::{Incoming, Outgoing};
@@ -62,7 +63,7 @@ pub(super) struct Target {
 }
 
 /// A sum over some calls: the memory that they hold, and how many are unfinished.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, AddAssign, SubAssign)]
 pub(in crate::express) struct Tally {
     pub bytes: usize,
     /// Calls that a draining server must wait for.
@@ -101,21 +102,5 @@ impl Stage {
         };
         let rest = if unfinished { Tally::of_being_unfinished(channel) } else { Tally::default() };
         Tally { bytes: bytes + size_of::<Served>(), ..rest }
-    }
-}
-
-impl AddAssign for Tally {
-    fn add_assign(&mut self, other: Self) {
-        self.bytes += other.bytes;
-        self.unfinished += other.unfinished;
-        self.reserved_bytes += other.reserved_bytes;
-    }
-}
-
-impl SubAssign for Tally {
-    fn sub_assign(&mut self, other: Self) {
-        self.bytes -= other.bytes;
-        self.unfinished -= other.unfinished;
-        self.reserved_bytes -= other.reserved_bytes;
     }
 }
