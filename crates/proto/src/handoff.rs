@@ -14,6 +14,7 @@ use crate::payload::Payload;
 use crate::route::{Destination, Route};
 use crate::units::Time;
 pub(crate) use crate::units::{Leg, MessageId};
+use crate::wire::bulk::Layout;
 
 /// From the express lane to the bulk lane. Opaque to whoever carries it.
 #[derive(Debug)]
@@ -60,7 +61,7 @@ impl ToExpress {
 pub(crate) type PeersMessage = (SocketAddr, MessageId);
 
 /// What both ends know of a long message once it has been announced.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct LongMessage {
     pub id: MessageId,
     /// The other end's express address.
@@ -68,10 +69,7 @@ pub(crate) struct LongMessage {
     /// The address that its packets leave from, if this end is the server.
     pub local: Option<IpAddr>,
     pub secret: Secret,
-    pub packet_bytes: usize,
-    pub length: usize,
-    /// What the express lane carries itself.
-    pub head_bytes: usize,
+    pub layout: Layout,
     pub deadline: Time,
     /// The least that the session has seen. It is older than the message, so no queue of the message's is in
     /// it.

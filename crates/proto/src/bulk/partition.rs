@@ -70,9 +70,9 @@ impl Partition {
     pub fn handle_handoff(&mut self, now: Time, ToBulk(order): ToBulk) {
         let context = &mut self.context;
         match order {
-            Order::Send(message, data) => self.sender.start(now, Identity::new(now, &message), data),
+            Order::Send(message, data) => self.sender.start(now, Identity::new(now, *message), data),
             Order::Receive { message, head, into } => {
-                self.reassembler.start(Identity::new(now, &message), &head, into, context);
+                self.reassembler.start(Identity::new(now, *message), &head, into, context);
             }
             Order::StopSending(id) => self.sender.stop(id, context),
             Order::StopReceiving(id) => self.reassembler.stop(now, id, None, context),

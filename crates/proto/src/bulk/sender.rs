@@ -276,7 +276,7 @@ impl Outbound {
 
     /// Writes the next chunks of a grant, at least one and about `limit_bytes` at most, and takes them out of it.
     fn write_data(&mut self, now: Time, held: &mut Held, limit_bytes: usize, buffer: &mut [u8]) -> Transmit {
-        let Identity { tag, layout, data: cipher, .. } = &self.identity;
+        let (Identity { tag, data: cipher, .. }, layout) = (&self.identity, self.identity.layout);
         let segment_bytes = layout.chunk_bytes + BARE_BYTES;
         // What is left goes in equal sends, rather than in full ones and a scrap.
         let most = (limit_bytes.min(MAX_BATCH_BYTES) / segment_bytes).max(1);

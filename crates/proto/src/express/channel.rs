@@ -11,6 +11,7 @@ use crate::handoff::{Leg, LongMessage, MessageId, PeersMessage};
 use crate::path::Path;
 use crate::rtt::MAX_RTT;
 use crate::units::{Seq, SessionId, Time};
+use crate::wire::bulk::{Layout, chunk_bytes_in};
 use crate::wire::{self, Dropped, Parameters, Sealed, SessionHeader, kind};
 
 /// An epoch is the 2^24 packets that one key protects, far fewer than the cipher allows (rule K3).
@@ -141,14 +142,13 @@ impl Channel {
     /// Describes a message of this session to the bulk lane.
     pub fn long_message(&self, seq: Seq, leg: Leg, length: usize, deadline: Time) -> Box<LongMessage> {
         let we_send_it = (self.side == Side::Caller) == (leg == Leg::Request);
+        let head_bytes = if we_send_it { self.theirs } else { self.ours }.head_bytes(length);
         Box::new(LongMessage {
             id: MessageId { session: self.id, seq, leg },
             peer: self.peer,
             local: self.local,
             secret: self.secret.clone(),
-            packet_bytes: self.packet_bytes(),
-            length,
-            head_bytes: if we_send_it { self.theirs } else { self.ours }.head_bytes(length),
+            layout: Layout { length, head_bytes, chunk_bytes: chunk_bytes_in(self.packet_bytes()) },
             deadline,
             round_trip: self.least_round_trip,
         })

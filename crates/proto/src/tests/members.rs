@@ -7,6 +7,7 @@ use super::network::*;
 use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::Grant;
+use crate::wire::bulk::{Layout, chunk_bytes_in};
 use crate::wire::frame::{Frame, Piece, Says, Stamp};
 use crate::wire::{Parameters, kind};
 use crate::*;
@@ -179,9 +180,7 @@ fn a_server_that_copies_anothers_session_name_stops_only_its_own_messages() {
             peer: address(host),
             local: None,
             secret: Keys::none().first().secret(address(host).into(), &[host as u8; 16], &[0; 16], 7),
-            packet_bytes: 1_400,
-            length: 50_000,
-            head_bytes: 0,
+            layout: Layout { length: 50_000, head_bytes: 0, chunk_bytes: chunk_bytes_in(1_400) },
             deadline: now + MAX_TIMEOUT,
             round_trip: MS,
         })

@@ -29,6 +29,7 @@ pub(crate) fn chunk_bytes_in(packet_bytes: usize) -> usize {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub length: usize,
+    /// What the express lane carries itself.
     pub head_bytes: usize,
     pub chunk_bytes: usize,
 }
