@@ -8,7 +8,7 @@ use crate::units::Rate;
 use crate::wire::{self, MAX_HEAD_BYTES, MIN_MTU};
 
 /// The largest jumbo frame in common use.
-pub(crate) const MAX_MTU: usize = 9_216;
+const MAX_MTU: usize = 9_216;
 /// The least of a long message that its head holds. Thousands of such heads fit in a port, and fifty delay a short call
 /// by a few microseconds.
 const MIN_PREFIX_BYTES: usize = 64;

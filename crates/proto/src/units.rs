@@ -161,7 +161,7 @@ impl Priority {
 }
 
 /// A session, named by its server and never named again (rule S2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SessionId(pub u64);
 
 /// A call's number within its session.

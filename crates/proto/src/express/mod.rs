@@ -23,7 +23,7 @@ use self::channel::Side;
 use self::server::Server;
 use self::shared::Shared;
 use crate::MAX_BATCH_BYTES;
-use crate::config::{Config, MAX_MTU};
+use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::{self, Keys};
 use crate::handoff::{ToBulk, ToExpress};
@@ -51,7 +51,7 @@ impl<T> Express<T> {
         Self {
             caller: Caller::new(crypto::expand(&seed, &[b"caller"]), &config),
             server: Server::new(crypto::expand(&seed, &[b"server"])),
-            scratch: vec![0; config.mtu.min(MAX_MTU)].into(),
+            scratch: vec![0; config.mtu].into(),
             shared: Shared::new(config, keys),
         }
     }

@@ -5,13 +5,11 @@
 //!
 //! A hello is a try like any other: it takes a slot in the window, and repeating it costs a token.
 
-use std::time::Duration;
-
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::budget::Earning;
 use super::peers::{Overdue, Peer, PeerKey};
-use super::rto::Rto;
+use super::rto::{MAX_RTO, Rto};
 use super::session::Session;
 use super::window::Slot;
 use super::{Call, Caller, Stage, Timer, Unsent};
@@ -25,8 +23,7 @@ use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, kind, to_micros};
 
 /// Whoever forges a reject cannot hold back the true welcome. So a wrong key is believed when none has come for the
-/// longest timeout, and for more hellos than chance would lose.
-const TIME_TO_DISPROVE: Duration = Duration::from_millis(250);
+/// longest timeout, and for this many hellos, which is more than chance would lose.
 const HELLOS_TO_DISPROVE: u32 = 8;
 
 /// Ties a welcome to its hello.
@@ -273,7 +270,7 @@ impl<T> Caller<T> {
         }
         while let Some(&handle) = self.peers[peer].waiting.front() {
             if let Some(Call { stage: Stage::Unsent(unsent), deadline, .. }) = self.calls.get(handle)
-                && now < *deadline - unsent.timeout + TIME_TO_DISPROVE
+                && now < *deadline - unsent.timeout + MAX_RTO
             {
                 break;
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::socket_queue::SocketQueue;
 use super::window::{Probation, Signal};
 use super::{CallHandle, Timer};
+use crate::CALL_LIFETIME;
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
 use crate::express::outbox::Outbox;
@@ -18,10 +19,8 @@ use crate::wire::frame::{Echo, Says};
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
-/// An unused session gives up its spare memory after this long.
-const REST_AFTER: Duration = Duration::from_secs(2);
 /// An unused session is forgotten after this long, well before its server forgets it.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
+pub(super) const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// When this many calls have ended above an open one, the server is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
 /// The most ack frames that are sent at one time.
@@ -115,13 +114,13 @@ impl Session {
     /// Notes that the session is in use, which puts off forgetting it.
     pub fn touch(&mut self, now: Time, timers: &mut Timers<Timer>) {
         self.used_at = now;
-        timers.advance(Timer::Session(self.channel.id), &mut self.due, now + REST_AFTER);
+        timers.advance(Timer::Session(self.channel.id), &mut self.due, now + CALL_LIFETIME);
     }
 
-    /// When to look at the session again, or `None` to forget it.
+    /// When to look at the session again, or `None` to forget it. An unused one gives up its spare memory.
     pub fn review(&mut self, now: Time) -> Option<Time> {
-        if !self.open.is_empty() || now < self.used_at + REST_AFTER {
-            return Some(now + REST_AFTER);
+        if !self.open.is_empty() || now < self.used_at + CALL_LIFETIME {
+            return Some(now + CALL_LIFETIME);
         }
         self.open.shrink_to_fit();
         Some(self.used_at + FORGET_AFTER).filter(|&at| at > now)

@@ -6,24 +6,22 @@
 //!
 //! A suspect is probed for as long as it is suspect, so the suspicion is never much older than [`MAX_PROBE_GAP`]. The
 //! probes are hellos, which wait for the retry budget with those of other silent peers. They stop when nobody has
-//! called the peer for [`LAPSE_AFTER`], and the peer is then no longer watched.
+//! called the peer for [`FORGET_AFTER`], and the peer is then no longer watched.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::peers::{Overdue, PeerKey};
+use super::session::FORGET_AFTER;
 use super::{Call, CallHandle, Caller, Stage, Timer, Unsent};
+use crate::CALL_LIFETIME;
 use crate::express::{Event, Shared};
 use crate::failure::{Failure, Refusal};
 use crate::units::Time;
 
 const TICK: Duration = Duration::from_millis(100);
-/// Longer than any call, so a peer that could still have answered one is not suspect.
-const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// The gap between probes doubles up to this. A peer that returns is served within a second even if one is lost.
 const MAX_PROBE_GAP: Duration = Duration::from_millis(400);
-/// As long as an unused session is kept.
-const LAPSE_AFTER: Duration = Duration::from_secs(30);
 /// A second's worth of calls may be waiting when their peer becomes suspect. They end this far apart, newest first, so
 /// that their waiters do not crowd out the calls to other peers.
 const ENDING_GAP: Duration = Duration::from_micros(50);
@@ -45,8 +43,9 @@ pub(super) struct Silence {
 }
 
 impl Silence {
+    /// A peer that could still have answered a call is not.
     fn is_suspect(&self) -> bool {
-        self.length >= SUSPECT_AFTER
+        self.length >= CALL_LIFETIME
     }
 }
 
@@ -121,7 +120,7 @@ impl<T> Caller<T> {
             (silence.is_suspect(), std::mem::take(&mut silence.has_timed_out) || has_calls);
         if has_calls {
             silence.called_at = now;
-        } else if now >= silence.called_at + LAPSE_AFTER {
+        } else if now >= silence.called_at + FORGET_AFTER {
             return self.stop_watching(now, address);
         }
         if has_tried {
@@ -129,7 +128,7 @@ impl<T> Caller<T> {
         }
         // Ticks keep their beat, unless one has been missed altogether.
         let tick = if now < silence.due + TICK { silence.due } else { now };
-        let next = if has_tried || was_suspect { tick + TICK } else { silence.called_at + LAPSE_AFTER };
+        let next = if has_tried || was_suspect { tick + TICK } else { silence.called_at + FORGET_AFTER };
         self.timers.set(Timer::Silence(key), &mut silence.due, next);
         if silence.is_suspect() && !silence.is_probe_in_line && tick >= silence.probe_at {
             (silence.probe_at, silence.is_probe_in_line) = (tick + silence.probe_gap, true);
@@ -149,7 +148,7 @@ impl<T> Caller<T> {
         if !session.is_some_and(|session| session.is_trusted(now, None, &shared.keys)) {
             self.watch(now, key, now);
             if let Some(silence) = self.silences.get_mut(&address).filter(|silence| !silence.is_suspect()) {
-                silence.length = SUSPECT_AFTER;
+                silence.length = CALL_LIFETIME;
                 self.hurry_waiting(now, key);
             }
         }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::Server;
 use super::session::Session;
-use super::{REST_AFTER, Server};
+use crate::CALL_LIFETIME;
 use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
 use crate::path::Path;
@@ -113,7 +114,7 @@ impl Server {
         let ours = shared.config.parameters_for(from);
         let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.parameters);
         let session = self.sessions.entry(id).or_insert(Box::new(Session::new(now, channel, hello_id.0)));
-        self.timers.set(id, &mut session.due, now + REST_AFTER);
+        self.timers.set(id, &mut session.due, now + CALL_LIFETIME);
         self.hellos.insert(hello_id, id);
         self.hello_order.push_back(hello_id);
         shared.counters.sessions_opened += 1;

@@ -20,6 +20,7 @@ use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
+use crate::CALL_LIFETIME;
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_TURN, Timers};
@@ -33,8 +34,6 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// A sweep comes sooner when a handler's time runs out, since a dead caller cannot cancel it (rule D3). Even
 /// then, sweeps are at least this far apart.
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
-/// A silent session gives up its spare memory after this long.
-const REST_AFTER: Duration = Duration::from_secs(2);
 /// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
@@ -45,6 +44,7 @@ struct Common {
     draining: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Server {
     incarnation: [u8; 16],
     last_id: SessionId,
@@ -66,11 +66,7 @@ impl Server {
             incarnation: incarnation.unwrap_or_default(),
             // With the top bit clear, counting up never comes round to zero.
             last_id: SessionId(first_id.map_or(0, u64::from_be_bytes) >> 1),
-            sessions: FxHashMap::default(),
-            hellos: HashMap::new(),
-            hello_order: VecDeque::new(),
-            timers: Timers::default(),
-            common: Common::default(),
+            ..Self::default()
         }
     }
 
@@ -163,7 +159,7 @@ impl Server {
             return self.forget(now, id, shared);
         }
         session.sweep(now, &mut Turn { now, shared, common: &mut self.common });
-        let at = if now < session.heard_at + REST_AFTER {
+        let at = if now < session.heard_at + CALL_LIFETIME {
             session.first_unfinished_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
         } else {
             // Every deadline has passed, so the sweep has left nothing.
@@ -191,7 +187,7 @@ impl Server {
     /// Hints to recent callers that their sessions are gone, so that they trust no more calls to them
     /// (rule S3).
     pub fn close<T>(&self, now: Time, shared: &mut Shared<T>) {
-        let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + REST_AFTER;
+        let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + CALL_LIFETIME;
         for (id, session) in self.sessions.iter().filter(|(_, session)| is_in_use(session)) {
             let Channel { local, peer, path, .. } = session.channel;
             // A full queue loses the hint as the network might.
