@@ -66,7 +66,10 @@ class LanebreakAsyncio:
 
 
 def grpc_echo(server, echo):
-    methods = {"Echo": grpc.unary_unary_rpc_method_handler(echo)}
+    return grpc_listen(server, {"Echo": grpc.unary_unary_rpc_method_handler(echo)})
+
+
+def grpc_listen(server, methods):
     server.add_registered_method_handlers("Bench", methods)
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Bench", methods)])
     return f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"

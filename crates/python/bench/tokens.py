@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import numpy
-from calls import GRPC_OPTIONS, SETTLE_SECONDS, cpu_seconds, serving
+from calls import GRPC_OPTIONS, SETTLE_SECONDS, cpu_seconds, grpc_listen, serving
 
 import lanebreak
 
@@ -79,10 +79,7 @@ class LanebreakAsyncio:
 
 
 def grpc_generate(server, generate):
-    methods = {"Generate": grpc.unary_stream_rpc_method_handler(generate)}
-    server.add_registered_method_handlers("Bench", methods)
-    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Bench", methods)])
-    return f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    return grpc_listen(server, {"Generate": grpc.unary_stream_rpc_method_handler(generate)})
 
 
 class Grpcio:

@@ -9,6 +9,7 @@ from ._asyncio import AsyncEndpoint, AsyncHandler
 from ._blocking import Endpoint, Handler
 from ._buffers import Buffer, Buffers, Message
 from ._cache import Cache
+from ._calls import CallOptions
 from ._common import Method, Target
 from ._native import Lent, MemoryStore, Pages, Request, __version__, generate_key
 from ._settings import Settings
@@ -23,6 +24,7 @@ __all__ = [
     "Buffers",
     "Cache",
     "CallError",
+    "CallOptions",
     "Endpoint",
     "Error",
     "Executed",

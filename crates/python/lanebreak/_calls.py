@@ -5,7 +5,7 @@
 
 from collections.abc import Iterable
 from functools import partial
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypedDict
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Target
@@ -18,127 +18,82 @@ Either: TypeAlias = BaseEndpoint[Any]
 Calls: TypeAlias = Iterable[tuple[Target, Method, Message]]
 
 
-def call(
-    self: Either,
-    peer: Target,
-    method: Method,
-    request: Message = b"",
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
-) -> "Operation[memoryview]":
-    """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most.
+class CallOptions(TypedDict, total=False):
+    """The keyword arguments that every call takes."""
 
-    `metadata` reaches the handler as `request.metadata`, beside the request: a W3C `traceparent`, for instance.
-    """
-    return self._native.call(peer, method, request, (timeout, fail_fast, metadata))
+    timeout: float | None
+    """In seconds."""
+    fail_fast: bool | None
+    """Whether a call to a suspect peer raises `NotExecuted` at once. By default, as the endpoint was told."""
+    metadata: bytes | None
+    """Reaches the handler as `request.metadata`, beside the request: a W3C `traceparent`, for instance."""
+
+
+def _terms(
+    timeout: float | None = None, fail_fast: bool | None = None, metadata: bytes | None = None
+) -> tuple[float | None, bool | None, bytes | None]:
+    return timeout, fail_fast, metadata
+
+
+def call(
+    self: Either, peer: Target, method: Method, request: Message = b"", **options: Unpack[CallOptions]
+) -> "Operation[memoryview]":
+    """The response, read-only, or a `CallError`, within `timeout` seconds: 2 by default, and at most."""
+    return self._native.call(peer, method, request, _terms(**options))
 
 
 def call_into(
-    self: Either,
-    peer: str,
-    method: Method,
-    request: Message,
-    into: Buffers,
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, peer: str, method: Method, request: Message, into: Buffers, **options: Unpack[CallOptions]
 ) -> "Operation[int]":
     """Like `call`, but the response is written straight to the start of `into`. Returns its length."""
-    return self._native.call_into(peer, method, request, into, (timeout, fail_fast, metadata))
+    return self._native.call_into(peer, method, request, into, _terms(**options))
 
 
 def step(
-    self: Either,
-    calls: Calls,
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, calls: Calls, **options: Unpack[CallOptions]
 ) -> "Operation[list[memoryview | CallError]]":
     """Makes all the calls at once. Each has its response or its error in the list: none stops another."""
-    return self._native.step(list(calls), (timeout, fail_fast, metadata))
+    return self._native.step(list(calls), _terms(**options))
 
 
-def arrivals(
-    self: Either,
-    calls: Calls,
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
-) -> Arrivals:
+def arrivals(self: Either, calls: Calls, **options: Unpack[CallOptions]) -> Arrivals:
     """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
-    return self._native.arrivals(list(calls), (timeout, fail_fast, metadata))
+    return self._native.arrivals(list(calls), _terms(**options))
 
 
 def quorum(
-    self: Either,
-    calls: Calls,
-    needed: int,
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, calls: Calls, needed: int, **options: Unpack[CallOptions]
 ) -> "Operation[dict[int, memoryview]]":
     """The first `needed` responses by index, or `NoQuorum` once they cannot come. The rest are cancelled."""
-    return self._native.quorum(list(calls), needed, (timeout, fail_fast, metadata))
+    return self._native.quorum(list(calls), needed, _terms(**options))
 
 
 def step_into(
-    self: Either,
-    calls: Iterable[tuple[str, Method, Message, Buffers]],
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, calls: Iterable[tuple[str, Method, Message, Buffers]], **options: Unpack[CallOptions]
 ) -> "Operation[list[int | CallError]]":
     """A step of `call_into`s. A buffer to fill may overlap only its own call's request."""
-    return self._native.step_into(list(calls), (timeout, fail_fast, metadata))
+    return self._native.step_into(list(calls), _terms(**options))
 
 
 def send(
-    self: Either,
-    peer: str,
-    method: Method,
-    message: Message,
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, peer: str, method: Method, message: Message, **options: Unpack[CallOptions]
 ) -> "Operation[None]":
     """Delivers a one-way message. Returns when its handler has started."""
-    return self._native.send(peer, method, message, (timeout, fail_fast, metadata))
+    return self._native.send(peer, method, message, _terms(**options))
 
 
 def stream(
-    self: Either,
-    peer: str,
-    method: Method,
-    request: Message = b"",
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, peer: str, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> Items:
     """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default."""
-    return self._native.stream(peer, method, request, (timeout, fail_fast, metadata))
+    return self._native.stream(peer, method, request, _terms(**options))
 
 
 def long_call(
-    self: Either,
-    peer: str,
-    method: Method,
-    request: Message = b"",
-    *,
-    timeout: float | None = None,
-    fail_fast: bool | None = None,
-    metadata: bytes | None = None,
+    self: Either, peer: str, method: Method, request: Message = b"", **options: Unpack[CallOptions]
 ) -> "Operation[memoryview]":
     """The response of a `long_running` handler, however long it takes. It has no `timeout` by default."""
-    return self._native.long_call(peer, method, request, (timeout, fail_fast, metadata))
+    return self._native.long_call(peer, method, request, _terms(**options))
 
 
 def connect(self: Either, peer: str, *, timeout: float | None = None) -> "Operation[None]":
