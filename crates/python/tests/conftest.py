@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import re
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -47,6 +48,12 @@ class Server:
         listening = re.fullmatch(r"listening on (\S+)\n", said)
         assert listening, said + self.process.stderr.read()
         self.address = listening[1]
+
+    def send_signal(self, number):
+        self.process.send_signal(number)
+        if number == signal.SIGSTOP:
+            # One thread takes it, and the others run on until that one has had a core.
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def kill(self):
         self.process.kill()

@@ -94,7 +94,7 @@ def test_a_request_that_is_overwritten_after_its_cancellation_never_arrives_mixe
 def test_cancelling_does_not_wait_for_a_peer_that_is_frozen(peer, one_way):
     async def work(endpoint):
         await endpoint.call(peer.address, "echo")
-        peer.process.send_signal(signal.SIGSTOP)
+        peer.send_signal(signal.SIGSTOP)
         request, into = bytearray(4_000_000), bytearray(4_000_000)
         arguments = peer.address, "echo", request
         task = asyncio.create_task(

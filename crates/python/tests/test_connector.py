@@ -92,7 +92,7 @@ def test_a_lost_server_gives_misses_for_its_own_keys_only_and_is_used_again_when
     adapter, servers, fault
 ):
     adapter.store(KEYS, 200_000)
-    servers[0].process.send_signal(fault)
+    servers[0].send_signal(fault)
     if fault == signal.SIGTERM:
         assert servers[0].process.wait(10) == 0
     survivors = adapter.survivors(KEYS, servers[0])

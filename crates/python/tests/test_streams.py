@@ -100,12 +100,12 @@ def test_a_short_pause_loses_nothing_and_a_long_one_ends_the_stream_at_both_ends
     items = client.stream(either_peer.address, "numbers", b"10000")
     for first in range(0, 3_000, 1_000):
         expect(items, range(first, first + 1_000))
-        either_peer.process.send_signal(signal.SIGSTOP)
+        either_peer.send_signal(signal.SIGSTOP)
         time.sleep(0.1)
-        either_peer.process.send_signal(signal.SIGCONT)
-    either_peer.process.send_signal(signal.SIGSTOP)
+        either_peer.send_signal(signal.SIGCONT)
+    either_peer.send_signal(signal.SIGSTOP)
     expect_until_broken(items, 3_000)
-    either_peer.process.send_signal(signal.SIGCONT)
+    either_peer.send_signal(signal.SIGCONT)
     eventually(lambda: is_released(client, either_peer))
 
 

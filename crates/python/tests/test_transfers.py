@@ -92,6 +92,6 @@ def test_a_push_fails_when_its_server_is_killed_and_then_sends_only_the_rest(cli
 def test_a_pull_into_memory_can_outlast_its_servers_silence(client, tmp_path, start_folder):
     (tmp_path / "model").write_bytes(OBJECT)
     server = start_folder(tmp_path)
-    server.process.send_signal(signal.SIGSTOP)
-    threading.Timer(2.5, server.process.send_signal, [signal.SIGCONT]).start()
+    server.send_signal(signal.SIGSTOP)
+    threading.Timer(2.5, server.send_signal, [signal.SIGCONT]).start()
     assert client.pull(server.address, "model", resume_for=30) == OBJECT

@@ -6,6 +6,8 @@ mod cache;
 mod exit;
 mod hog;
 mod serve;
+#[path = "../common/signal.rs"]
+mod signal;
 #[allow(dead_code, reason = "the other tests use the rest")]
 #[path = "../operating/support.rs"]
 mod support;

@@ -11,6 +11,8 @@ mod faults;
 mod pipes;
 mod rack;
 mod service;
+#[path = "../common/signal.rs"]
+mod signal;
 mod support;
 #[path = "../common/transfer_wire.rs"]
 mod transfer_wire;

@@ -6,7 +6,7 @@ use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Endpoint, KEY_FILE_VARIABLE, Key};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 pub use crate::exit::expect_exit;
@@ -89,7 +89,7 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        crate::signal::signal(&self.child, signal);
     }
 
     #[allow(dead_code, reason = "the tests of exhaustion use it")]

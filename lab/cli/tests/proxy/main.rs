@@ -7,4 +7,6 @@ mod history;
 mod interop;
 mod load;
 mod operating;
+#[path = "../common/signal.rs"]
+mod signal;
 mod support;

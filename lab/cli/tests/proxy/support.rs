@@ -5,7 +5,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use lanebreak::{KEY_FILE_VARIABLE, Key};
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use lanebreak_grpc_testbed::{Witness, eventually};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tempfile::NamedTempFile;
 use tokio::runtime::{Builder, Runtime};
 use tonic::transport::server::TcpIncoming;
@@ -41,7 +41,7 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        crate::signal::signal(&self.0, signal);
     }
 
     pub async fn exit(&mut self) -> ExitStatus {
