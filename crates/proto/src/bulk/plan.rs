@@ -4,6 +4,7 @@
 //! Moore and Hodgson's algorithm picks the most messages that can all be on time. At the measured rate its verdict
 //! only reorders them, which can be undone. Only at the link's known rate is it proof.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -25,7 +26,7 @@ const URGENT_LAXITY: f64 = 0.35;
 const MARGIN: f64 = 1.0 / 64.0;
 /// Before this age, the measured rate says too little about a message to act on.
 const SETTLED_AFTER: Duration = FAIRNESS_AFTER.saturating_mul(2);
-/// Small messages may pass urgent ones with this part of the link, and save it up for this many plans.
+/// The shortest messages may pass urgent ones with this part of the link. So many plans' worth is kept for newcomers.
 const PASSING_SHARE: f64 = 1.0 / 16.0;
 const PASSING_PLANS: usize = 2;
 /// The weight of the latest period in the measured rate.
@@ -33,7 +34,7 @@ const RATE_GAIN: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
-    /// So small that the urgent ones will not miss the time.
+    /// Among the shortest, and within the share of the link that may pass the urgent ones.
     Passing,
     /// It, or one that is due later, is running out of time.
     Urgent,
@@ -78,6 +79,8 @@ pub(super) fn relist(list: &mut BTreeSet<Rank>, listed: &mut Option<Rank>, new: 
 pub(super) struct Job {
     tag: Tag,
     bytes: usize,
+    /// Its whole length, unless it is passing already.
+    length: Option<usize>,
     due: Time,
     allowed: Duration,
     began: Time,
@@ -90,11 +93,12 @@ impl Job {
         self.due <= time
     }
 
-    pub fn new(message: &Identity, remaining_bytes: usize) -> Self {
+    pub fn new(message: &Identity, class: Class, remaining_bytes: usize) -> Self {
         let allowed = message.deadline - message.began;
         Self {
             tag: message.tag,
             bytes: remaining_bytes,
+            length: (class != Class::Passing).then_some(message.layout.length),
             due: message.deadline - allowed.mul_f64(MARGIN),
             allowed,
             began: message.began,
@@ -212,11 +216,13 @@ impl Planner {
             .extend(deferred.extract_if(.., |job| job.due <= now + next && now >= job.began + SETTLED_AFTER));
         let urgent = count_urgent(&jobs, now, rate);
 
+        let mut classes = vec![Class::Normal; jobs.len()];
+        classes[..urgent].fill(Class::Urgent);
         let earned = rate.times(PASSING_SHARE).bytes_in(next);
-        let saved = self.passing_bytes.unwrap_or(0);
-        self.passing_bytes = (urgent > 0).then(|| (saved + earned).min(PASSING_PLANS * earned));
-        let class = |place| if place < urgent { Class::Urgent } else { Class::Normal };
-        let on_time = jobs.iter().enumerate().map(|(place, job)| (job.tag, class(place)));
+        let saved = self.passing_bytes.unwrap_or(0) + earned;
+        self.passing_bytes =
+            (urgent > 0).then(|| let_shortest_pass(&jobs, &mut classes, saved, PASSING_PLANS * earned));
+        let on_time = jobs.iter().map(|job| job.tag).zip(classes);
         Plan {
             is_laxity_low: jobs[..urgent].iter().chain(&deferred).any(|job| now >= job.began + SETTLED_AFTER),
             classes: on_time.chain(deferred.iter().map(|job| (job.tag, Class::Deferred))).collect(),
@@ -241,6 +247,24 @@ fn take_late(jobs: &mut Vec<Job>, now: Time, rate: Rate) -> Vec<Job> {
     }
     let mut is_late = is_late.into_iter();
     jobs.extract_if(.., |_| is_late.next() == Some(true)).collect()
+}
+
+/// Spends what is `saved` beyond a `reserve` on the shortest of the `jobs` that are due after a longer one, and returns
+/// what is left. Otherwise, on a slow link, they would wait until their deadlines behind any peer that keeps it full.
+fn let_shortest_pass(jobs: &[Job], classes: &mut [Class], mut saved: usize, reserve: usize) -> usize {
+    let (mut shortest, mut longest_ahead) = (BinaryHeap::new(), 0);
+    for (place, length) in jobs.iter().enumerate().filter_map(|(place, job)| Some((place, job.length?))) {
+        shortest.extend((length < longest_ahead).then_some(Reverse((length, place))));
+        longest_ahead = longest_ahead.max(length);
+    }
+    while let Some(Reverse((_, place))) = shortest.pop() {
+        if saved < reserve + jobs[place].bytes {
+            return saved;
+        }
+        saved -= jobs[place].bytes;
+        classes[place] = Class::Passing;
+    }
+    saved.min(reserve)
 }
 
 /// How many of `jobs`, which are in order of deadline, lie up to the last that has little laxity.

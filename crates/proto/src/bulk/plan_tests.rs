@@ -8,6 +8,7 @@ fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
     Job {
         tag: Tag(tag),
         bytes: megabytes * 1_000_000,
+        length: Some(megabytes * 1_000_000),
         due: NOW + due_in_ms * MS,
         allowed: 1_000 * MS,
         began: Time(0),
@@ -67,4 +68,18 @@ fn planners_that_share_a_link_refuse_together_the_fewest_that_make_the_rest_fit(
         }
     }
     assert_eq!(jobs.concat().len(), 4);
+}
+
+#[test]
+fn a_message_too_long_to_pass_at_once_passes_the_urgent_when_its_share_has_been_saved_up() {
+    let mut planner = Planner::new(None, SharedPlans::default());
+    planner.admit(NOW - PLAN_EVERY, 0);
+    let passing_after = |plans: u32| {
+        planner.on_carried(10_000_000);
+        let jobs = vec![job(1, 500, 700), job(2, 5, 800), job(3, 6, 800)];
+        let classes = planner.plan(NOW + plans * PLAN_EVERY, jobs.len(), jobs).classes;
+        classes.into_iter().find(|&(_, class)| class == Class::Passing).map(|(tag, _)| (tag, plans + 1))
+    };
+    // A sixteenth of 10 MB a plan, of which two plans' worth is kept for newcomers.
+    assert_eq!((0..20).find_map(passing_after), Some((Tag(2), 10)));
 }

@@ -260,7 +260,8 @@ impl Outbound {
     /// What it needs of the link, unless its receiver is not asking for it.
     fn job(&self, now: Time) -> Option<Job> {
         let is_wanted = self.granted_at.is_some_and(|at| now < at + ABSENT_AFTER_TURNS * FAIRNESS_AFTER);
-        (is_wanted && self.remaining_bytes() > 0).then(|| Job::new(&self.identity, self.remaining_bytes()))
+        (is_wanted && self.remaining_bytes() > 0)
+            .then(|| Job::new(&self.identity, self.class, self.remaining_bytes()))
     }
 
     fn relist(&mut self, ready: &mut BTreeSet<Rank>) {

@@ -15,7 +15,7 @@ impl Scheduler {
         // A message whose sender is absent is no load on the link. But the caller of such a request may be alive, and
         // learns that it was not executed only if it is refused in time.
         let jobs = self.messages.values().filter_map(|message| {
-            let mut job = Job::new(&message.identity, message.remaining_bytes());
+            let mut job = Job::new(&message.identity, message.class, message.remaining_bytes());
             job.is_heard = message.progress_at > message.identity.began;
             let is_expiring = message.identity.id.leg == Leg::Request && job.is_due_by(now + PLAN_EVERY);
             (!message.is_absent() || is_expiring).then_some(job)
