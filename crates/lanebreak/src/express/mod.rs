@@ -6,6 +6,8 @@
 //! wakes one thread at its server and at most one at its caller. The endpoint's [own thread](own_thread) does whatever
 //! the application leaves undone.
 
+#[cfg(feature = "tokio")]
+mod cork;
 mod deadlines;
 mod drain;
 mod event_loops;
@@ -34,8 +36,8 @@ mod sync {
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
@@ -64,6 +66,8 @@ pub(crate) struct ExpressLane {
     hellos: Port,
     pub threads: Threads,
     looks: Looks,
+    /// Until when a runtime counts as full, since it has lately had to [cork](cork) its sends.
+    full_until: AtomicU64,
     /// The hashes of the Tokio runtimes that turned out unable to wait for sockets.
     #[cfg(feature = "tokio")]
     unfit_runtimes: std::sync::Mutex<Vec<u64>>,
@@ -114,6 +118,7 @@ impl ExpressLane {
             hellos,
             threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls),
             looks: Looks::new(),
+            full_until: 0.into(),
             #[cfg(feature = "tokio")]
             unfit_runtimes: std::sync::Mutex::default(),
             cores: settings.cores,

@@ -20,7 +20,10 @@ use crate::Polling;
 use crate::lanes::Lanes;
 
 /// For this long after the application's last sign, it is expected back.
-const LEASE: Duration = Duration::from_millis(100);
+pub(super) const LEASE: Duration = Duration::from_millis(100);
+/// How long a runtime that is full may leave its sockets unread. Reading for it would make a task of each request and
+/// take its core to do so, which is a receive livelock. On a crowded core its worker waits several time slices.
+const FULL_TAKEOVER_DELAY: Duration = Duration::from_millis(50);
 /// The least sleep while a timer is due, which means that the lock is held or that timers come thick and fast.
 const MIN_SLEEP: Duration = Duration::from_micros(20);
 /// A thread that polls looks for hellos, and at its duties, only this often.
@@ -196,12 +199,14 @@ impl Post {
             self.visited_until = now + LEASE;
         }
         let is_delegated = self.is_delegated(now);
-        let is_overdue =
-            now + LEASE + LOOK_EVERY >= self.attended_until + takeover_delay(shared.sender.per_send());
-        let is_neglected =
-            is_look && self.signs & ATTENDED == 0 && is_overdue && (is_delegated || shared.has_backlog());
+        let is_away_for = |delay| {
+            is_look && self.signs & ATTENDED == 0 && now + LEASE + LOOK_EVERY >= self.attended_until + delay
+        };
+        let is_full = now.0 < self.partition.lanes().express.full_until.load(Relaxed);
+        let is_away = is_away_for(takeover_delay(shared.sender.per_send()));
+        let is_neglected = is_away && is_delegated && (!is_full || is_away_for(FULL_TAKEOVER_DELAY));
         let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;
-        let is_wanted = signs & WANTED != 0;
+        let is_wanted = signs & WANTED != 0 || is_away && shared.has_backlog();
         // A request that is read here costs its runtime a task and a turn of its own. So a runtime that is only busy
         // keeps its socket, or it would fall further behind. One that has read since a timer fell due will fire it.
         if is_wanted && is_delegated {
@@ -209,9 +214,12 @@ impl Post {
         }
         let due = shared.due();
         let is_due = due <= now && !(is_delegated && shared.port.read_at() >= due);
-        if is_ours || is_neglected || is_due || (is_wanted && !is_delegated) {
+        if is_neglected {
+            // Between two looks packets gather, so they cost less here, and the reader sees them when it comes back.
+            self.partition.read_all();
+        } else if is_ours || is_due || (is_wanted && !is_delegated) {
             let (batches, _) = self.partition.read();
-            if batches > 0 && (is_ours || is_neglected) {
+            if batches > 0 && is_ours {
                 self.attended_until = now;
                 shared.readers.recall();
             }

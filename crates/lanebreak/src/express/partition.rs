@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
-use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ};
+use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ, LOOK_EVERY};
 use lanebreak_proto::{NewCall, Read, Time};
 use lanebreak_udp::Inbox;
 
@@ -145,6 +145,11 @@ impl Partition {
         if is_answer && SERVING.get() == shared {
             return shared.mail.push(command);
         }
+        #[cfg(feature = "tokio")]
+        if (is_answer || matches!(command, Command::Call(..) | Command::Step(_))) && self.should_cork() {
+            shared.mail.push(command);
+            return self.cork();
+        }
         // Many tasks may answer at once. Their answers are cheaper in one turn than in one each.
         match if is_answer { shared.state.try_take() } else { self.take() } {
             Some(held) => self.turns(held, Read::Skipped, |state, now| state.obey(now, command)),
@@ -225,6 +230,18 @@ impl Partition {
         let _ = INBOX.try_with(|kept| kept.set(Some(inbox)));
         self.run_jobs();
         (batches, emptied)
+    }
+
+    /// Reads until the socket is empty, for about as long as NAPI would. Returns whether it is. Requests that would
+    /// only wait for their handlers are better left there, where their callers can see the queue.
+    pub(super) fn read_all(&self) -> bool {
+        let until = self.lanes.clock.now() + LOOK_EVERY;
+        loop {
+            match self.read() {
+                (_, false) if self.lanes.queue.size().0 == 0 && self.lanes.clock.now() < until => {}
+                (_, emptied) => return emptied,
+            }
+        }
     }
 
     /// Does the work that others have left, and leaves the socket to its reader.

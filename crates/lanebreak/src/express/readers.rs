@@ -89,7 +89,7 @@ impl Partition {
     /// Reads the socket on behalf of the application. Returns whether it is empty now.
     pub(super) fn attend(&self) -> bool {
         self.leave_signs(ATTENDED | VISITED);
-        let emptied = self.read().1;
+        let emptied = self.read_all();
         if emptied && self.serves() {
             self.put_off_look();
         }

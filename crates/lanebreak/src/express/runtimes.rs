@@ -3,8 +3,8 @@
 use std::future::poll_fn;
 use std::hash::BuildHasher;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 
@@ -13,8 +13,9 @@ use rustc_hash::FxBuildHasher;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 
-use super::Partition;
+use super::own_thread::LEASE;
 use super::presence::{ATTENDED, VISITED};
+use super::{Partition, cork};
 
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
@@ -26,6 +27,8 @@ pub(super) struct RuntimeReader {
     /// A hash of the runtime that has a task here, and that task's waker.
     hash: AtomicU64,
     task: AtomicWaker,
+    /// Mail has been left for that task.
+    is_corked: AtomicBool,
     /// How that task learns of packets. It is kept here so that closing need not wait for the runtime.
     readiness: Mutex<Option<AsyncFd<OwnedFd>>>,
 }
@@ -77,6 +80,27 @@ impl Partition {
         }
         current.load(Relaxed) == id
     }
+
+    /// Whether this thread should leave its sends to the runtime's task here.
+    pub(super) fn should_cork(&self) -> bool {
+        let clock = self.lanes().clock;
+        cork::this_thread_sends_much(clock.instant(clock.now()))
+            && tokio::task::try_id().is_some()
+            && self.shared().readers.runtime.is_current()
+    }
+
+    /// Has the runtime's task take the mail. If it does not, the endpoint's own thread finds it.
+    pub(super) fn cork(&self) {
+        let (lanes, runtime) = (self.lanes(), &self.shared().readers.runtime);
+        if !runtime.is_corked.swap(true, SeqCst) {
+            lanes.express.full_until.store((lanes.clock.now() + LEASE).0, Relaxed);
+            runtime.recall();
+        }
+        self.leave_signs(ATTENDED | VISITED);
+        if lanes.is_closed() {
+            self.flush();
+        }
+    }
 }
 
 /// A runtime's task for one partition. It is dropped when its runtime shuts down, and another may then take its place.
@@ -90,9 +114,16 @@ impl ReadingTask {
             partition.leave_signs(ATTENDED | VISITED);
             let readiness = readers.runtime.readiness();
             let Some(socket) = &*readiness else { return Poll::Ready(false) };
+            if readers.runtime.is_corked.load(SeqCst) {
+                return Poll::Ready(true);
+            }
             socket.poll_read_ready(context).map(|ready| ready.map(|mut ready| ready.clear_ready()).is_ok())
         };
         while poll_fn(&mut poll_packets).await {
+            if readers.runtime.is_corked.load(SeqCst) {
+                tokio::task::yield_now().await;
+                readers.runtime.is_corked.store(false, SeqCst);
+            }
             while !partition.attend() {
                 tokio::task::yield_now().await;
             }

@@ -103,7 +103,10 @@ impl Partition {
             shared.sender.failed_sends.fetch_add(1, Relaxed);
         }
         // A longer send lost its core.
-        let took_ns = (lanes.clock.now() - began).min(SHARE_ABOVE).as_nanos() as u64;
+        let took = (lanes.clock.now() - began).min(SHARE_ABOVE);
+        #[cfg(feature = "tokio")]
+        super::cork::on_send(lanes.clock.instant(began), took);
+        let took_ns = took.as_nanos() as u64;
         shared.sender.send_ns.store((15 * shared.sender.send_ns.load(Relaxed) + took_ns) / 16, Relaxed);
         lanes.bulk.count_express_sent(transmit.wire_bytes());
     }

@@ -84,6 +84,20 @@ fn calls_end_while_the_runtime_that_made_them_is_blocked() {
 }
 
 #[test]
+fn calls_leave_though_their_task_has_sent_so_much_that_it_corks_and_then_blocks() {
+    const CALLS: u64 = 1_000;
+    let (runtime, server, client) = (runtime(1), bind(echo_builder()), bind(builder()));
+    let ((_hold, held), caller, peer) = (mpsc::channel::<()>(), client.clone(), server.address());
+    runtime.spawn(async move {
+        // One that takes longer than a waiter polls, so that the runtime gets a task on the socket.
+        caller.call(peer, "echo", payload(1_000_000)).await.unwrap();
+        let _calls = Vec::from_iter((0..CALLS).map(|_| caller.call(peer, "echo", "")));
+        held.recv()
+    });
+    eventually("every call is answered", || client.stats().counters.calls_ok == CALLS + 1);
+}
+
+#[test]
 fn a_runtime_that_has_shut_down_or_cannot_wait_for_sockets_leaves_the_endpoint_working() {
     let (server, client) = (bind(echo_builder()), bind(builder()));
     let without_io = runtime::Builder::new_current_thread().build().unwrap();

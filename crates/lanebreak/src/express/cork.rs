@@ -1,0 +1,47 @@
+//! Autocorking, as in Linux's TCP: a Tokio worker that spends much of its time sending lets its other tasks run first.
+//!
+//! It leaves its calls and answers as mail, and the [runtime's task](super::runtimes) takes them in one turn when the
+//! worker next looks for I/O. So what is for one peer leaves in one send, and the further a runtime falls behind, the
+//! less a call costs it. Mail never waits for a timer: a worker with no other task takes it at once.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+/// Sends may take one part in this many of a thread's time before it corks. The kernel, or a tunnel, does several
+/// times as much for each packet afterwards.
+const SEND_PARTS: u32 = 8;
+/// So much time can be saved up, which lets a few wide steps leave at once, and twice as much more can be owed.
+const SAVINGS: Duration = Duration::from_millis(6);
+
+thread_local!(static BUDGET: Cell<SendBudget> = const { Cell::new(SendBudget { paid_at: None }) });
+
+/// One thread's time for sends, as a token bucket.
+#[derive(Clone, Copy, Default)]
+struct SendBudget {
+    /// When the sends so far will have been paid for.
+    paid_at: Option<Instant>,
+}
+
+impl SendBudget {
+    fn spend(self, began: Instant, took: Duration) -> Self {
+        let paid_at = self.paid_at.unwrap_or(began).max(began) + took * SEND_PARTS;
+        Self { paid_at: Some(paid_at.min(began + 3 * SAVINGS)) }
+    }
+
+    fn is_spent(self, now: Instant) -> bool {
+        self.paid_at > Some(now + SAVINGS)
+    }
+}
+
+/// Counts one of this thread's sends.
+pub(super) fn on_send(began: Instant, took: Duration) {
+    BUDGET.set(BUDGET.get().spend(began, took));
+}
+
+pub(super) fn this_thread_sends_much(now: Instant) -> bool {
+    BUDGET.get().is_spent(now)
+}
+
+#[cfg(test)]
+#[path = "cork_tests.rs"]
+mod tests;
