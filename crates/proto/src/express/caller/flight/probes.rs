@@ -7,20 +7,17 @@ use std::time::Duration;
 
 use super::{Flight, Reply};
 use crate::express::Shared;
-use crate::express::caller::rto::{MAX_BACKOFF, Rto};
+use crate::express::caller::rto::Rto;
 use crate::express::caller::session::Session;
 use crate::express::head::CHEAP_BYTES;
 use crate::units::{Grid, Time};
 use crate::wire::frame::{Frame, Gap, Says, Stamp};
 
 /// A parked call is polled in case its server has crashed, or its answer and the notice of that are both lost.
-/// With a handler it waits twice as long as it has so far, within these bounds.
-const MIN_POLL: Duration = Duration::from_millis(5);
-const MAX_POLL: Duration = Duration::from_millis(80);
+/// It waits between half of this and all of it.
+const POLL_WITHIN: Duration = Duration::from_millis(80);
 /// An unfinished request is withdrawn when one part in this many of its time is left.
 const LAST_CHANCE_PARTS: u32 = 128;
-/// How long before its deadline that is, at most.
-const MAX_LAST_CHANCE: Duration = Duration::from_millis(12);
 
 impl Flight {
     /// When the next probe falls due, if nothing is heard from now on.
@@ -30,16 +27,11 @@ impl Flight {
         }
         let timeout = rto.timeout_for(session.response_time).min(self.ceiling);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
-        timeout_at.max(match self.reply {
-            Reply::Working if !self.sending => {
-                self.active_at + (2 * (self.active_at - self.started_at)).clamp(MIN_POLL, MAX_POLL)
-            }
-            // Thousands of long messages may be waiting, so the polls of one session share packets.
-            Reply::Working | Reply::InBulk { .. } => {
-                Grid::new(MAX_BACKOFF, self.session.0).at_or_before(self.active_at + MAX_POLL)
-            }
-            _ => return timeout_at,
-        })
+        if !self.is_parked() {
+            return timeout_at;
+        }
+        // Thousands of long messages may be waiting, so the polls of one session share packets.
+        timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + POLL_WITHIN))
     }
 
     /// Puts off the retry of a try that seems to be queued in its server's socket. Returns whether it did.
@@ -94,6 +86,6 @@ impl Flight {
         if !self.sending || self.cancelled.is_some() {
             return Time::NEVER;
         }
-        self.deadline - ((self.deadline - self.started_at) / LAST_CHANCE_PARTS).min(MAX_LAST_CHANCE)
+        self.deadline - (self.deadline - self.started_at) / LAST_CHANCE_PARTS
     }
 }
