@@ -152,7 +152,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [What a hostile reading of the protocol found](hostile-review.md) | Five bugs, found by reading the first version | |
 | [The audit of the first version](audit-of-the-first-version.md) | The black box, promise by promise | [an audit of the second version](audit-of-the-second-version.md) |
 | [Earlier audits](earlier-audits.md) | The audits that built the black box | [the audit of the first version](audit-of-the-first-version.md) |
-| [Putting the house in order](putting-the-house-in-order.md) | The public API, our private words, and what was merged or kept | |
+| [Turning each mechanism off](turning-each-mechanism-off.md) | Which of 34 small mechanisms a scenario needs, and why `proto` is still not smaller | |
 
 ## Measurements
 

@@ -83,6 +83,17 @@ The second differs from the first by chance as much as by design, and behind a f
 already sends 25 hellos a second. It is the commit "Try probing every path of a suspect within a second", which the next commit takes back: it needs the limit of 26 packets raised, and a fault test's limit is not ours to raise. Both tests stand as they were, and **those seeds still fail**.
 They are 30000003408, 30000020011, 30000020446 and 30000020489, among others.
 
+### Traced for the release
+
+Twelve failing seeds were traced: three of those, and the nine among 100,000 from 30010010000. In each the host was killed or isolated for 3 to 8 s, and **the path was cut while it was away**. So the path that last worked
+says nothing, and no answer can teach the caller another. The error is true, since the call did not run, but needless, and only calls that ask to fail fast can get it.
+
+The third design above passes all twelve, and all but one of the 250,000 seeds from 30010000000. It was again left out, for the limit of 26 packets. Two other ideas fail on paper.
+A server that welcomed by all eight paths would mend only the way back, and would need hellos eight times as long (rule K7). Letting a call wait whenever some path is untried is the end of failing fast.
+
+The one other seed, 30010184620, fails with either design, and has another cause. A neighbour's TCP leaves 1.2 MB in a port of 6 Mbit/s that has no priorities, which takes 1.6 s to drain. The checker
+allows one second after the neighbour stops, so it is owed an answer that no packet could bring by then. The checker was left as it is.
+
 ## The first results
 
 One run each, plain hosts. "After" begins when every pair has made 10 calls since the cut, or 50 since the loss began: 44 and 137 ms.

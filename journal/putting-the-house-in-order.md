@@ -36,16 +36,18 @@ The bulk lane and transfers each had free lists of large buffers, with a guard t
 is bounded by 32 MiB in place of 16 buffers, which is the same worst case.
 
 The express lane's pool stays. It takes no lock and allocates nothing, because it reclaims a `BytesMut` in place. A buffer of the large pool costs a lock each way and an
-allocation for its owner, which a megabyte does not notice and a 100-byte call would. This is reasoned, not measured. The TCP rival has a pool of its own, so that a change of ours cannot move the baseline.
+allocation for its owner, which a megabyte does not notice and a 100-byte call would. Leaving short messages to `malloc` would make it one way, and [costs no throughput](the-hottest-host.md).
+But 10,000 calls then allocate 40,662 times, where `frugality` allows 22,000, and a lane has [stalled on the allocator's lock](grpc-incast.md) before. Nor can large buffers use the express lane's pool:
+a `BytesMut` cannot hold mapped memory, and [what `malloc` keeps](exhausting-serve-and-cache.md) broke a server's bound. So one way is **missed**. The TCP rival has a pool of its own, so that a change of ours cannot move the baseline.
 
 ## Emulators and checkers
 
-The switch and the simulator share one model of ports and faults. The lab and the swarm share one checker, to which the swarm adds which calls were owed success.
-The black box keeps its own of each. Three small things were not merged:
+The switch and the simulator share one model of ports and faults. The doctor's tests had a relay of their own, and now use the switch, which can be told to clear DSCP and to close ports.
+The lab, the swarm and the gRPC proxy's tests share one checker. The swarm adds which calls were owed success, and the proxy what only gRPC promises: its status codes, and that a stream is complete and ends soon after its peer.
+The black box keeps its own of each.
 
-- `proto/src/tests/network.rs` decides each packet's fate by a script, for tests such as "lose exactly the second grant". The model draws faults from a seed, and a published crate's tests cannot depend on the lab.
-- The doctor's relay, 41 lines, is a hop that clears DSCP and has a different MTU for each lane. The switch would need both as faults, for this one test.
-- The proxy's history judges gRPC streams and status codes between real proxies. The checker reads rows of a trace, which have neither. Its overlap is three assertions.
+`proto/src/tests/network.rs` was not merged. It decides each packet's fate by a script, for tests such as "lose exactly the second grant", and all that it shares with the model is a FIFO of one line.
+The fuzzers build it as a part of the library, and a published crate cannot depend on the lab.
 
 ## Libraries and duplicates
 
@@ -53,7 +55,7 @@ The black box keeps its own of each. Three small things were not merged:
 without its sender, and so do the workers, which must run without Tokio. A transfer server's errors travel as status codes, where the client parsed their text.
 
 A search for runs of six equal lines found 57 pairs in 752 files, 47 of them alike only in shape. The other ten are signatures (Python's, and tower's and `Body`'s boilerplate), benchmarks' set-up, and tests
-that spell out a wire format on purpose. None was worth a layer.
+that spell out a wire format on purpose. Python's calls now name their keyword arguments once, as `CallOptions`. The rest were not worth a layer.
 
 The review's seven smaller defects had all been mended already.
 
@@ -71,6 +73,7 @@ The review's seven smaller defects had all been mended already.
 A search for public functions, constants and fields that only tests name found none, and reading the wire, the keys, the settings and the server found no layer to lose.
 Files that did not exist then hold 1,136 lines: hedging (280), paths (293), suspects (195), gathered payloads (122), routes (65), and the turn and policy that
 the library and the simulator now share (181). Moving those to another crate would meet the number and help no reader. What is left is to give up a feature, or to find a simpler caller.
+[A second attempt](turning-each-mechanism-off.md) took out about a hundred lines.
 
 ## A hang on the way
 

@@ -58,7 +58,7 @@ The judge called 12 calls hung: they were the trace's last, at a host that had n
 ## The swarm
 
 A million seeds, 250,000 each from 210000000, 10010000000, 20010000000 and 30010000000, built without overflow checks. None broke Whole, Ends or Once.
-Seventeen failed, all with a call that may not be "not executed", which is the mark of [a suspect that returns behind a cut path](many-paths.md). They were not traced one by one.
+Seventeen failed, all with a call that may not be "not executed", which is the mark of [a suspect that returns behind a cut path](many-paths.md). [Twelve such seeds](many-paths.md#traced-for-the-release) were traced later, and one with another cause was found.
 
 ## On one Xeon, at 95f0df7
 
