@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use crate::units::Rate;
 
-/// A message that has had no new byte for this long gets a chunk, whatever its rank. The promise's aim is 100 ms.
-pub(super) const FAIRNESS_AFTER: Duration = Duration::from_millis(48);
+/// A message that has had no new byte for this long gets a chunk, whatever its rank. The promise's aim is 100 ms,
+/// which leaves room for one such chunk to be lost, and for the next to queue.
+pub(super) const FAIRNESS_AFTER: Duration = Duration::from_millis(47);
 /// The most of a link that such chunks take. At 10 Gbit/s it serves 10,000 messages within that aim.
 const SHARE: f64 = 1.0 / 5.0;
 /// They take up to the first of these if every message would otherwise not have a turn within the second.

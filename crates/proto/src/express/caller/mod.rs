@@ -10,7 +10,7 @@
 //! This file owns the tables and the timers, and holds a call's start and end. `dispatch` lets calls and retries
 //! leave, `handshake` finds sessions, `session` numbers their calls, `flight` is a call that has left, and `events`
 //! brings it what concerns it. `socket_queue` spares a slow server its retries. The policies are one each for the whole
-//! caller: `rto`, `budget`, `window` and `backlog`. On top of all that, `suspicion` knows which peers seem dead, and
+//! caller: `rto`, `budget`, `window` with its `overflow`, and `backlog`. On top of all that, `suspicion` knows which peers seem dead, and
 //! `hedge` pairs a call with a backup.
 
 mod backlog;
@@ -21,6 +21,7 @@ mod flight;
 mod handshake;
 mod hedge;
 mod hedge_policy;
+mod overflow;
 mod peers;
 mod rto;
 mod session;

@@ -19,7 +19,7 @@ pub(super) const MAX_RTO: Duration = Duration::from_millis(250);
 /// Backing off stops here, so that a healed path is noticed soon. It is the retry budget that bounds the load.
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(40);
 /// The network counts as lossy for this many answers after a loss, and for a few before anything is known of it.
-pub(super) const LOSSY_AFTER_LOSS: u32 = 512;
+const LOSSY_AFTER_LOSS: u32 = 512;
 const LOSSY_AT_FIRST: u32 = 32;
 
 pub(super) struct Rto {

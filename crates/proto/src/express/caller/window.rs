@@ -11,18 +11,20 @@
 
 use std::time::Duration;
 
-use super::rto::LOSSY_AFTER_LOSS;
+use super::overflow::Overflow;
 use crate::units::Time;
 
 /// The window while there is no congestion, which holds several of the widest steps, and the least window.
 const MAX_TRIES: f32 = 1_024.0;
-const MIN_TRIES: f32 = 2.0;
+const MIN_TRIES: f32 = 1.0;
 /// An answer is late if it has queued for this long. Less may well be jitter, and does little harm.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The target once a buffer has proved too short for that, by overflowing.
 const SHALLOW_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// The target grows by this part of the backlog's wait. Much more would take it past what a port holds.
-const WAIT_PARTS: u32 = 28;
+/// The target grows by this part of the backlog's wait, which lets it reach the longest timeout.
+const WAIT_PARTS: u32 = 8;
+/// The short target grows more slowly, or it would soon pass what the buffer holds.
+const SHALLOW_WAIT_PARTS: u32 = 28;
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
 const LOSS_CUT: f32 = 4.0;
@@ -65,9 +67,7 @@ pub(super) struct Window {
     bound_at: Time,
     /// The share of recent answers that showed congestion.
     alpha: f32,
-    /// For how many more answers the buffer counts as shallow. The count stands still while the window binds, or the
-    /// callers that had been spared losses would crowd out the others.
-    shallow_for: u32,
+    overflow: Overflow,
     /// The latest answer that showed congestion, and the mean round trip of those.
     congested_at: Time,
     bottleneck_rtt: Duration,
@@ -78,9 +78,9 @@ impl Window {
         self.in_flight < self.limit.unwrap_or(MAX_TRIES) as u32
     }
 
-    /// A call that has left must not stall, so retries have twice the room.
+    /// A call that has left must not stall, so retries have over twice the room.
     pub fn has_room_to_retry(&self) -> bool {
-        self.in_flight < 2 * self.limit.unwrap_or(MAX_TRIES) as u32
+        self.in_flight < 2 * (self.limit.unwrap_or(MAX_TRIES) as u32 + 1)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,12 +122,15 @@ impl Window {
         let (Signal { rtt, least_rtt, lost_at, is_starved }, wait) = (signal, backlog.unwrap_or_default());
         // A session that began in the queue has never seen its path empty, and no path in a data centre is longer.
         let base_rtt = least_rtt.min(SHALLOW_TARGET_DELAY);
-        let target =
-            if self.shallow_for > 0 { base_rtt + SHALLOW_TARGET_DELAY } else { least_rtt + TARGET_DELAY };
-        let (has_queued, is_late) =
-            (rtt >= base_rtt + SHALLOW_TARGET_DELAY / 8, rtt > target + wait / WAIT_PARTS);
+        let (target, ease) = match self.overflow.is_shallow(now) {
+            true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
+            false => (least_rtt + TARGET_DELAY, wait / WAIT_PARTS),
+        };
+        let has_queued = rtt >= base_rtt + SHALLOW_TARGET_DELAY / 8;
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
-        let is_lost = has_queued && lost_at.is_some_and(|at| self.limit.is_none() || at >= self.bound_at);
+        let lost_at = lost_at.filter(|&at| has_queued && (self.limit.is_none() || at >= self.bound_at));
+        self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);
+        let (is_lost, is_late) = (lost_at.is_some(), rtt > target + ease);
         let is_quick = 2 * rtt < self.bottleneck_rtt;
         probation.0 = match probation.0 {
             _ if is_lost || rtt > target => 2 * GAIN_PARTS,
@@ -156,11 +159,6 @@ impl Window {
             limit => limit.filter(|_| binds || backlog.is_some()).map(|limit| limit + limit.recip()),
         }
         .map(|limit| limit.clamp(MIN_TRIES, MAX_TRIES));
-        // Needless retries can empty the budget too, as when jitter begins, so only a loss proves a shallow buffer.
-        self.shallow_for = match is_lost {
-            true => LOSSY_AFTER_LOSS,
-            false => self.shallow_for.saturating_sub(self.limit.is_none().into()),
-        };
     }
 }
 

@@ -67,12 +67,25 @@ fn a_standing_queue_shrinks_it_to_the_least() {
 }
 
 #[test]
-fn once_a_buffer_overflows_a_short_queue_counts_too_for_as_long_as_it_binds() {
+fn a_stray_loss_or_one_burst_of_them_does_not_make_a_short_queue_count() {
+    let (mut trial, short) = (Trial::new(), Signal { rtt: 8 * MS, ..GOOD });
+    trial.answer(200, |_, _| short);
+    let stray = |number, now| if number % 50 == 0 { lost(now, 8 * MS) } else { short };
+    assert_eq!(trial.answer(5_000, stray), None);
+    let sent_at = trial.now;
+    trial.answer(100, |_, _| lost(sent_at, 8 * MS));
+    assert_eq!(trial.answer(200, |_, _| short), None);
+}
+
+#[test]
+fn once_a_buffer_overflows_a_short_queue_counts_too_until_the_losses_have_long_ceased() {
     let (mut trial, short) = (Trial::new(), Signal { rtt: 3 * MS, ..GOOD });
     assert!(
         trial.answer(150, |number, now| if number % 5 == 0 { lost(now, 3 * MS) } else { short }).is_some()
     );
     assert_eq!(trial.answer(200, |_, _| short), Some(MIN_TRIES));
+    assert_eq!(trial.answer(19_000, |_, _| short), Some(MIN_TRIES));
+    assert_eq!(trial.answer(2_000, |_, _| short), None);
 }
 
 #[test]
