@@ -160,7 +160,9 @@ impl<T> Caller<T> {
             return self.cancel_flight(now, handle, Refusal::Expired, shared);
         }
         if now >= flight.probe_at(&self.rto, session) {
-            self.window.release(&mut flight.slot);
+            if self.peers[call.peer].is_silent() {
+                self.window.release(&mut flight.slot);
+            }
             if flight.may_poll() {
                 flight.probe(now, session, shared);
             } else {
