@@ -64,7 +64,7 @@ impl<T> Caller<T> {
     pub(super) fn dispatch(&mut self, now: Time, shared: &mut Shared<T>) {
         loop {
             self.shed_hopeless_steps(now, shared);
-            if self.retry_next(now, shared) {
+            if self.window.has_room_to_retry() && self.retry_next(now, shared) {
                 continue;
             }
             if !self.window.has_room() {
@@ -164,9 +164,6 @@ impl<T> Caller<T> {
             }
             let has_retried = self.retry(now, peer, shared);
             self.peers.end_turn(peer, has_retried);
-            if !is_silent && self.peers[peer].is_silent() {
-                self.release_overdue(peer);
-            }
             if has_retried {
                 self.budget.spend(now);
                 shared.counters.retries_sent += 1;
@@ -176,15 +173,6 @@ impl<T> Caller<T> {
             return true;
         }
         false
-    }
-
-    /// Frees the slots of the calls that wait to retry at a silent peer, which must not hold up the others.
-    fn release_overdue(&mut self, peer: PeerKey) {
-        for handle in self.peers[peer].overdue_calls() {
-            if let Some(Stage::Sent(flight)) = self.calls.get_mut(handle).map(|call| &mut call.stage) {
-                self.window.release(&mut flight.slot);
-            }
-        }
     }
 
     /// Retries the most urgent of what is still overdue at a peer. Returns whether there was anything.

@@ -160,9 +160,7 @@ impl<T> Caller<T> {
             return self.cancel_flight(now, handle, Refusal::Expired, shared);
         }
         if now >= flight.probe_at(&self.rto, session) {
-            if self.peers[call.peer].is_silent() {
-                self.window.release(&mut flight.slot);
-            }
+            self.window.release(&mut flight.slot);
             if flight.may_poll() {
                 flight.probe(now, session, shared);
             } else {

@@ -63,13 +63,6 @@ impl Peer {
     pub fn is_silent(&self) -> bool {
         self.unanswered >= SILENT_AFTER
     }
-
-    pub fn overdue_calls(&self) -> impl Iterator<Item = CallHandle> {
-        self.overdue.iter().filter_map(|&Reverse((_, overdue))| match overdue {
-            Overdue::Call(call) => Some(call),
-            _ => None,
-        })
-    }
 }
 
 #[derive(Default, Index, IndexMut)]

@@ -1,7 +1,4 @@
-//! The congestion window (rule R6): how many calls may be unanswered at the peers that lie behind a queue.
-//!
-//! A call keeps its slot through its retries, which the budget bounds. If a timeout freed the slot, new calls would
-//! enter a congested path at the pace of the timeout.
+//! The congestion window (rule R6): how many tries may be unanswered at the peers that lie behind a queue.
 //!
 //! **Congestion is a queue.** A loss counts only if what got through had queued, so a link that is merely lossy shuts
 //! no window. **Each peer's own answers say whether it is behind that queue.** One that answers much sooner is not, nor
@@ -40,7 +37,7 @@ const CONGESTED_SHARE: f32 = 0.25;
 /// With no sign of congestion for this long, the peers that answer quickly speak for the bottleneck too.
 const CALM_AFTER: Duration = Duration::from_millis(20);
 
-/// A call's or a hello's place in the window, which must be given back.
+/// A try's place in the window, which must be given back.
 #[derive(Debug, Default)]
 pub(super) struct Slot(bool);
 
@@ -81,6 +78,11 @@ impl Window {
         self.in_flight < self.limit.unwrap_or(MAX_TRIES) as u32
     }
 
+    /// A call that has left must not stall, so retries have over twice the room.
+    pub fn has_room_to_retry(&self) -> bool {
+        self.in_flight < 2 * (self.limit.unwrap_or(MAX_TRIES) as u32 + 1)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight == 0
     }
@@ -104,7 +106,7 @@ impl Window {
         self.in_flight += u32::from(!std::mem::replace(&mut slot.0, true));
     }
 
-    /// The call has been answered, or its peer is silent, or it no longer matters.
+    /// The try has been answered, has timed out, or no longer matters.
     pub fn release(&mut self, slot: &mut Slot) {
         self.in_flight -= u32::from(std::mem::take(&mut slot.0));
     }
