@@ -18,6 +18,13 @@ The wrong principle was that a loss proves a shallow buffer, and that such a pro
 
 Rule R6 of [the protocol](../docs/protocol.md) has the pseudocode.
 
+On 13 VMs with a busy loop on every core, 100 steps a second beside four pulls of 50 x 1.5 MB, old and new in turn on three seeds. No call failed. TCP with DSCP, in one run, had 5.4, 14.4 and 401.
+
+| ms | Quiet P50 | Quiet P99 | Flood P99 |
+|---|---|---|---|
+| Before | 14.5, 8.2, 78 | 162, 129, 182 | 260, 371, 318 |
+| After | 4.7, 4.6, 5.2 | 12.9, 13.4, 14.4 | 33, 31, 35 |
+
 ## The options
 
 Simulated. *Saturate* is the longest wait of a request over five seeds, which must stay under 100 ms. *Noise* is the P99 of `noise-both`, with 10 ms of jitter and 2% loss. *Seed 21* is the longest that `generate` held a step, under 6 ms of jitter with one burst of loss.
@@ -41,6 +48,7 @@ With the short target forced on, the margin for jitter cut the VMs' flood P99 fr
 | Growing by an eighth an answer once congestion has gone | Helped while bursts set the short target, and not afterwards |
 | Counting quick answers from peers on probation | Halves the harm of a false overflow, but 30 to 44 steps fail that do not cross the overloaded port |
 | An empty retry budget no longer counts as loss | `shallow-burst` stalls for 1,150 ms, not 440. It stays |
+| A call keeps its slot through its retries, and retries need no room (77c6131) | The classic window, and one rule fewer. The stall in `overload-deep-5` falls from 1,751 ms to 706. But `paused-200` fails 768 calls for 18, shallow buffers drop a fifth more, and long messages beside `saturate` stall for 494 ms |
 | A first timeout of 10 ms | Saves a fifth of the retries in a cold start, but one lost hello must cost under 4 ms |
 
 ## Two tests that sit on an edge
@@ -50,6 +58,10 @@ The seed in the tests fails none.
 
 In `saturate` a long message loses one fairness chunk, and so waits two turns and a queue: 99 ms before, and 100.3 now, over the limit of 100. The turn went from 48 ms to 47. At 45 and 46,
 `sixty_receivers_behind_one_slow_uplink` failed instead. So 47 is a value that passes, and not a derived one, and that scenario is less steady than its one seed suggests.
+
+## Still weak
+
+When five times a link's capacity arrives at once, a few calls that were lost in the first quarter second wait up to 1.8 s for room to retry. That breaks promise 5, as it did before. Under 200 ms of jitter and then 30% loss, one of two peers' calls are shed on some seeds.
 
 ## Wrong guesses
 
