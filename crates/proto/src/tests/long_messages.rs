@@ -195,6 +195,22 @@ fn a_long_message_moves_even_when_only_the_top_priority_gets_through() {
 
 /// Rule A5.
 #[test]
+fn a_sender_that_stalls_keeps_its_buffer_while_another_waits_only_for_its_own_half_of_the_memory() {
+    let mut network = Network::with(3, Config { memory_bytes: 16_000_000, ..Config::default() });
+    network.port_rate = Rate::from_gbps(1.0);
+    let stalled = network.call(2, 0, SINK, payload(1_000_000));
+    network.run_until(network.now + 10 * MS, |network| network.hosts[2].bulk.counters().packets_sent > 0);
+    network.hosts[2].frozen = true;
+    let shard = payload(5_000_000);
+    (0..30).for_each(|_| _ = network.call(1, 0, SINK, shard.clone()));
+    network.run(700 * MS);
+    assert!(network.hosts[0].bulk.counters().memory_waits > 0);
+    network.hosts[2].frozen = false;
+    assert_eq!(network.finish(stalled).err(), None);
+}
+
+/// Rule A5.
+#[test]
 fn the_heads_of_many_waiting_messages_do_not_keep_them_all_out_of_memory() {
     let mut network = Network::with(2, Config { memory_bytes: 1_000_000, ..Config::default() });
     let shard = payload(200_000);

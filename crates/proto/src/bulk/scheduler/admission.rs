@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use super::Scheduler;
+use super::inbound::Inbound;
 use crate::bulk::plan::{Class, Job, PLAN_EVERY};
 use crate::handoff::{Leg, Order, ToBulk};
 use crate::units::{Tag, Time};
@@ -44,9 +47,15 @@ impl Scheduler {
         self.refusals.push_back(ToBulk(Order::Refuse((message.peer, message.id), retry_after)));
     }
 
-    /// Otherwise a live sender's message would wait for a dead one's buffer until both were late.
+    /// Otherwise a live sender's message would wait for a dead one's buffer until both were late. A peer that only
+    /// waits for its own half of the memory gains nothing by another's buffer, and must not cost that one its call.
     fn evict_abandoned(&mut self, now: Time) {
-        let abandoned = self.messages.iter().find(|(_, message)| {
+        let waiting = || self.waiting_for_memory.iter().map(|rank| &self.messages[&rank.tag]);
+        let is_full = waiting().any(|message| self.lacks_room(message));
+        let peers = FxHashSet::from_iter(waiting().map(|message| message.identity.peer));
+        let mut in_the_way =
+            self.messages.iter().filter(|(_, message)| is_full || peers.contains(&message.identity.peer));
+        let abandoned = in_the_way.find(|(_, message)| {
             let has_buffer = message.allowance.is_some() && message.staged().is_none();
             // Otherwise a stray packet now and then would keep the buffer until the deadline.
             let is_old = now - message.identity.began > message.identity.deadline - now;
@@ -55,6 +64,11 @@ impl Scheduler {
         if let Some((&tag, _)) = abandoned {
             self.refuse(tag, PLAN_EVERY);
         }
+    }
+
+    /// Whether the endpoint as a whole is too full for `message`.
+    fn lacks_room(&self, message: &Inbound) -> bool {
+        message.staged().is_some_and(|allowance| !self.buffers.has_room(&message.identity, allowance))
     }
 
     /// Returns whether a message has room for all of its bytes. If not, it waits for memory.
@@ -74,9 +88,7 @@ impl Scheduler {
     pub(super) fn offer_memory(&mut self) {
         let mut next = self.waiting_for_memory.first().copied();
         while let Some(rank) = next {
-            let message = &self.messages[&rank.tag];
-            if message.staged().is_some_and(|allowance| !self.buffers.has_room(&message.identity, allowance))
-            {
+            if self.lacks_room(&self.messages[&rank.tag]) {
                 return;
             }
             next = self.waiting_for_memory.range(rank..).nth(1).copied();
