@@ -138,7 +138,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [What the long fault runs changed](closing-the-fault-table.md) | Faults on real processes | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [One stall of half a second](one-stall-of-half-a-second.md) | A stall that was never reproduced | |
 | [What the long checks showed of the first version](the-first-versions-long-checks.md) | Results of the fuzzers, floods, soak, planted bugs and a million seeds | |
-| [Tests that failed by chance](tests-that-failed-by-chance.md) | Four races in the system, and more in the tests | |
+| [Tests that failed by chance](tests-that-failed-by-chance.md) | Races in the system and in the tests, two ways for one peer to starve another, and why the tests run one at a time | |
 | [Tests that changed in the second version](tests-that-changed-in-the-second-version.md) | An independent verdict on each | |
 | [Tests that changed for the release](tests-that-changed-for-the-release.md) | An independent review of each, and remedies for the weaker | |
 
