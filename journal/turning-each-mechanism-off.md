@@ -8,7 +8,7 @@
 |---|---|
 | `derive_more` and `hex` | in place of ten implementations of traits, and of printing and parsing a key |
 | A long message is described once | The bulk lane had copied it field by field |
-| Six constants were three things | The two seconds of a call, the time for which a session is kept, and the longest timeout |
+| Seven constants were three things | The two seconds of a call, the time for which a session is kept, and the longest timeout |
 | A call that is with its handler is polled like any other parked call, every 40 to 80 ms | It was polled after twice its age, from 5 ms on. In `noise-handlers` a call takes 2.49 packets for 2.64, with the same P99. If an answer and its notice are both lost, the repair is now later |
 | A request is withdrawn with 1/128 of its time left | There was also a cap of 12 ms, on what is 15 at most |
 
