@@ -45,7 +45,7 @@ impl Node {
                 self.0.answer(Time(0), request.id, Answer::Response(request.body.into()));
             }
         }
-        while let Some(transmit) = self.0.poll_transmit(buffer) {
+        while let Some(transmit) = self.0.poll_transmit(Time(0), buffer) {
             let packets = buffer[..transmit.bytes].chunks(transmit.segment_bytes);
             packets.for_each(|packet| peer.0.handle_packet(Time(0), self.1, peer.1, packet));
         }

@@ -86,7 +86,7 @@ impl Crowd {
                     peer.call(now, *server, request, now);
                     *called_at = Some(now);
                 }
-                peer.send(socket, buffer)?;
+                peer.send(now, socket, buffer)?;
                 Ok(ended)
             }
         }

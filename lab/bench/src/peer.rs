@@ -71,8 +71,8 @@ impl Peer {
         self.express.call(now, call, (request.clone(), due));
     }
 
-    pub fn send(&mut self, socket: &Socket, buffer: &mut Buffer) -> anyhow::Result<()> {
-        while let Some(transmit) = self.express.poll_transmit(buffer) {
+    pub fn send(&mut self, now: Time, socket: &Socket, buffer: &mut Buffer) -> anyhow::Result<()> {
+        while let Some(transmit) = self.express.poll_transmit(now, buffer) {
             let envelope = Envelope { from: self.ip, ..envelope(transmit.to, transmit.segment_bytes) };
             socket.send(&envelope, &buffer[..transmit.bytes])?;
         }

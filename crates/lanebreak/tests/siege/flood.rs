@@ -104,7 +104,7 @@ fn hello(target: SocketAddr) -> Vec<u8> {
     let mut caller = Express::new(Config::default(), Key::from(KEY).into(), Key::generate().into());
     caller.connect(Time(0), target, ());
     let mut buffer = [0; MAX_BATCH_BYTES];
-    let transmit = caller.poll_transmit(&mut buffer).unwrap();
+    let transmit = caller.poll_transmit(Time(0), &mut buffer).unwrap();
     buffer[..transmit.bytes].to_vec()
 }
 

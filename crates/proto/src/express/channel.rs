@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
+use super::nagle::Nagle;
 use crate::crypto::{Cipher, KeyId, Purpose, ReplayWindow, Secret};
 use crate::handoff::{Leg, LongMessage, MessageId, PeersMessage};
 use crate::path::Path;
@@ -37,8 +38,9 @@ pub(super) struct Channel {
     pub ours: Parameters,
     /// What the peer allows us to send.
     pub theirs: Parameters,
-    /// At a server, what the outbox holds for this session. Only the outbox changes it.
+    /// What the outbox has for this session, and when that may leave. Only the outbox changes them.
     pub queued_bytes: Cell<usize>,
+    pub nagle: Nagle,
     secret: Secret,
     least_round_trip: Duration,
     /// The cipher for each direction, with the epoch that it is for. Both are made with the session, so that
@@ -70,6 +72,7 @@ impl Channel {
             sealer: (0, secret.cipher(side.sends(0))),
             opener: (0, secret.cipher(side.receives(0))),
             queued_bytes: Cell::new(0),
+            nagle: Nagle::default(),
             secret,
             least_round_trip: MAX_RTT,
             next_number: 0,

@@ -9,6 +9,7 @@ mod caller;
 mod channel;
 mod head;
 mod interface;
+mod nagle;
 mod outbox;
 mod pool;
 mod server;
@@ -175,11 +176,13 @@ impl<T> Express<T> {
         self.caller.handle_timeout(now, &mut self.shared);
         self.caller.settle_hedges(now, &mut self.shared);
         self.server.handle_timeout(now, &mut self.shared);
+        self.shared.outbox.release(now);
     }
 
     /// When something will next be due.
     pub fn poll_timeout(&mut self) -> Option<Time> {
-        Some(self.caller.next_timeout().min(self.server.next_timeout())).filter(|&at| at != Time::NEVER)
+        let due = self.caller.next_timeout().min(self.server.next_timeout());
+        Some(due.min(self.shared.outbox.next_release())).filter(|&at| at != Time::NEVER)
     }
 
     /// The next thing for the application.
@@ -193,7 +196,8 @@ impl<T> Express<T> {
     }
 
     /// Writes the next thing to send, most urgent first.
-    pub fn poll_transmit(&mut self, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+    pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
+        self.shared.outbox.release(now);
         let transmit = loop {
             let Some((side, session)) = self.shared.outbox.next_session() else {
                 break self.shared.outbox.write_handshake(buffer)?;
@@ -203,7 +207,8 @@ impl<T> Express<T> {
                 Side::Server => self.server.channel(session),
             };
             match channel {
-                Some(channel) => break self.shared.outbox.write_frames(channel, buffer),
+                Some(channel) if now < channel.nagle.until() => self.shared.outbox.hold_frame(now, channel),
+                Some(channel) => break self.shared.outbox.write_frames(now, channel, buffer),
                 None => self.shared.outbox.skip_frame(),
             }
         };

@@ -5,8 +5,8 @@
 //!    one, but only for a time that the wide one can afford.
 //! 3. Handshake packets leave when no frame is waiting.
 //!
-//! When a frame leaves, other frames of its session that are waiting in the same queue go with it. No frame
-//! is ever held back in the hope that more will come.
+//! When a frame leaves, other frames of its session that are waiting in the same queue go with it. Only a caller
+//! whose answers show a queue [holds frames back](super::nagle) for others to join.
 //!
 //! Callers decide what a server queues, so that has a bound (rule W7). What exceeds it is dropped, as by a full
 //! port, and is asked for again.
@@ -16,13 +16,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::batch::Batch;
 use super::channel::{Channel, Side};
 use crate::path::Path;
+use crate::timers::Timers;
 use crate::units::{Priority, Seq, SessionId, Time};
-use crate::wire::frame::{Frame, Says};
+use crate::wire::frame::{Echo, Frame, Says};
 use crate::wire::{self, Dropped, Transmit};
 
 /// How many frames of other sessions to look past, in search of more frames for the session being sent to.
@@ -76,23 +78,28 @@ impl Backlog {
         let is_admitted = has_room && waiting.copy_id(priority).is_none_or(|copy| self.copies.insert(copy));
         if is_admitted {
             self.bytes += waiting.bytes();
-            channel.queued_bytes.update(|bytes| bytes + waiting.bytes());
         }
         is_admitted
     }
 
-    /// Counts any frame out. Returns how much it counted for.
-    fn remove(&mut self, waiting: &Waiting, priority: Priority) -> usize {
-        let bytes = if waiting.owner.0 == Side::Server { waiting.bytes() } else { 0 };
+    /// Counts any frame out.
+    fn remove(&mut self, waiting: &Waiting, priority: Priority) {
         waiting.copy_id(priority).map(|copy| self.copies.remove(&copy));
-        self.bytes -= bytes;
-        bytes
+        self.bytes -= if waiting.owner.0 == Side::Server { waiting.bytes() } else { 0 };
     }
 }
 
 /// Frames in order of when they are due. A frame that has left early, with another of its session, leaves a
 /// `None` behind so that the others need not move. The first entry is never `None`.
 type Queue = VecDeque<(Time, Option<Waiting>)>;
+
+/// The frames of a caller's session that may not send yet, in order.
+struct Held {
+    due: Time,
+    /// No frame has a later stamp. Timers fire as of the last read, which may be earlier.
+    latest: Time,
+    frames: Vec<(Priority, Waiting)>,
+}
 
 /// When a request that could leave `now` is due, if its step has so many calls.
 pub(super) fn due(now: Time, step_calls: usize) -> Time {
@@ -104,6 +111,8 @@ pub(super) struct Outbox {
     /// Indexed by priority.
     frames: [Queue; Priority::COUNT],
     backlog: Backlog,
+    held: FxHashMap<SessionId, Held>,
+    releases: Timers<SessionId>,
     handshakes: VecDeque<(Transmit, SmallVec<[u8; 96]>)>,
 }
 
@@ -129,6 +138,7 @@ impl Outbox {
         if channel.side == Side::Server && !self.backlog.admit(&waiting, priority, channel) {
             return;
         }
+        channel.queued_bytes.update(|bytes| bytes + waiting.bytes());
         let (queue, waiting) = (&mut self.frames[priority.level()], Some(waiting));
         let last = queue.back().map_or(Time(0), |&(due, _)| due);
         match due.unwrap_or(last) {
@@ -167,38 +177,81 @@ impl Outbox {
 
     /// Drops the next frame, whose session is gone.
     pub fn skip_frame(&mut self) {
-        if let Some(priority) = self.next_priority() {
-            let queue = &mut self.frames[priority.level()];
-            queue[0].1.take().map(|waiting| self.backlog.remove(&waiting, priority));
-            trim(queue);
+        self.take_next().inspect(|(priority, waiting)| self.backlog.remove(waiting, *priority));
+    }
+
+    /// Puts the next frame aside until its `channel` may send.
+    pub fn hold_frame(&mut self, now: Time, channel: &Channel) {
+        let frame = self.take_next();
+        let held =
+            self.held.entry(channel.id).or_insert(Held { due: Time::NEVER, latest: now, frames: Vec::new() });
+        held.latest = now;
+        held.frames.extend(frame);
+        self.releases.advance(channel.id, &mut held.due, channel.nagle.until());
+    }
+
+    /// Takes what an answer to a caller shows of the queues on its way.
+    pub fn on_echo(&mut self, now: Time, echo: Echo, channel: &mut Channel) {
+        let round_trip = (now - echo.stamp.before(now)).saturating_sub(echo.held);
+        channel.nagle.on_answer(now, round_trip.saturating_sub(channel.least_round_trip()));
+        if let Some(held) = self.held.get_mut(&channel.id) {
+            self.releases.advance(channel.id, &mut held.due, channel.nagle.until());
         }
     }
 
+    /// When frames that were put aside are next due.
+    pub fn next_release(&mut self) -> Time {
+        self.releases.next(|id| Some(self.held.get(&id)?.due))
+    }
+
+    /// Puts the frames that are due back, ahead of any others.
+    pub fn release(&mut self, now: Time) {
+        while let Some(id) = self.releases.pop(now, |id| Some(self.held.get(&id)?.due)) {
+            let Some(Held { latest, frames, .. }) = self.held.remove(&id) else { continue };
+            for (priority, mut waiting) in frames.into_iter().rev() {
+                waiting.frame.says.restamp(now.max(latest));
+                self.frames[priority.level()].push_front((Time(0), Some(waiting)));
+            }
+        }
+    }
+
+    fn take_next(&mut self) -> Option<(Priority, Waiting)> {
+        let priority = self.next_priority()?;
+        let queue = &mut self.frames[priority.level()];
+        let waiting = queue[0].1.take();
+        trim(queue);
+        Some((priority, waiting?))
+    }
+
     /// Writes the next frame, which is `channel`'s, and those of `channel` that can go with it.
-    pub fn write_frames(&mut self, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
+    pub fn write_frames(&mut self, now: Time, channel: &mut Channel, buffer: &mut [u8]) -> Transmit {
         let priority = self.next_priority().expect("`next_session` found a frame");
         let queue = &mut self.frames[priority.level()];
         let owner = (channel.side, channel.id);
+        let (mut others, mut left, mut has_answer) = (0, channel.queued_bytes.get(), false);
         let mut batch = Batch::new(channel, buffer);
-        let (mut others, mut freed, mut has_answer) = (0, 0, false);
         for (_, slot) in queue.iter_mut() {
             // The notice of an answer must not be lost with it (rule R3).
             let is_notice = |waiting: &Waiting| matches!(waiting.frame.says, Says::Answered(_));
             match slot.take_if(|waiting| waiting.owner == owner && !(has_answer && is_notice(waiting))) {
                 Some(waiting) => {
                     has_answer |= matches!(waiting.frame.says, Says::Response { .. } | Says::Verdict(_));
-                    freed += self.backlog.remove(&waiting, priority);
+                    self.backlog.remove(&waiting, priority);
+                    left -= waiting.bytes();
                     batch.add(waiting.frame, waiting.data);
                 }
                 None => others += 1,
             }
-            if others == LOOKAHEAD || batch.bytes() > BATCH_BYTES {
+            if left == 0 || others == LOOKAHEAD || batch.bytes() > BATCH_BYTES {
                 break;
             }
         }
         trim(queue);
         let transmit = batch.finish(priority);
-        *channel.queued_bytes.get_mut() -= freed;
+        channel.queued_bytes.set(left);
+        if left == 0 {
+            channel.nagle.on_sent(now);
+        }
         transmit
     }
 

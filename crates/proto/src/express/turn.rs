@@ -78,7 +78,7 @@ impl<T> Express<T> {
         while sends.transmits.len() < SENDS_PER_TURN
             && let Some(room) = sends.bytes[start..].first_chunk_mut()
         {
-            let Some(transmit) = self.poll_transmit(room) else { return false };
+            let Some(transmit) = self.poll_transmit(now, room) else { return false };
             sends.transmits.push((transmit, start));
             start += transmit.bytes;
         }

@@ -252,7 +252,7 @@ impl Network {
             self.longest_stall = self.longest_stall.max(stall.length);
         }
         while !self.hosts[index].cannot_send
-            && let Some(transmit) = self.hosts[index].express.poll_transmit(buffer)
+            && let Some(transmit) = self.hosts[index].express.poll_transmit(now, buffer)
         {
             self.send(address(index), transmit, buffer);
         }

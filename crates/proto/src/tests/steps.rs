@@ -32,6 +32,31 @@ fn a_peer_that_never_sends_a_welcome_holds_up_neither_its_step_nor_later_ones() 
     network.assert_nothing_is_left();
 }
 
+/// Rule W9.
+#[test]
+fn calls_share_packets_while_their_answers_show_a_queue_and_only_then() {
+    let mut network = warm(2);
+    // A call each 100 us. Returns the packets that they took, and the longest of them.
+    let mut run = |queue: Duration| {
+        network.script = Box::new(move |packet| vec![queue * u32::from(packet.to == address(1))]);
+        let mut calls = Vec::new();
+        for nth in 0..2_000 {
+            if nth == 1_000 {
+                network.sent.clear();
+            }
+            calls.push((network.call(0, 1, ECHO, payload(10)), network.now));
+            network.run(MS / 10);
+        }
+        network.run(queue * 2);
+        let times = calls[1_000..].iter().map(|&(call, began)| network.ended_at(call) - began);
+        (network.sent.iter().filter(|packet| packet.to == address(1)).count(), times.max().unwrap())
+    };
+    let (packets, longest) = run(10 * MS);
+    assert!(packets < 100 && longest < 13 * MS, "{packets} in {longest:?}");
+    let (packets, longest) = run(Duration::ZERO);
+    assert!(packets >= 1_000 && longest < MS / 10, "{packets} in {longest:?}");
+}
+
 /// Rule R5.
 #[test]
 fn a_thousand_calls_to_a_silent_peer_cost_a_hundred_retries_a_second() {

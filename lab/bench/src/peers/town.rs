@@ -140,8 +140,9 @@ impl Street {
     ) -> anyhow::Result<()> {
         let began = Instant::now();
         self.open_calls += 1;
-        self.peers[peer].call(Time(0) + (began - self.zero), server, request, Time(0) + (due - self.zero));
-        self.peers[peer].send(&self.socket, &mut self.buffer)?;
+        let now = Time(0) + (began - self.zero);
+        self.peers[peer].call(now, server, request, Time(0) + (due - self.zero));
+        self.peers[peer].send(now, &self.socket, &mut self.buffer)?;
         self.busy += began.elapsed();
         Ok(())
     }
@@ -159,7 +160,7 @@ impl Street {
                 *open_calls -= 1;
                 tally.add(took, failure.is_some().into());
             })?;
-            peer.send(socket, buffer)?;
+            peer.send(now, socket, buffer)?;
         }
         match batches {
             0 => cores::pause(),

@@ -1,0 +1,43 @@
+//! Policy: when a caller's frames wait for company (rule W9). It is Nagle's algorithm (RFC 896), for queues alone.
+//!
+//! Hosts, tunnels and virtual switches pay by the packet, and hardly by the byte. While a session's answers show a
+//! queue, a packet that left now would only stand in it, and make it longer. So the session sends a few packets for
+//! each length of that queue, and calls share them. The longer the queue, the less a call then costs at both ends.
+
+use std::time::Duration;
+
+use crate::units::Time;
+
+/// A shorter delay is no queue: threads are now and then this late. Nor could a driver's timers keep to it.
+const LEAST_QUEUE: Duration = Duration::from_millis(2);
+/// So many sends for each length of the queue. Holding adds this part to a call's delay at most.
+const SENDS_PER_QUEUE: u32 = 4;
+/// The longest between two sends.
+const MAX_GAP: Duration = Duration::from_millis(50);
+
+/// One session's.
+#[derive(Default)]
+pub(super) struct Nagle {
+    /// When all that it had was last sent.
+    sent_at: Time,
+    /// The queue that its latest answer showed, and when that should have drained.
+    queue: Duration,
+    drained_at: Time,
+}
+
+impl Nagle {
+    /// Takes an answer that took `delay` longer than it would have with no queue in the network or in either socket.
+    pub fn on_answer(&mut self, now: Time, delay: Duration) {
+        self.queue = delay.saturating_sub(LEAST_QUEUE);
+        self.drained_at = now + self.queue;
+    }
+
+    pub fn on_sent(&mut self, now: Time) {
+        self.sent_at = now;
+    }
+
+    /// When the session may send again.
+    pub fn until(&self) -> Time {
+        (self.sent_at + (self.queue / SENDS_PER_QUEUE).min(MAX_GAP)).min(self.drained_at)
+    }
+}
