@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use crate::units::Time;
+use crate::wire::frame::Says;
 
 /// A shorter delay is no queue: threads are now and then this late. Nor could a driver's timers keep to it.
 const LEAST_QUEUE: Duration = Duration::from_millis(2);
@@ -14,6 +15,12 @@ const LEAST_QUEUE: Duration = Duration::from_millis(2);
 const SENDS_PER_QUEUE: u32 = 4;
 /// The longest between two sends.
 const MAX_GAP: Duration = Duration::from_millis(50);
+
+/// Whether a frame is a message that could share its packet with another like it. Only such a request waits, and
+/// only such a response shows a queue. Longer messages queue for their bytes, which no waiting makes fewer.
+pub(super) fn is_small(says: Says, packet_bytes: usize) -> bool {
+    matches!(says, Says::Request { piece, .. } | Says::Response { piece, .. } if piece.length <= packet_bytes / 2)
+}
 
 /// One session's.
 #[derive(Default)]

@@ -21,10 +21,11 @@ use smallvec::SmallVec;
 
 use super::batch::Batch;
 use super::channel::{Channel, Side};
+use super::nagle::{self, Nagle};
 use crate::path::Path;
 use crate::timers::Timers;
 use crate::units::{Priority, Seq, SessionId, Time};
-use crate::wire::frame::{Echo, Frame, Says};
+use crate::wire::frame::{Frame, Says};
 use crate::wire::{self, Dropped, Transmit};
 
 /// How many frames of other sessions to look past, in search of more frames for the session being sent to.
@@ -180,18 +181,25 @@ impl Outbox {
         self.take_next().inspect(|(priority, waiting)| self.backlog.remove(waiting, *priority));
     }
 
-    /// Puts the next frame aside until its `channel` may send.
-    pub fn hold_frame(&mut self, now: Time, channel: &Channel) {
-        let frame = self.take_next();
+    /// Puts the next frame aside until its `channel` may send. One that is not small ends the wait of all.
+    pub fn hold_frame(&mut self, now: Time, channel: &mut Channel) {
+        let Some((priority, waiting)) = self.take_next() else { return };
+        if !nagle::is_small(waiting.frame.says, channel.packet_bytes()) {
+            channel.nagle = Nagle::default();
+        }
         let held =
             self.held.entry(channel.id).or_insert(Held { due: Time::NEVER, latest: now, frames: Vec::new() });
         held.latest = now;
-        held.frames.extend(frame);
+        held.frames.push((priority, waiting));
         self.releases.advance(channel.id, &mut held.due, channel.nagle.until());
+        self.release(now);
     }
 
     /// Takes what an answer to a caller shows of the queues on its way.
-    pub fn on_echo(&mut self, now: Time, echo: Echo, channel: &mut Channel) {
+    pub fn on_answer(&mut self, now: Time, says: Says, channel: &mut Channel) {
+        let Some(echo) = says.echo().filter(|_| nagle::is_small(says, channel.packet_bytes())) else {
+            return;
+        };
         let round_trip = (now - echo.stamp.before(now)).saturating_sub(echo.held);
         channel.nagle.on_answer(now, round_trip.saturating_sub(channel.least_round_trip()));
         if let Some(held) = self.held.get_mut(&channel.id) {

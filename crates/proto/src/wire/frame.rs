@@ -83,16 +83,12 @@ impl Says {
         }
     }
 
-    /// Brings a caller's frame that has waited up to date, so that its answer times the path alone.
+    /// Brings a request that has waited up to date, so that its answer times the path alone.
     pub fn restamp(&mut self, now: Time) {
-        let (stamp, time_left) = match self {
-            Self::Request { stamp, time_left, .. } => (stamp, Some(time_left)),
-            Self::Probe(_, stamp) | Self::Fetch(_, stamp) | Self::Cancel(stamp) => (stamp, None),
-            _ => return,
-        };
-        let waited = now - stamp.before(now);
-        time_left.into_iter().for_each(|left| *left = left.saturating_sub(waited));
-        *stamp = Stamp::of(now);
+        if let Self::Request { stamp, time_left, .. } = self {
+            *time_left = time_left.saturating_sub(now - stamp.before(now));
+            *stamp = Stamp::of(now);
+        }
     }
 
     /// The echo in a server's frame.

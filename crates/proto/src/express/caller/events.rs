@@ -55,7 +55,7 @@ impl<T> Caller<T> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Some(echo) = says.echo() {
             session.queue.on_echo(now - waited, echo);
-            shared.outbox.on_echo(now, echo, &mut session.channel);
+            shared.outbox.on_answer(now, says, &mut session.channel);
         }
         let Some(handle) = session.find(seq) else { return Ok(()) };
         let call = &mut self.calls[handle];
