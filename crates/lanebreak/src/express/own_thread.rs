@@ -207,9 +207,6 @@ impl Post {
         let is_neglected = is_away && is_delegated && (!is_full || is_away_for(FULL_TAKEOVER_DELAY));
         let is_ours = std::mem::take(&mut self.is_readable) && !is_delegated;
         let is_wanted = signs & WANTED != 0 || is_away && shared.has_backlog();
-        if is_wanted {
-            self.partition.await_step();
-        }
         // A request that is read here costs its runtime a task and a turn of its own. So a runtime that is only busy
         // keeps its socket, or it would fall further behind. One that has read since a timer fell due will fire it.
         if is_wanted && is_delegated {

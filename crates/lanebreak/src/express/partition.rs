@@ -167,7 +167,7 @@ impl Partition {
     /// Like [`Self::submit`], for a command that starts calls.
     pub fn start(&self, command: Command) {
         if let Command::Step(calls) = &command {
-            self.prepare_for(calls.iter().map(|(call, _)| call.peer));
+            self.yield_before(calls.len());
         }
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is
         // trusted to it.
@@ -175,11 +175,6 @@ impl Partition {
             self.read();
         }
         self.submit(command);
-    }
-
-    #[cfg(not(feature = "tokio"))]
-    pub(super) fn should_cork(&self) -> bool {
-        false
     }
 
     /// Leaves a command to the endpoint's own thread, for a thread that should not hold the lock.

@@ -3,23 +3,19 @@
 //! A step is one system call for each peer. Where those are slow, as behind a virtual switch, or where there are
 //! hundreds, most of the step's time goes on them. So when they would take longer than it takes to wake a thread, they
 //! are put where any thread that comes to read the partition takes some, and the endpoint's own thread is called.
-//! For a step it is called beforehand, so that it wakes while the step is being sealed.
 //!
 //! Before so long a spell of work, a thread offers its core to others. The kernel often leaves two threads behind a task
 //! that has just been spawned: the one that spawned it, and the worker that Tokio has woken to look for more. While that
 //! worker waits, Tokio wakes no other, and all further steps queue for this thread though other cores are idle.
 
-use std::hash::BuildHasher;
-use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::driver::{SHARE_ABOVE, shares_sends};
 use lanebreak_proto::{Path, Sends, Transmit};
 use lanebreak_udp::{Ecn, Envelope};
-use rustc_hash::FxBuildHasher;
 
 use super::Partition;
 use super::presence::WANTED;
@@ -28,14 +24,10 @@ use crate::yield_budget::YieldBudget;
 
 /// On busy cores a step that gives way is late by a time slice. That must happen to far fewer than one in a hundred.
 const YIELD_PARTS: u32 = 128;
-/// How long a helper waits for a step to be sealed. It may have been woken on the very core that does so.
-const WAIT_FOR_STEP: Duration = Duration::from_micros(80);
 
 #[derive(Default)]
 pub(super) struct Sender {
     shared: SegQueue<(Transmit, Box<[u8]>)>,
-    /// A step is being sealed, for which help has been called.
-    is_expected: AtomicBool,
     /// A moving average of the time that one send takes.
     send_ns: AtomicU64,
     yield_budget: YieldBudget<YIELD_PARTS>,
@@ -53,17 +45,10 @@ impl Sender {
 }
 
 impl Partition {
-    /// If a step to these `peers` will take long to send, offers this thread's core to others and calls for help.
-    pub(super) fn prepare_for(&self, peers: impl Iterator<Item = SocketAddr>) {
-        let seen = peers.fold(0_u128, |seen, peer| seen | 1 << (FxBuildHasher.hash_one(peer) % 128));
-        // The waking takes none of this step's time, so half as many sends as otherwise are worth it.
-        if !self.lanes().express.polls
-            && self.shares_sends((2 * seen.count_ones() as usize).saturating_sub(1))
-            && !self.should_cork()
-        {
+    /// Offers this thread's core to others, if a step of so many `calls` may keep it for long.
+    pub(super) fn yield_before(&self, calls: usize) {
+        if self.shares_sends(calls) {
             self.try_yield();
-            self.shared().sender.is_expected.store(true, Relaxed);
-            self.leave_signs(WANTED);
         }
     }
 
@@ -81,26 +66,12 @@ impl Partition {
 
     pub(super) fn send_all(&self, sends: &mut Sends) {
         let (sender, sends) = (&self.shared().sender, sends.drain());
-        let has_help = sender.is_expected.load(Relaxed) && sends.len() > 0;
-        if !has_help && !self.shares_sends(sends.len()) {
+        if !self.shares_sends(sends.len()) {
             return sends.for_each(|(transmit, bytes)| self.send(&transmit, bytes));
         }
         sends.for_each(|(transmit, bytes)| sender.shared.push((transmit, bytes.into())));
-        sender.is_expected.store(false, Relaxed);
         self.leave_signs(WANTED);
         self.send_shared();
-    }
-
-    /// For a helper that may have come before the sends that it was called for.
-    pub(super) fn await_step(&self) {
-        let (is_expected, clock) = (&self.shared().sender.is_expected, self.lanes().clock);
-        if is_expected.load(Relaxed) {
-            let until = clock.now() + WAIT_FOR_STEP;
-            while is_expected.load(Relaxed) && clock.now() < until {
-                std::hint::spin_loop();
-            }
-            is_expected.store(false, Relaxed);
-        }
     }
 
     /// Helps with the sends that have been shared, until there are none.
