@@ -2,7 +2,7 @@
 //!
 //! It leaves its calls and answers as mail, and the [runtime's task](super::runtimes) takes them in one turn when the
 //! worker next looks for I/O. So what is for one peer leaves in one send, and the further a runtime falls behind, the
-//! less a call costs it. Mail never waits for a timer: a worker with no other task takes it at once.
+//! less a call costs it. A runtime with an idle worker does not cork, and mail never waits for a timer.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};

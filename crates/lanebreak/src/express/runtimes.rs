@@ -56,6 +56,12 @@ fn hash_of(runtime: &Handle) -> u64 {
     FxBuildHasher.hash_one(runtime.id()) | 1
 }
 
+/// While there is one, sends are done sooner side by side than all in one turn.
+fn has_idle_worker(runtime: &Handle) -> bool {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).any(|worker| metrics.worker_park_unpark_count(worker) % 2 == 1)
+}
+
 impl Partition {
     /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
     pub fn read_on(&self, runtime: &Handle) -> bool {
@@ -87,6 +93,7 @@ impl Partition {
         cork::this_thread_sends_much(clock.instant(clock.now()))
             && tokio::task::try_id().is_some()
             && self.shared().readers.runtime.is_current()
+            && !has_idle_worker(&Handle::current())
     }
 
     /// Has the runtime's task take the mail. If it does not, the endpoint's own thread finds it.
