@@ -59,6 +59,23 @@ The seed in the tests fails none.
 In `saturate` a long message loses one fairness chunk, and so waits two turns and a queue: 99 ms before, and 100.3 now, over the limit of 100. The turn went from 48 ms to 47. At 45 and 46,
 `sixty_receivers_behind_one_slow_uplink` failed instead. So 47 is a value that passes, and not a derived one, and that scenario is less steady than its one seed suggests.
 
+## The price
+
+A true overflow is now believed later. The simulator hardly shows that, but `lanebreak recovery overload-port-250 --lab` does, on a Zen 3. Three seeds each; 96% of the port went to whole steps in every run.
+
+| | Longest stall, ms | Steps that fail though they do not cross the port |
+|---|---|---|
+| Before | 280 to 420 | 13 to 41 |
+| Now | 750 to 890 | 259 to 2,177 |
+| The belief lasts 20 s; or any loss prolongs it | 790 to 1,040 | 386 to 1,043 |
+| No second round is needed | 430 to 850 | 278 to 912 |
+| Quick peers' answers do not dilute the share | 790 to 870 | 241 to 739 |
+| A least window of two | 800 to 1,100 | 187 to 1,870 |
+| Any loss sets it, for 20 s | 230 to 460 | 445 to 607 |
+| That, and a least window of two, which is nearly the old rule | 250 to 630 | 11 to 550 |
+
+Only believing the first loss mends the stall, and that is the fault that we began with. We chose the main job on busy hosts over a port that is offered three times its capacity.
+
 ## Still weak
 
 When five times a link's capacity arrives at once, a few calls that were lost in the first quarter second wait up to 1.8 s for room to retry. That breaks promise 5, as it did before. Under 200 ms of jitter and then 30% loss, one of two peers' calls are shed on some seeds.
