@@ -179,6 +179,13 @@ impl AsFd for Socket {
     }
 }
 
+/// The most that the kernel gives of [`Options::receive_buffer_bytes`], or 0 if it will not tell.
+pub fn receive_buffer_limit() -> usize {
+    let doubled = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)
+        .and_then(|socket| socket.set_recv_buffer_size(i32::MAX as usize).and(socket.recv_buffer_size()));
+    doubled.unwrap_or(0) / 2
+}
+
 /// The IPv4 options are set on every socket, since an IPv6 one obeys them for its IPv4 traffic.
 fn configure(socket: &socket2::Socket, address: SocketAddr, options: &Options) -> Fallbacks {
     let fallbacks = Fallbacks::default();

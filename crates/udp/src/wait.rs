@@ -32,27 +32,21 @@ impl Doorbell {
     }
 }
 
-/// Sleeps until `socket` or `second` has something to read, `doorbell` rings, or `timeout` passes. If `writable`, it
-/// waits for room to send on `second`, and not for something to read there. Clears the doorbell. May return early, as on a signal.
-pub fn wait(
-    socket: &impl AsFd,
-    second: Option<&Socket>,
+/// Sleeps until one of at most 30 `sockets` has something to read, the `full` one has room to send, `doorbell` rings, or
+/// `timeout` passes. Clears the doorbell. May return early, as on a signal.
+pub fn wait<'a>(
+    sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+    full: Option<&Socket>,
     doorbell: &Doorbell,
-    writable: bool,
     timeout: Option<Duration>,
 ) {
-    let mut watched = [
-        libc::pollfd { fd: socket.as_fd().as_raw_fd(), events: libc::POLLIN, revents: 0 },
-        libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 },
-        // A negative descriptor is ignored.
-        libc::pollfd {
-            fd: second.map_or(-1, |second| second.as_fd().as_raw_fd()),
-            events: if writable { libc::POLLOUT } else { libc::POLLIN },
-            revents: 0,
-        },
-    ];
-    poll(&mut watched, timeout);
-    if watched[1].revents != 0 {
+    let mut watched = [libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 }; 32];
+    // A negative descriptor is ignored.
+    (watched[1].fd, watched[1].events) = (full.map_or(-1, |full| full.as_fd().as_raw_fd()), libc::POLLOUT);
+    let count =
+        watched[2..].iter_mut().zip(sockets).map(|(entry, socket)| entry.fd = socket.as_raw_fd()).count();
+    poll(&mut watched[..count + 2], timeout);
+    if watched[0].revents != 0 {
         doorbell.clear();
     }
 }

@@ -5,6 +5,7 @@ mod address;
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant, SystemTime};
 
 use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, Sorting, link_toward, shard_of, wait};
@@ -39,7 +40,7 @@ fn receive_where(socket: &Socket, count: usize, keep: impl Fn(&Packet) -> bool) 
     let (mut inbox, mut packets, start) = (Inbox::new(4), Vec::new(), Instant::now());
     while packets.len() < count {
         assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
-        wait(socket, None, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+        wait([socket.as_fd()], None, &Doorbell::new().unwrap(), Some(PATIENCE));
         socket.receive(&mut inbox).unwrap();
         for batch in inbox.iter_mut() {
             let (from, to, class) = (batch.from, batch.to, (batch.dscp, batch.ecn));
@@ -206,7 +207,7 @@ fn a_batch_can_be_received_into_the_callers_memory_with_its_time_of_arrival() {
     assert!(socket.receive_into(&mut memory).unwrap().is_none());
     let before = SystemTime::now();
     socket.send(&envelope(socket.local_addr()), b"hello").unwrap();
-    wait(&socket, None, &Doorbell::new().unwrap(), false, Some(PATIENCE));
+    wait([socket.as_fd()], None, &Doorbell::new().unwrap(), Some(PATIENCE));
     let batch = socket.receive_into(&mut memory).unwrap().unwrap();
     assert_eq!(batch.bytes, b"hello");
     assert!((before..=SystemTime::now()).contains(&batch.arrived.unwrap()));
@@ -216,9 +217,9 @@ fn a_batch_can_be_received_into_the_callers_memory_with_its_time_of_arrival() {
 fn a_ring_ends_one_wait_only() {
     let (socket, doorbell) = (bind("127.0.0.1:0", &Options::default()), Doorbell::new().unwrap());
     doorbell.ring();
-    wait(&socket, None, &doorbell, false, None);
+    wait([socket.as_fd()], None, &doorbell, None);
     let (start, timeout) = (Instant::now(), Duration::from_millis(5));
-    wait(&socket, None, &doorbell, false, Some(timeout));
+    wait([socket.as_fd()], None, &doorbell, Some(timeout));
     assert!(start.elapsed() >= timeout);
     assert_eq!(socket.receive(&mut Inbox::new(1)).unwrap(), 0);
 }

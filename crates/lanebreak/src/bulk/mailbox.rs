@@ -1,6 +1,7 @@
 //! How work reaches a bulk thread: a queue with no lock, and a doorbell that rings only if the thread sleeps.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::time::Duration;
@@ -60,16 +61,13 @@ impl Mailbox {
         (0..self.queue.len()).map_while(|_| self.queue.pop())
     }
 
-    /// Sleeps until there is mail, the mailbox closes, `socket` has packets, the `full` one has room or `timeout` passes.
-    /// With no `socket`, neither is watched.
-    pub fn sleep(&self, socket: Option<&Socket>, full: Option<&Socket>, timeout: Option<Duration>) {
+    /// Sleeps until there is mail, the mailbox closes, one of `sockets` has packets, the `full` one has room or `timeout`
+    /// passes.
+    pub fn sleep(&self, sockets: &[Socket], full: Option<&Socket>, timeout: Option<Duration>) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
         if self.queue.is_empty() && !self.is_closed() {
-            match socket {
-                Some(socket) => lanebreak_udp::wait(socket, full, &self.doorbell, full.is_some(), timeout),
-                None => _ = lanebreak_udp::wait_to_read([], &self.doorbell, timeout),
-            }
+            lanebreak_udp::wait(sockets.iter().map(AsFd::as_fd), full, &self.doorbell, timeout);
         }
         self.asleep.store(false, Relaxed);
     }

@@ -27,10 +27,14 @@ use crate::{BindError, Role, Stats};
 
 type Report = Arc<dyn Fn(ToExpress) + Send + Sync>;
 
+/// What arrives while a thread waits for a core has to fit in its sockets. So where their buffers are small, there are
+/// so many that most of the eight messages that move at once have one to themselves, as a TCP connection has.
+const SMALL_SOCKETS: usize = 16;
+
 /// The bulk port, bound but not yet served.
 pub(crate) struct BulkPort {
-    /// One for each thread. The kernel steers a packet to its partition's.
-    sockets: Vec<Socket>,
+    /// Those of each thread, which sends by its first. The kernel steers all of a message to one of its partition's.
+    sockets: Vec<Vec<Socket>>,
     /// It only sends.
     control: Socket,
 }
@@ -65,7 +69,7 @@ struct Timer {
 struct Shard {
     mailbox: Mailbox,
     /// The port is free once the thread has ended.
-    socket: Weak<Socket>,
+    sockets: Weak<[Socket]>,
     /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
 }
@@ -75,16 +79,23 @@ impl BulkPort {
     pub fn bind(address: SocketAddr, settings: &Settings) -> Result<Self, BindError> {
         let (address, threads) = (bulk_address(address), settings.bulk_threads);
         let options = Options { offloads: settings.offloads, ..Options::default() };
+        let is_small = lanebreak_udp::receive_buffer_limit() < options.receive_buffer_bytes;
+        let each = if is_small && lanebreak_udp::can_sort() { SMALL_SOCKETS.div_ceil(threads) } else { 1 };
+        let count = each * threads;
         // The first rule takes every packet, so the socket of the second gets none.
-        let rules = [0..threads, threads..threads + 1].map(|sockets| Sorting {
+        let rules = [0..count, count..count + 1].map(|sockets| Sorting {
             first_byte: None,
             offset: PARTITION_BYTE,
             shift: 0,
             sockets,
         });
-        let bound = Socket::bind_sorted(address, &options, &rules).map(|mut sockets| {
-            let control = sockets.remove(threads);
-            sockets.iter().for_each(|socket| _ = socket.stamp_arrivals());
+        let bound = Socket::bind_sorted(address, &options, &rules).map(|mut all| {
+            let (control, mut sockets) =
+                (all.remove(count), Vec::from_iter((0..threads).map(|_| Vec::new())));
+            for (index, socket) in all.into_iter().enumerate() {
+                _ = socket.stamp_arrivals();
+                sockets[index % threads].push(socket);
+            }
             Self { sockets, control }
         });
         bound.map_err(|reason| BindError::Socket { address, reason })
@@ -108,9 +119,10 @@ impl BulkLane {
                 self.0.close();
             }
         }
-        let (sockets, control) = (Vec::from_iter(sockets.into_iter().map(Arc::new)), Arc::new(control));
-        let shard = |socket| {
-            Ok(Shard { mailbox: Mailbox::new()?, socket: Arc::downgrade(socket), stats: Mutex::default() })
+        let (sockets, control) =
+            (Vec::from_iter(sockets.into_iter().map(Arc::<[_]>::from)), Arc::new(control));
+        let shard = |sockets| {
+            Ok(Shard { mailbox: Mailbox::new()?, sockets: Arc::downgrade(sockets), stats: Mutex::default() })
         };
         let config = settings.config.clone();
         let shared = Arc::new(Shared {
@@ -127,8 +139,8 @@ impl BulkLane {
         });
         let (mut lane, report) =
             (Self { shared: shared.clone(), handles: Mutex::default() }, Arc::new(report));
-        for (index, socket) in sockets.into_iter().enumerate() {
-            let thread = Thread::new(shared.clone(), report.clone(), index, socket, control.clone());
+        for (index, sockets) in sockets.into_iter().enumerate() {
+            let thread = Thread::new(shared.clone(), report.clone(), index, sockets, control.clone());
             let shared = CloseAfter(shared.clone());
             let handle = std::thread::Builder::new().name("lb-bulk".into()).spawn(move || {
                 (shared.0.settings.on_thread_start)(Role::Bulk(index));
@@ -158,8 +170,8 @@ impl BulkLane {
         self.shared
             .shards
             .iter()
-            .filter_map(|shard| shard.socket.upgrade())
-            .flat_map(|socket| socket.fallbacks())
+            .filter_map(|shard| shard.sockets.upgrade())
+            .flat_map(|sockets| sockets[0].fallbacks())
     }
 
     /// What the lane has done so far.
@@ -167,7 +179,8 @@ impl BulkLane {
         let mut sum = Stats { failed_sends: self.shared.failed_sends.load(Relaxed), ..Stats::default() };
         for shard in &self.shared.shards {
             sum += &shard.stats.lock().unwrap_or_else(PoisonError::into_inner);
-            sum.kernel_drops += shard.socket.upgrade().map_or(0, |socket| socket.kernel_drops());
+            sum.kernel_drops +=
+                shard.sockets.upgrade().map_or(0, |sockets| sockets.iter().map(Socket::kernel_drops).sum());
         }
         let scheduler = self.shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
         sum.counters += scheduler.counters();
@@ -199,7 +212,10 @@ impl Shared {
 
     /// Whether no thread has data waiting in this host.
     fn is_link_idle(&self) -> bool {
-        self.shards.iter().filter_map(|shard| shard.socket.upgrade()).all(|socket| socket.queued_bytes() == 0)
+        self.shards
+            .iter()
+            .filter_map(|shard| shard.sockets.upgrade())
+            .all(|sockets| sockets[0].queued_bytes() == 0)
     }
 
     fn close(&self) {

@@ -20,6 +20,10 @@ use crate::{Lane, Polling};
 
 /// On busy cores, giving way after each turn costs bulk one part in this many.
 const YIELD_PARTS: u32 = 32;
+/// A turn goes on reading until it has most of a batch, since a turn costs more than a lone packet does.
+const TURN_BYTES: usize = MAX_BATCH_BYTES * 3 / 4;
+/// A short packet counts as so long.
+const LEAST_COST_BYTES: usize = 1 << 10;
 /// How often the first thread has unused buffers freed.
 const TRIM_EVERY: Duration = Duration::from_secs(5);
 
@@ -28,7 +32,9 @@ pub(super) struct Thread {
     report: Report,
     index: usize,
     partition: Partition,
-    socket: Arc<Socket>,
+    sockets: Arc<[Socket]>,
+    /// The one to read next.
+    next: usize,
     /// Grants leave by a socket of their own, so that they never wait for room behind data.
     control: Arc<Socket>,
     grants: Vec<(Transmit, [u8; GRANT_BYTES])>,
@@ -37,7 +43,7 @@ pub(super) struct Thread {
     blocked: Option<Transmit>,
     /// The limit that was last given to a socket, and that socket's path.
     queue_limit: (usize, Path),
-    /// When the socket was last known to hold nothing.
+    /// When the sockets were last known to hold nothing.
     emptied_at: Time,
     trim_at: Option<Time>,
     moderation: Moderation,
@@ -48,7 +54,7 @@ impl Thread {
         shared: Arc<Shared>,
         report: Report,
         index: usize,
-        socket: Arc<Socket>,
+        sockets: Arc<[Socket]>,
         control: Arc<Socket>,
     ) -> Self {
         let memory = Box::new(shared.memory.clone());
@@ -59,7 +65,8 @@ impl Thread {
             shared,
             report,
             index,
-            socket,
+            sockets,
+            next: 0,
             control,
             grants: Vec::new(),
             buffer: Box::new([0; MAX_BATCH_BYTES]),
@@ -94,11 +101,30 @@ impl Thread {
         }
     }
 
-    /// Takes mail and packets. Returns whether the socket may have more.
+    /// Takes mail and packets, from one socket after another. Returns whether they may have more.
     fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        let (began, mut bytes) = (self.shared.clock.now(), 0);
+        for _ in 0..self.sockets.len() {
+            let index = self.next;
+            self.next = (index + 1) % self.sockets.len();
+            loop {
+                bytes += self.read(index, inbox);
+                if inbox.emptied_socket() {
+                    break;
+                } else if bytes >= TURN_BYTES {
+                    return true;
+                }
+            }
+        }
+        self.emptied_at = began;
+        false
+    }
+
+    /// Reads a socket once. Returns how much of a turn that was.
+    fn read(&mut self, index: usize, inbox: &mut Inbox) -> usize {
         let Self { shared, partition, .. } = self;
-        let began = shared.clock.now();
-        let batches = self.socket.receive(inbox).unwrap_or(0);
+        let (socket, mut bytes) = (&self.sockets[index], 0);
+        let batches = socket.receive(inbox).unwrap_or(0);
         let (now, wall_now) = (shared.clock.now(), (batches > 0).then(SystemTime::now));
         // Mail first: the order to send a message was posted before any grant for it could be made.
         for mail in shared.shards[self.index].mailbox.take() {
@@ -110,7 +136,8 @@ impl Thread {
             }
         }
         for batch in inbox.iter_mut() {
-            shared.settings.watch.see(Lane::Bulk, &self.socket, &batch);
+            shared.settings.watch.see(Lane::Bulk, socket, &batch);
+            bytes += batch.bytes.len().max(LEAST_COST_BYTES);
             // The kernel's stamp is by the wall clock, which can be stepped.
             let since_stamp = batch.arrived.and_then(|stamp| wall_now?.duration_since(stamp).ok());
             let (waited, marked) =
@@ -128,10 +155,7 @@ impl Thread {
                 }
             }
         }
-        if inbox.emptied_socket() {
-            self.emptied_at = began;
-        }
-        !inbox.emptied_socket()
+        bytes
     }
 
     /// Gives the scheduler this partition's feedback and the time, if it needs either, and sends its grants.
@@ -166,7 +190,7 @@ impl Thread {
             send(shared, shared.socket_for(Traffic::Grants, &done, &self.control), &done, &packet);
         }
         if let Some(transmit) = self.blocked {
-            let socket = shared.socket_for(Traffic::Data, &transmit, &self.socket);
+            let socket = shared.socket_for(Traffic::Data, &transmit, &self.sockets[0]);
             let queued_bytes = socket.queued_bytes();
             let ran_dry = queued_bytes == 0 && shared.is_link_idle();
             if queued_bytes > self.queue_limit.0 / 2 || !send(shared, socket, &transmit, &*self.buffer) {
@@ -183,7 +207,7 @@ impl Thread {
             let Some(transmit) = self.partition.poll_transmit(shared.clock.now(), &mut self.buffer) else {
                 return false;
             };
-            let socket = shared.socket_for(Traffic::Data, &transmit, &self.socket);
+            let socket = shared.socket_for(Traffic::Data, &transmit, &self.sockets[0]);
             let queue_limit = (self.partition.queue_limit_bytes(), transmit.path);
             if std::mem::replace(&mut self.queue_limit, queue_limit) != queue_limit {
                 socket.limit_queue(queue_limit.0);
@@ -225,9 +249,11 @@ impl Thread {
                     .min();
                 if due.is_none_or(|due| due > now) && !self.partition.has_feedback() {
                     let mailbox = &shared.shards[self.index].mailbox;
-                    let full =
-                        self.blocked.map(|blocked| shared.socket_for(Traffic::Data, &blocked, &self.socket));
-                    mailbox.sleep(look_at.is_none().then_some(&self.socket), full, due.map(|due| due - now));
+                    let full = self
+                        .blocked
+                        .map(|blocked| shared.socket_for(Traffic::Data, &blocked, &self.sockets[0]));
+                    let watched = if look_at.is_none() { &*self.sockets } else { &[] };
+                    mailbox.sleep(watched, full, due.map(|due| due - now));
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! The medium that needs no root: UDP sockets that relay between addresses in 127/8.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use lanebreak_udp::Doorbell;
@@ -43,7 +44,7 @@ impl Medium for Loopback {
 
     fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>) {
         let first = self.sockets.at(self.sockets.first_own_port());
-        lanebreak_udp::wait(&self.others, Some(first), doorbell, false, timeout);
+        lanebreak_udp::wait([self.others.as_fd(), first.as_fd()], None, doorbell, timeout);
     }
 
     fn send(&mut self, arrival: &Arrival, frame: &mut [u8], run: &Run) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Switches on threads of the test, and hosts that speak plain UDP.
 
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -156,7 +157,7 @@ impl Host {
         let doorbell = Doorbell::new().unwrap();
         while packets.len() < count {
             assert!(start.elapsed() < PATIENCE, "only {} of {count} packets came", packets.len());
-            wait(&self.socket, None, &doorbell, false, Some(PATIENCE));
+            wait([self.socket.as_fd()], None, &doorbell, Some(PATIENCE));
             let Some(batch) = self.socket.receive_into(&mut frame).unwrap() else { continue };
             let (from, dscp, ecn) = (batch.from, batch.dscp, batch.ecn);
             let packet = |bytes: &[u8]| Packet { from, dscp, ecn, bytes: bytes.to_vec() };

@@ -8,6 +8,7 @@ pub(crate) mod namespaces;
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -115,7 +116,7 @@ impl Medium for Tun {
     }
 
     fn wait(&self, doorbell: &Doorbell, timeout: Option<Duration>) {
-        lanebreak_udp::wait(&self.readable, None, doorbell, false, timeout);
+        lanebreak_udp::wait([self.readable.as_fd()], None, doorbell, timeout);
     }
 
     /// A corrupted packet is dropped here, as the checksum that offloading skips would have had it dropped.
