@@ -139,3 +139,12 @@ fn a_message_that_only_crosses_a_long_cable_stalls_for_that_long() {
         "{counters:?}"
     );
 }
+
+/// A window that every loss cut would carry about 100 Mbit/s here. The link takes 0.35 s.
+#[test]
+fn random_loss_on_a_long_path_makes_no_shard_late() {
+    let mut workload = with_fault(&rack([shard(0, 40_000_000)]), Action::Loss, 1.0, 2 * SECOND);
+    workload.topology = Topology { link_gbps: 1.0, delay_ns: Some(250 * US), ..workload.topology };
+    let latency_us = latencies_us(&workload, Hosts::Plain)[0];
+    assert!(latency_us < 1_400_000, "{latency_us} us");
+}

@@ -21,8 +21,8 @@ const RESTART_INTERVALS: u32 = 16;
 const RELIEF: f64 = 0.5;
 /// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
 const AMBIENT_INTERVALS: u32 = 128;
-/// The queue that is aimed at. It keeps the link busy while a thread is that late.
-const TARGET_QUEUE: Duration = Duration::from_micros(55);
+/// The queue that is aimed at where hosts are never late.
+const LEAST_QUEUE: Duration = Duration::from_micros(20);
 /// As in Swift, the target also has a packet's time for each hop, and a part that is longer for a slower receiver, which
 /// makes those behind one port share it. That part is how much longer so many packets take than at the
 /// best rate seen, up to a limit.
@@ -36,8 +36,10 @@ const LEAST_GBPS: f64 = 0.01;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
     pub rate: Rate,
-    /// The queue that a path of this length is allowed.
-    pub least_margin: Duration,
+    /// How much more queue it takes to keep the link busy, on this path and with these hosts.
+    pub cushion: Duration,
+    /// Some message is running out of time.
+    pub is_laxity_low: bool,
     /// The mean time that grants and their chunks queued.
     pub delay: Duration,
     /// There was at times nothing to grant, so the rate is not the network's limit (BBR's "application-limited").
@@ -110,11 +112,13 @@ impl Bottleneck {
         let time_for = |packets, rate: Option<Rate>| {
             rate.map_or(Duration::ZERO, |rate| rate.time_for(packets * self.packet_bytes))
         };
+        let cushion = self.last.map_or(Duration::ZERO, |last| last.cushion);
         let share = time_for(SHARE_PACKETS, self.rate).min(time_for(MAX_SHARE_PACKETS, self.fastest));
-        let queue = TARGET_QUEUE
+        let queue = LEAST_QUEUE
+            + cushion
             + time_for(HOPS, self.fastest)
             + share.saturating_sub(time_for(SHARE_PACKETS, self.fastest));
-        queue.max(self.ambient / 4).max(self.last.map_or(Duration::ZERO, |last| last.least_margin))
+        queue.max(self.ambient / 4)
     }
 
     pub fn is_starting(&self) -> bool {
@@ -145,17 +149,19 @@ impl Bottleneck {
         }
     }
 
-    /// `is_laxity_low` says that some message is running out of time.
-    pub fn on_sample(&mut self, sample: Sample, is_laxity_low: bool) {
-        let earlier = self.last.replace(sample).map_or(Duration::ZERO, |last| last.delay);
-        let rate =
-            if self.is_starting() { self.start_up(sample, earlier) } else { self.follow(sample, earlier) };
+    pub fn on_sample(&mut self, sample: Sample) {
+        let earlier = self.last.replace(sample).map(|last| last.delay);
+        let rate = if self.is_starting() {
+            self.start_up(sample, earlier.unwrap_or_default())
+        } else {
+            self.follow(sample, earlier.unwrap_or(sample.delay))
+        };
         self.rate = Some(rate.max(Rate::from_gbps(LEAST_GBPS)));
         self.fastest = Some(self.fastest.map_or(sample.rate, |fastest| fastest.max(sample.rate)));
 
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
-        if is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+        if sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
         self.ambient_age += 1;
@@ -188,6 +194,9 @@ impl Bottleneck {
             before.max(sample.rate)
         } else if gain > MIN_GAIN || sample.was_idle {
             before.min(sample.rate.max(before.times(gain)))
+        } else if self.gain(earlier_delay) > MIN_GAIN {
+            // One stall on the way looks just like a link that has slowed down. The next interval tells them apart.
+            return before;
         } else {
             before.min(sample.rate)
         };

@@ -32,10 +32,8 @@ impl Link {
                 queued += self.queue_us / 40.0;
             }
             let (rate, delay) = (Rate::from_gbps(used * self.gbps), micros(queued + self.noise_us));
-            self.belief.on_sample(
-                Sample { rate, least_margin: micros(5.0), delay, was_idle: false },
-                self.is_laxity_low,
-            );
+            let (cushion, is_laxity_low) = (Duration::ZERO, self.is_laxity_low);
+            self.belief.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle: false });
             (all_used, all_queued) = (all_used + used, all_queued + queued);
         }
         (all_used / intervals as f64, all_queued / intervals as f64)
@@ -86,7 +84,7 @@ fn a_rate_that_delay_holds_down_is_found_out_when_time_is_short() {
     link.run(20);
     link.gbps = 1.0;
     link.run(50);
-    (link.gbps, link.noise_us, link.queue_us) = (10.0, 140.0, 0.0);
+    (link.gbps, link.noise_us, link.queue_us) = (10.0, 105.0, 0.0);
     assert!(link.run(50).0 < 0.3);
     link.is_laxity_low = true;
     link.run(10);
@@ -99,4 +97,17 @@ fn time_being_short_does_not_fill_the_buffer_of_a_link_that_is_full() {
     link.run(20);
     let (used, queue_us) = link.run(1_000);
     assert!(used > 0.97 && queue_us < 200.0, "{used} behind {queue_us} us");
+}
+
+#[test]
+fn one_stall_does_not_lower_the_rate_but_a_second_does() {
+    let mut link = Link::new(10.0, 0.0);
+    link.run(50);
+    let (rate, cushion, delay) = (Rate::from_gbps(1.0), Duration::ZERO, Duration::from_millis(10));
+    let mut stall = || {
+        link.belief.on_sample(Sample { rate, cushion, is_laxity_low: false, delay, was_idle: false });
+        link.belief.rate().unwrap().gbps()
+    };
+    assert!(stall() > 9.0);
+    assert!(stall() < 1.1);
 }

@@ -35,8 +35,8 @@ pub(super) struct Flow {
     pub rtt: Rtt,
     /// The least time that such a round trip has spent in the network.
     pub base_rtt: Duration,
-    /// Whether the latest queued for longer than the target.
-    pub is_queued: bool,
+    /// How long the latest spent in the network's queues.
+    pub queued: Duration,
     pub steering: Steering,
     pub congestion: Congestion,
     /// A path that lasting congestion has drawn. The next scheduled grant tries it.
@@ -57,7 +57,7 @@ impl Flow {
             window,
             rtt: Rtt::new(round_trip),
             base_rtt: round_trip,
-            is_queued: false,
+            queued: Duration::ZERO,
             steering: Steering::new(path),
             congestion: Congestion::default(),
             trial: None,

@@ -112,8 +112,7 @@ impl Scheduler {
         }
         let cap_bytes = self.pacer.cap_bytes();
         // No flow gets all of the cap while another could use it, so that a slow sender does not hold the link.
-        let has_others = self.candidates.len() > 1;
-        let share_bytes = if has_others { cap_bytes / 2 } else { cap_bytes };
+        let (has_others, share_bytes) = (self.candidates.len() > 1, cap_bytes / 2);
         // Equal shares finish nothing, so only one deferred message is tried, and with little credit. If it gets
         // through quickly, the measured rate rises and the next plan takes it in. The best of all is never held back.
         let others = self.candidates.iter().take(ACTIVE_FLOWS).skip(1);
@@ -125,9 +124,13 @@ impl Scheduler {
             let most_bytes = match on_time {
                 _ if self.may_be_shut_out => 0,
                 _ if place == on_time => trial_bytes,
+                // Nobody else could use this credit, so it stays even if the flow is queued.
                 1 if has_others => cap_bytes - trial_bytes,
+                1 => cap_bytes,
                 // The queue may be on this flow's own path or at its sender, and then the others can use the credit.
-                _ if self.flows[&message.flow].is_queued => share_bytes.min(INITIAL_BYTES.max(trial_bytes)),
+                _ if self.flows[&message.flow].queued > self.pacer.target() => {
+                    share_bytes.min(INITIAL_BYTES.max(trial_bytes))
+                }
                 _ => share_bytes,
             };
             let window_bytes = self.window_bytes(message.flow).min(most_bytes);

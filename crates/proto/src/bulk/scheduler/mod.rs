@@ -52,7 +52,8 @@ const MAX_HOLD: Duration = Duration::from_micros(500);
 
 /// Decides what the senders of an endpoint's long messages may send.
 pub struct Scheduler {
-    partitions: usize,
+    /// When each partition last told of chunks.
+    read_at: Vec<Time>,
     known_rate: Option<Rate>,
     fixed_probe_timeout: Option<Duration>,
     messages: FxHashMap<Tag, Inbound>,
@@ -88,7 +89,7 @@ impl Scheduler {
     /// The scheduler of an endpoint with so many partitions.
     pub fn new(config: &Config, partitions: usize) -> Self {
         Self {
-            partitions,
+            read_at: vec![Time(0); partitions],
             known_rate: config.goodput(),
             fixed_probe_timeout: config.tuning.fixed_rto,
             messages: FxHashMap::default(),
@@ -126,7 +127,7 @@ impl Scheduler {
     }
 
     fn add(&mut self, now: Time, identity: Identity, allowance: Option<Allowance>) {
-        let (tag, key) = (identity.tag, (identity.peer, identity.id.partition(self.partitions)));
+        let (tag, key) = (identity.tag, (identity.peer, identity.id.partition(self.read_at.len())));
         let path = self.first_path(identity.peer);
         self.flows.entry(key).or_insert_with(|| Flow::new(identity.round_trip, path)).messages += 1;
         if let Some(allowance) = &allowance {
@@ -170,8 +171,9 @@ impl Scheduler {
         }
         (message.progress_at, message.unanswered_turns) = (now, 0);
         self.planner.on_carried(bytes);
+        let absence = now - arrival.at.max(std::mem::replace(&mut self.read_at[message.flow.1], now));
         let heeded_marks = self.pacer.heeds_marks();
-        self.pacer.on_arrival(arrival.at, bytes, is_scheduled && arrival.marked < count);
+        self.pacer.on_arrival(arrival.at, absence, bytes, is_scheduled && arrival.marked < count);
         if heeded_marks && !self.pacer.heeds_marks() {
             // The cuts were for somebody else's queue.
             self.flows.values_mut().for_each(|flow| flow.window = None);
@@ -196,12 +198,13 @@ impl Scheduler {
         let (Some(flow), Answer { issued, is_first }) = (self.flows.get_mut(&key), answer) else { return };
         if is_first && let Some(round_trip) = flow.time_round_trip(now, issued, arrival) {
             self.pacer.on_round_trip(round_trip);
-            flow.is_queued = round_trip.queued > self.pacer.target();
+            flow.queued = round_trip.queued;
         }
         let bytes = arrival.chunks.len() * chunk_bytes;
         // TCP's queue may lie just around the threshold for marks, which then hold a window at one chunk. So while time
         // is short, a mark counts only with more delay than the target.
-        let heeds_marks = self.pacer.heeds_marks() && (flow.is_queued || !self.pacer.is_laxity_low);
+        let heeds_marks =
+            self.pacer.heeds_marks() && (flow.queued > self.pacer.target() || !self.pacer.is_laxity_low);
         let marked_bytes = if heeds_marks { arrival.marked * chunk_bytes } else { 0 };
         let queued = (arrival.at - issued).saturating_sub(arrival.held + flow.base_rtt);
         // The pacer keeps queues too short for marks to last, so delay counts too.
@@ -296,9 +299,15 @@ impl Scheduler {
             self.counters.chunks_lost += loss.chunks as u64;
             self.reordering = MIN_REORDERING.max(self.reordering * 15 / 16);
             let least_bytes = flow.least_window_bytes(self.pacer.round_trip(), message.chunk_bytes());
-            flow.window
-                .iter_mut()
-                .for_each(|window| window.on_loss(now, loss.issued, loss.chunks, least_bytes));
+            if let Some(window) = &mut flow.window {
+                if window.count_loss(loss.chunks, message.chunk_bytes()) || flow.queued > self.pacer.margin()
+                {
+                    window.on_loss(now, loss.issued, loss.chunks, least_bytes);
+                } else if self.pacer.is_laxity_low {
+                    // The path loses packets at random, so earlier cuts may have been for nothing.
+                    window.resume_slow_start(loss.issued);
+                }
+            }
         }
         let timeout = probe_timeout(flow, self.fixed_probe_timeout);
         if message.board.in_flight() > 0 && now >= message.probing.due(timeout) {

@@ -18,6 +18,10 @@ const INTERVAL_GRANTS: u32 = 16;
 const MARKED_INTERVALS: u32 = 8;
 /// The link's time that one grant asks for on a quiet path: a full batch at 10 Gbit/s.
 const QUANTUM: Duration = Duration::from_micros(55);
+/// While time is not short, no more queue than this stands by for late threads. Twice this doubled a step's P90 on VMs.
+const MAX_CUSHION: Duration = Duration::from_micros(500);
+/// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
+const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for a round trip of the pace, and at least for this time and these bytes.
 const CATCH_UP: Duration = Duration::from_micros(200);
 const CATCH_UP_BYTES: usize = 10 << 10;
@@ -36,6 +40,8 @@ pub(super) struct Pacer {
     unqueued: Option<Duration>,
     /// The latest two network delays. The lesser counts.
     delays: [Duration; 2],
+    /// The mean of each interval's longest absence. Unlike the time that chunks wait in hosts, credit does not add to it.
+    lateness: Duration,
     marked_intervals: u32,
     /// Some message is running out of time.
     pub is_laxity_low: bool,
@@ -59,6 +65,7 @@ struct Interval {
     /// The sum of so many.
     round_trips: (RoundTrip, u32),
     was_idle: bool,
+    longest_absence: Duration,
 }
 
 impl Pacer {
@@ -70,6 +77,7 @@ impl Pacer {
             interval: None,
             unqueued: None,
             delays: Default::default(),
+            lateness: Duration::ZERO,
             marked_intervals: 0,
             is_laxity_low: false,
             shaper: Shaper::default(),
@@ -97,7 +105,12 @@ impl Pacer {
 
     /// The network delay that is aimed at.
     pub fn target(&self) -> Duration {
-        self.bottleneck.ambient() + self.bottleneck.margin()
+        self.bottleneck.ambient() + self.margin()
+    }
+
+    /// How far that lies above the ambient delay.
+    pub fn margin(&self) -> Duration {
+        self.bottleneck.margin()
     }
 
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
@@ -150,11 +163,12 @@ impl Pacer {
     }
 
     /// Takes `bytes` that reached this host `at` some time. Intervals go by those times, or a thread that is away would
-    /// pass for a slow link, and then for a fast one.
-    pub fn on_arrival(&mut self, at: Time, bytes: usize, has_unmarked: bool) {
+    /// pass for a slow link, and then for a fast one. `absence` is how long they waited while their thread read nothing.
+    pub fn on_arrival(&mut self, at: Time, absence: Duration, bytes: usize, has_unmarked: bool) {
         let next = Interval { began: at, ..Interval::default() };
         let Some(interval) = &mut self.interval else { return self.interval = Some(next) };
         interval.began = interval.began.min(at);
+        interval.longest_absence = interval.longest_absence.max(absence);
         interval.bytes += bytes;
         interval.marked_bytes += if has_unmarked { 0 } else { bytes };
         let (length, (sum, count)) = (at - interval.began, interval.round_trips);
@@ -165,15 +179,16 @@ impl Pacer {
         if !has_enough || length < INTERVAL.max(sum.whole / count) {
             return;
         }
-        let Interval { bytes, marked_bytes, was_idle, .. } = std::mem::replace(interval, next);
-        let delay = sum.queued / count;
-        let unqueued = *self.unqueued.insert(sum.whole / count - delay);
-        // When time is short, the queue may be longer, and cover for late hosts too.
-        let least_margin = if self.is_laxity_low { unqueued / 2 } else { sum.base / count / 4 };
-        self.bottleneck.on_sample(
-            Sample { rate: Rate::of(bytes, length), least_margin, delay, was_idle },
-            self.is_laxity_low,
-        );
+        let Interval { bytes, marked_bytes, was_idle, longest_absence, .. } =
+            std::mem::replace(interval, next);
+        self.lateness = (7 * self.lateness + longest_absence) / 8;
+        let (rate, base, delay) = (Rate::of(bytes, length), sum.base / count, sum.queued / count);
+        let unqueued = *self.unqueued.insert((sum.whole / count - delay).min(base + MAX_IN_HOSTS));
+        // When time is short, the queue may be a whole round trip, with its time in hosts.
+        let is_laxity_low = self.is_laxity_low;
+        let cushion =
+            (self.lateness / 2).min(MAX_CUSHION).max(if is_laxity_low { unqueued } else { base / 4 });
+        self.bottleneck.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle });
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             self.marked_intervals = self.marked_intervals.saturating_add(1);

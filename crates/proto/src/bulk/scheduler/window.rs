@@ -7,6 +7,9 @@ use crate::units::Time;
 pub(super) const INITIAL_BYTES: usize = 128 << 10;
 /// What is left of the window after a loss.
 const LOSS_FACTOR: f64 = 0.7;
+/// A path may lose so many chunks in a round trip, or one in so many, with no congestion. PCC allows the same part.
+const STRAY_CHUNKS: usize = 2;
+const STRAY_PARTS: usize = 20;
 /// DCTCP's `g`.
 const MARKING_GAIN: f64 = 1.0 / 16.0;
 
@@ -18,6 +21,8 @@ pub(super) struct Window {
     marking: f64,
     /// When the present round trip began, and the bytes that have arrived in it: all, and the marked.
     round: (Time, usize, usize),
+    /// The chunks that have been found lost in it.
+    lost_chunks: usize,
     /// Grants from before this time say nothing of the present window.
     cut_at: Time,
     undo: Option<Undo>,
@@ -33,8 +38,16 @@ struct Undo {
 
 impl Window {
     pub fn new(bytes: usize) -> Self {
-        let (round, cut_at, undo) = Default::default();
-        Self { bytes: bytes as f64, slow_start_threshold: f64::INFINITY, marking: 1.0, round, cut_at, undo }
+        let (round, lost_chunks, cut_at, undo) = Default::default();
+        Self {
+            bytes: bytes as f64,
+            slow_start_threshold: f64::INFINITY,
+            marking: 1.0,
+            round,
+            lost_chunks,
+            cut_at,
+            undo,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -54,7 +67,7 @@ impl Window {
         self.round = (began, all + bytes, marked + marked_bytes);
         if issued > began {
             self.marking += MARKING_GAIN * (self.round.2 as f64 / self.round.1 as f64 - self.marking);
-            self.round = (now, 0, 0);
+            (self.round, self.lost_chunks) = ((now, 0, 0), 0);
         }
         if marked_bytes > 0 && issued >= self.cut_at {
             self.cut(now, 1.0 - self.marking / 2.0, least_bytes);
@@ -69,7 +82,20 @@ impl Window {
         }
     }
 
-    /// Takes the loss of `chunks` that were granted at `issued` or before.
+    /// Counts lost `chunks`. Returns whether this round trip has lost so many that it is congestion, queue or no queue.
+    pub fn count_loss(&mut self, chunks: usize, chunk_bytes: usize) -> bool {
+        self.lost_chunks += chunks;
+        self.lost_chunks > STRAY_CHUNKS.max(self.bytes() / chunk_bytes / STRAY_PARTS)
+    }
+
+    /// Takes a stray loss of what was granted at `issued`, unless that belongs to the latest cut.
+    pub fn resume_slow_start(&mut self, issued: Time) {
+        if issued >= self.cut_at {
+            self.slow_start_threshold = f64::INFINITY;
+        }
+    }
+
+    /// Takes the loss to congestion of `chunks` that were granted at `issued` or before.
     pub fn on_loss(&mut self, now: Time, issued: Time, chunks: usize, least_bytes: usize) {
         if issued >= self.cut_at {
             let Self { bytes, slow_start_threshold, .. } = *self;

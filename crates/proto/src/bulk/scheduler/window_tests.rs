@@ -31,3 +31,11 @@ fn it_doubles_until_its_first_cut_and_then_grows_by_a_chunk_a_round_trip() {
     window.grow(Time(2), 70_000, 1_000);
     assert_eq!(window.bytes(), 71_000);
 }
+
+#[test]
+fn losses_are_congestion_by_themselves_from_a_twentieth_of_a_round_trip() {
+    let mut window = Window::new(100_000);
+    assert!(!window.count_loss(3, 1_000) && !window.count_loss(2, 1_000) && window.count_loss(1, 1_000));
+    window.on_arrival(Time(2), Time(1), 1_000, 0, 0);
+    assert!(!window.count_loss(5, 1_000));
+}
