@@ -57,9 +57,11 @@ fn without_priorities_a_short_call_waits_behind_granted_data() {
     let trace = (2..8).map(|src| call(0, src, 0, 4_000_000)).chain([call(10, 1, 0, 100)]).collect();
     let workload = two_racks(trace, vec![]);
     // Homa's fixed credit keeps a queue in the port, whatever our own pacer aims at.
-    let options = |no_priorities| Options { no_priorities, classic: true, ..warm() };
-    let latency = |no_priorities| latency_ns(&workload, &run(&workload, options(no_priorities)), 6);
-    assert!(latency(true) > 3 * latency(false));
+    for classic in [true, false] {
+        let options = |no_priorities| Options { no_priorities, classic, ..warm() };
+        let latency = |no_priorities| latency_ns(&workload, &run(&workload, options(no_priorities)), 6);
+        assert!(latency(true) > 3 * latency(false));
+    }
 }
 
 #[test]

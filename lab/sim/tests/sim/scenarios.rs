@@ -22,10 +22,7 @@ fn run(scenario: &Scenario) -> String {
     let history = simulate(&workload, Options { seed: 1, ..Options::default() }, |_| ()).unwrap();
     let report = Report::new(&workload, &history);
     let errors = history.calls.iter().filter(|call| call.outcome.is_error()).count();
-    // A known miss. Shrunk, half of the calls of `relapse` are first contacts, which overload its switches for 3 s.
-    let is_excused =
-        scenario.name == "relapse" && errors < 30 && report.to_string().matches("BROKEN").count() == 1;
-    assert!(report.exit_code() == 0 || errors > 0 && is_excused, "{report}");
+    assert_eq!(report.exit_code(), 0, "{report}");
 
     let (figures, counters) = (&report.figures, &report.facts.counters);
     let p99 = |group: &Group| group.flood.as_ref().map_or("-".into(), |flood| flood.p99_us.to_string());

@@ -77,18 +77,20 @@ fn the_queue_is_short_again_after_ambient_delay_has_ended() {
     assert!(used > 0.95 && queue_us < 100.0, "{used} behind {queue_us} us");
 }
 
-/// The delay is just what the target is for a slow receiver, so nothing tells that the link has become faster.
+/// The delay is about what the target is for a slow receiver, so nothing tells that the link has become faster.
 #[test]
 fn a_rate_that_delay_holds_down_is_found_out_when_time_is_short() {
-    let mut link = Link::new(10.0, 0.0);
-    link.run(20);
-    link.gbps = 1.0;
-    link.run(50);
-    (link.gbps, link.noise_us, link.queue_us) = (10.0, 105.0, 0.0);
-    assert!(link.run(50).0 < 0.3);
-    link.is_laxity_low = true;
-    link.run(10);
-    assert!(link.run(100).0 > 0.9);
+    for noise_us in [105.0, 140.0] {
+        let mut link = Link::new(10.0, 0.0);
+        link.run(20);
+        link.gbps = 1.0;
+        link.run(50);
+        (link.gbps, link.noise_us, link.queue_us) = (10.0, noise_us, 0.0);
+        assert!(link.run(50).0 < 0.3);
+        link.is_laxity_low = true;
+        link.run(10);
+        assert!(link.run(100).0 > 0.9);
+    }
 }
 
 #[test]
