@@ -80,3 +80,28 @@ Some words still have several meanings. The document now tells most of them apar
 
 The order of the sections also remains: P uses flows, grants and the target before G and B define them, and G3 needs A1, A2 and B2 to B4.
 B2 was the hardest rule. The comment at the top of `bottleneck.rs` explains it better than its formulas do.
+
+## A second reading
+
+Another reader did the same after the window's cure, Nagle's algorithm and the pacer's cushion had gone in, and checked the formulas of W9, R2, R4 to R7, G3 to G6, B and A against the code line by line.
+A service in Rust and one in Python, from the README alone, ran at the first try. All four pairs gave the right results for a short call, 32 MiB each way, a failing handler and an unknown method.
+Only Python's errors name the method. The three accounts above still hold, with these changes:
+
+- **Recovery.** A parked call is polled every 40 to 80 ms, whatever it waits for. The window aims at 50 ms of queue, and at 2 ms only while heavy loss shows a shallow buffer.
+  While a session's answers show a queue, its small requests leave together, four times for each length of that queue.
+- **Granting.** The queue that is aimed at grows with how late the receiver's threads are. A few losses with no queue cut no window, and one bad interval lowers no rate. The fairness grant comes after 47 ms.
+- **Admission.** While some messages are urgent, a sixteenth of the link is saved up for the shortest to pass them. A stalled sender loses its buffer only to a message that it is in the way of.
+
+No formula was wrong. These were incomplete, and were mended in the document:
+
+| Rule | What was missing |
+|---|---|
+| W9 | Its `rtt` is not R6's: it includes both sockets' waits. A held request's timeout runs meanwhile |
+| R3 | A poll waits for the timeout if that is over 80 ms |
+| R6 | The short target lasts until losses have been light for two seconds, not two seconds in all. One burst does count behind a long queue |
+| B2 | The rate has a floor, and a lone stall skips the change of phase too |
+| A1, A2 | Who passes could not be worked out from the prose. Newcomers may spend all that is saved, and a passing message is never deferred |
+| A5 | One buffer is taken at each plan, and "its own" peer was ambiguous |
+
+One doubt, by reading alone, was left in the code. Frames that W9 holds outlive a lost session by up to 50 ms, under its name. A hostile member that gave out that name again in that time
+would get them, and the session's count of queued bytes would wrap: harmless in a release build, and a panic with overflow checks.

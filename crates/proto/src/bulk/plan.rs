@@ -34,7 +34,7 @@ const RATE_GAIN: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
-    /// Among the shortest, and within the share of the link that may pass the urgent ones.
+    /// Among the shortest, and within the share of the link that may pass the urgent ones. No later plan undoes it.
     Passing,
     /// It, or one that is due later, is running out of time.
     Urgent,

@@ -19,9 +19,9 @@ const MAX_TRIES: f32 = 1_024.0;
 const MIN_TRIES: f32 = 1.0;
 /// An answer is late if it has queued for this long. Less may well be jitter, and does little harm.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
-/// The target once a buffer has proved too short for that, by overflowing.
+/// The target while [`Overflow`] shows that the buffer is too shallow for that.
 const SHALLOW_TARGET_DELAY: Duration = Duration::from_millis(2);
-/// The target grows by this part of the backlog's wait, which lets it reach the longest timeout.
+/// The target grows by this part of the backlog's wait, so that a full wait takes it past the longest timeout, 250 ms.
 const WAIT_PARTS: u32 = 8;
 /// The short target grows more slowly, or it would soon pass what the buffer holds.
 const SHALLOW_WAIT_PARTS: u32 = 28;
