@@ -83,7 +83,7 @@ B2 was the hardest rule. The comment at the top of `bottleneck.rs` explains it b
 
 ## A second reading
 
-Another reader did the same after the window's cure, Nagle's algorithm and the pacer's cushion had gone in, and checked the formulas of W9, R2, R4 to R7, G3 to G6, B and A against the code line by line.
+Another reader did the same after the window's cure, Nagle's algorithm and the pacer's cushion had gone in, and checked the formulas of W9, R2, R4 to R7, G3 to G6, B1 to B4, A1 to A3 and A5 against the code line by line.
 A service in Rust and one in Python, from the README alone, ran at the first try. All four pairs gave the right results for a short call, 32 MiB each way, a failing handler and an unknown method.
 Only Python's errors name the method. The three accounts above still hold, with these changes:
 

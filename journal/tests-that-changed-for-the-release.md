@@ -52,3 +52,38 @@ No test was deleted without a successor, and none was newly ignored. The lab's s
 
 The review's remedies for the first five weaker rows were applied as it gave them: `crash` on two cores is back as an ignored long check, the cut path's calls are at 0.6 s, and the window's three tests have their old limits or the floor of 80.
 The hiccup, the slow handler under loss and the doubling wait went with their designs, and stay as they are.
+
+## A second review
+
+Somebody who wrote none of them checked the changes from `86c1def` to `ce16084`. No test was deleted or newly ignored, and no limit or seed of a fault test changed.
+The timing of two faults did: the simulated neighbour's, and the start of a pause.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's neighbours | Each packet is late by a random part of its time on the link | **Weaker in one case, in which the old model was wrong;** as strict otherwise. See below |
+| `survey --lab` | Its second run is TCP's, not ours without bulk | **Weaker,** because errors and stalls of short calls alone no longer count in the lab. The simulated survey still counts them. Not restored: it is a benchmark |
+| `scripts/isolate` | Tests in real time run one at a time, on their own loopback, with files in memory | **As strict in every limit, load and assertion, and weaker in what happens by accident:** no test now meets another's load, or a disk that is slow to sync. Plain `cargo test` still does. Exit codes pass, and IPv6, TUN and nested namespaces work inside, so no test skips for want of those |
+| `a_rate_that_delay_holds_down…` | Noise of 105 us, not 140, since the target fell by 35 | Another workload, and needlessly: 140 still passes. **Restored:** it runs both |
+| `without_priorities_a_short_call_waits…` | Homa's fixed credit in place of our pacer | **Weaker,** because it no longer ran the default. The old form passes, by 3.1 times where it asks for 3. **Restored:** it runs both |
+| The caller's `window_tests.rs` | `once_a_buffer_overflows…` was renamed and lengthened, and a test was added | **As strict.** Every old assertion stands. Those that name the least window now ask for 1, not 2, in as many answers. The old name's "for as long as it binds" went with the design, and had been checked for only 200 answers |
+| The doctor's bad hop | The switch, in place of a relay | **As strict.** The same MTUs, cleared DSCP, closed ports, exit codes and assertions |
+| The proxy's histories | Judged by the lab's Whole and Once | **As strict.** A spoilt request, a spoilt response, a second run, and a run of a call that was "not executed" each still fail it. What only gRPC promises stayed in the test |
+| Tests that pause a process | They wait until it has stopped | **As strict: the old ones were wrong.** No pause is shorter. The frozen pull's 2 s now count from the freeze, and not from the signal; the proxy's limits still count from before it |
+| The recovery cases | Moved to `lab/workload`, with a scale | **Stricter.** At scale 1 the traces are the same. The judge now names broken promises, and refuses a baseline that was never healthy |
+| The planted bugs | Three follow the code, and two are new | **As strict.** All patches apply. The four of those five that are in `lab/planted` were planted, and each fails a test. The black box's was only read |
+| `relapse` in the table of scenarios | None, but its 5 errors became 0 | **Stricter:** this review removed its excuse |
+| The table's snapshot | Accepted anew | The promises are checked as before. **These figures are worse:** the stalls of `steps-path-cut` (241 to 379 ms), `steps-path-loss` (96 to 142) and `relapse` (1,117 to 1,287); `backlog`'s P99, 5.7 to 8.0 ms; `steps-path-loss`'s step P99, 2.4 to 2.6 ms; `crash`, 222 errors to 223 |
+| `path_tests.rs`, and rigs that follow new signatures | | **As strict** |
+
+**The neighbours.** Seven generated seeds failed, and the simulator was changed, not the protocol. So they were run again with both streams, on the code just before `ce16084`:
+
+| Stream, and the port's buffer | Seeds with errors | Stall | Drops |
+|---|---|---|---|
+| Exact, 300,000 B | 4 of 7 | 698 to 1,885 ms | 1,852 to 11,917 |
+| Exact, 299,000 or 300,700 B | 0 of 14 runs | 37 to 66 ms | 786 to 2,467 |
+| Randomly late, 300,000 B | 0 of 7 | 15 to 64 ms | 1,017 to 2,396 |
+
+A failure that a third of a percent of buffer cures is a resonance of exact clocks. Elsewhere the new stream is as harsh: on the 66 seeds from 7,000 to 7,300 that have a neighbour, it carries 4.49 Gbit/s
+against 4.51, fills 99% of the port as before, and the median run drops 1,870 packets against 1,810 (9% fewer in all). What is no longer tested is a port that admits nothing of ours for seconds while a neighbour flows. Calls then fail, as in a cut.
+
+Two simulated tests are unchanged, but by their authors' account pass only on the seeds that they have: `sixty_receivers_behind_one_slow_uplink…` and `long_messages_that_short_calls_shut_out…`. They guard against change, and prove less than their names say.
