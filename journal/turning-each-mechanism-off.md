@@ -12,7 +12,8 @@
 | A call that is with its handler is polled like any other parked call, every 40 to 80 ms | It was polled after twice its age, from 5 ms on. In `noise-handlers` a call takes 2.49 packets for 2.64, with the same P99. If an answer and its notice are both lost, the repair is now later |
 | A request is withdrawn with 1/128 of its time left | There was also a cap of 12 ms, on what is 15 at most |
 
-That is about a hundred lines and six constants. 40,000 new seeds of the swarm, a quarter from each range, then passed.
+That is about a hundred lines and six constants. Other cures of the same round added more, and the release has 11,074 lines and 183 constants.
+40,000 new seeds of the swarm, a quarter from each range, then passed.
 
 ## What each mechanism is for
 
