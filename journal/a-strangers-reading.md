@@ -103,5 +103,5 @@ No formula was wrong. These were incomplete, and were mended in the document:
 | A1, A2 | Who passes could not be worked out from the prose. Newcomers may spend all that is saved, and a passing message is never deferred |
 | A5 | One buffer is taken at each plan, and "its own" peer was ambiguous |
 
-One doubt, by reading alone, was left in the code. Frames that W9 holds outlive a lost session by up to 50 ms, under its name. A hostile member that gave out that name again in that time
-would get them, and the session's count of queued bytes would wrap: harmless in a release build, and a panic with overflow checks.
+One doubt, by reading alone, proved true. Frames that W9 holds outlived a lost session by up to 50 ms, under its name. A hostile member that gave out that name again in that time
+got them, and the session's count of queued bytes wrapped: harmless in a release build, and a panic with overflow checks. A lost session's frames now go with it, and a test does what that member would.

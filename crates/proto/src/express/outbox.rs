@@ -181,6 +181,17 @@ impl Outbox {
         self.take_next().inspect(|(priority, waiting)| self.backlog.remove(waiting, *priority));
     }
 
+    /// Drops the frames of a caller's session that was lost, or they would pass to one that was given its name.
+    pub fn forget(&mut self, id: SessionId) {
+        self.held.remove(&id);
+        for queue in &mut self.frames {
+            for (_, slot) in queue.iter_mut() {
+                slot.take_if(|waiting| waiting.owner == (Side::Caller, id));
+            }
+            trim(queue);
+        }
+    }
+
     /// Puts the next frame aside until its `channel` may send. One that is not small ends the wait of all.
     pub fn hold_frame(&mut self, now: Time, channel: &mut Channel) {
         let Some((priority, waiting)) = self.take_next() else { return };

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use super::hostile::member::{MEMBER, Member, latest, usual_parameters};
+use zerocopy::IntoBytes;
+
+use super::hostile::member::{MEMBER, Member, latest, send, usual_parameters};
 use super::network::*;
 use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::Grant;
 use crate::wire::bulk::{Layout, chunk_bytes_in};
-use crate::wire::frame::{Frame, Piece, Says, Stamp};
+use crate::wire::frame::{Echo, Frame, Piece, Says, Stamp};
+use crate::wire::handshake::Reset;
 use crate::wire::{Parameters, kind};
 use crate::*;
 
@@ -49,6 +52,35 @@ fn parameters_that_allow_a_head_larger_than_a_send_are_refused() {
         Parameters { short_bytes: u16::MAX.into(), ..usual_parameters() },
     );
     assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
+    network.assert_nothing_is_left();
+}
+
+/// Rules O1 and W9.
+#[test]
+fn a_request_that_was_held_back_does_not_pass_to_a_later_session_of_the_same_name() {
+    let mut network = Network::new(1);
+    let call = |network: &mut Network| {
+        network.call(0, MEMBER, ECHO, payload(10));
+        network.run(US);
+    };
+    call(&mut network);
+    let mut member = Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
+    network.run(MS);
+    // An answer that shows a long queue, so that the second of the next two calls is held back.
+    let echo = Echo { stamp: Stamp::of(network.now), waited: Duration::ZERO, held: Duration::ZERO };
+    network.run(200 * MS);
+    let piece = Piece { length: 0, offset: 0, again: false };
+    member.say(&mut network, Frame { seq: Seq(0), says: Says::Response { echo, failed: false, piece } }, &[]);
+    network.run(50 * MS);
+    (0..2).for_each(|_| call(&mut network));
+    for (lost, next) in [(1, 2), (2, 1)] {
+        send(&mut network, Reset::new(lost.into()).as_bytes().to_vec());
+        network.run(US);
+        Member::welcome(&mut network, SessionId(next), usual_parameters()).unwrap();
+        network.run(US);
+        call(&mut network);
+    }
+    assert_eq!(network.hosts[0].express.counters().sessions_lost, 2);
     network.assert_nothing_is_left();
 }
 

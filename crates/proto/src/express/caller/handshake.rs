@@ -250,6 +250,7 @@ impl<T> Caller<T> {
             self.end(handle, Err(Failure::Unknown(Doubt::SessionLost)), shared);
         }
         self.sessions.remove(&id);
+        shared.outbox.forget(id);
         shared.counters.sessions_lost += 1;
     }
 
