@@ -14,7 +14,8 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [One scheduler for bulk](one-scheduler-for-bulk.md) | The bulk lane, rebuilt from published parts | in part, [ambient delay](ambient-delay.md) |
 | [Ambient delay](ambient-delay.md) | How the pacer tells its own queue from jitter and from TCP's | |
 | [What the bulk lane needs](what-bulk-needs.md) | The ablation, floods with no stated rate, and the sender's queue | |
-| [Bulk on busy hosts](bulk-on-busy-hosts.md) | Small sockets, late threads, stalls and random loss | |
+| [Bulk on busy hosts](bulk-on-busy-hosts.md) | Small sockets, late threads, stalls and random loss | in part, [a cushion](a-cushion-for-late-threads.md) |
+| [A cushion for late threads](a-cushion-for-late-threads.md) | How much queue to keep, and what it costs the step | |
 | [A grant names its chunks](grants-name-chunks.md) | Why a grant is a set of chunks, and not an offset | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [Four trade-offs, each built both ways](four-trade-offs.md) | Two lanes, the prefix, a learned budget and the system calls, each measured against its rival | in part, [one scheduler](one-scheduler-for-bulk.md) |
 | [A step behind its own host's bulk](steps-behind-their-own-bulk.md) | Small bursts at a sender that also makes short calls | |

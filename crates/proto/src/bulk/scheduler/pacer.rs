@@ -143,6 +143,13 @@ impl Pacer {
         self.unqueued.unwrap_or_default() + self.bottleneck.ambient()
     }
 
+    /// The queue that stands by for late threads. It is a chunk's mean wait for a thread that is away once an interval,
+    /// as in a queue whose server takes vacations. That is too little for brief absences, which get up to half a grant.
+    fn cushion(&self) -> Duration {
+        let mean_wait = self.lateness.mul_f64(self.lateness.div_duration_f64(INTERVAL) / 2.0);
+        mean_wait.clamp(self.lateness.min(QUANTUM) / 2, MAX_CUSHION)
+    }
+
     fn delay(&self) -> Duration {
         self.delays[0].min(self.delays[1])
     }
@@ -186,8 +193,7 @@ impl Pacer {
         let unqueued = *self.unqueued.insert((sum.whole / count - delay).min(base + MAX_IN_HOSTS));
         // When time is short, the queue may be a whole round trip, with its time in hosts.
         let is_laxity_low = self.is_laxity_low;
-        let cushion =
-            (self.lateness / 2).min(MAX_CUSHION).max(if is_laxity_low { unqueued } else { base / 4 });
+        let cushion = self.cushion().max(if is_laxity_low { unqueued } else { base / 4 });
         self.bottleneck.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle });
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
