@@ -39,8 +39,9 @@ pub fn names() -> Vec<String> {
     let at_70 = ["deep", "shallow", "packets"].map(|limit| troubles.map(|it| format!("{limit}-{it}")));
     let others = "relapse-uplink relapse-switches relapse-small calm paused-140 paused-200 \
         overload-deep-2 overload-deep-5 overload-shallow-2 overload-shallow-5 overload-port-25 overload-port-250 \
+        overload-creep \
         lossy-peer-5 lossy-peer-2 lossy-peer-2-noisy hot-port hot-socket hot-socket-4 dead-rack dead-rack-loss \
-        noise-loss noise-dead noise-jitter noise-both noise-handlers";
+        noise-loss noise-dead noise-jitter noise-both noise-handlers noise-few";
     others.split_whitespace().map(String::from).chain(at_70.into_iter().flatten()).collect()
 }
 
@@ -156,6 +157,20 @@ impl Builder {
         Figure::Overload { capacity_per_s, crosses: |row| row.dst.0 == 0 }
     }
 
+    /// Three callers' load on host 0's port creeps past its capacity, and then stays at twice that.
+    fn creeping_overload(&mut self) -> Figure {
+        self.workload.topology = Topology { port_buffer_bytes: 250_000, ..Topology::new(1, 4, 0.2, 10.0) };
+        let (capacity_per_s, mut start_ns) = (11_000.0, 0);
+        while start_ns < 7 * SECOND {
+            let src = Host(self.chance.u32(1..4));
+            let step = Some(self.workload.trace.len() as i64);
+            self.workload.trace.push(Row { step, ..Row::new(start_ns, src, Host(0), 2_048, 100) });
+            let load = if start_ns < 3 * SECOND { 0.99 + start_ns as f64 / 1e11 } else { 2.0 };
+            start_ns += (1e9 / (capacity_per_s * load)) as u64;
+        }
+        Figure::Overload { capacity_per_s, crosses: |row| row.dst.0 == 0 }
+    }
+
     /// Host 0 calls all its peers but one in each step. Its own port jitters, and then one peer loses 30% each way.
     fn lossy_peer(&mut self, peers: u32) -> Figure {
         self.workload.topology =
@@ -193,6 +208,20 @@ impl Builder {
         self.fault(Action::Loss, Target::All, 0..9 * SECOND, loss_percent);
         (40..80).for_each(|host| self.fault(Action::Kill, Target::One(host), 500 * MS..9 * SECOND, 0.0));
         Figure::Healthy { from_ns: 500 * MS, is_healthy: |row| !(40..80).contains(&row.dst.0) }
+    }
+
+    /// Six hosts on a path that always jitters, as between busy VMs. From 2 s on, 2% of packets are lost each way.
+    fn few_noisy_hosts(&mut self) -> Figure {
+        self.workload.topology = Topology { delay_ns: Some(150 * US), ..Topology::new(1, 6, 1.0, 10.0) };
+        let everyone = 0..6;
+        self.steps(0..10 * SECOND, 0, 12_000.0, 4, &[everyone]);
+        for row in &mut self.workload.trace {
+            (row.request_bytes, row.response_bytes) =
+                (self.chance.u32(100..2_048), self.chance.u32(100..2_048));
+        }
+        self.fault(Action::Jitter, Target::All, 0..12 * SECOND, 3_000.0);
+        self.fault(Action::Loss, Target::All, TROUBLE_NS..12 * SECOND, 1.0);
+        Figure::Healthy { from_ns: TROUBLE_NS, is_healthy: |_| true }
     }
 
     /// Trouble that no window cures, from 1.5 s on.
@@ -243,6 +272,7 @@ pub fn build(name: &str, seed: u64, scale: f64) -> Case {
             builder.usual_steps(0..7 * SECOND, SECOND, 70_000.0);
             builder.outage(Action::Pause, (0..120).step_by(3), 800)
         }
+        ["overload", "creep"] => builder.creeping_overload(),
         ["overload", "port", buffer_kb] => builder.overload_of_a_port(buffer_kb.parse().unwrap()),
         ["overload", limit, times] => builder.overload_of_uplinks(limit, times.parse().unwrap()),
         ["lossy", "peer", peers] => builder.lossy_peer(peers.parse().unwrap()),
@@ -255,6 +285,7 @@ pub fn build(name: &str, seed: u64, scale: f64) -> Case {
         ["hot", "socket", _] => builder.hot_host(4, 1_000, 212_992),
         ["dead", "rack"] => builder.dead_rack(0.0),
         ["dead", "rack", "loss"] => builder.dead_rack(1.0),
+        ["noise", "few"] => builder.few_noisy_hosts(),
         ["noise", kind] => builder.noise(kind),
         [limit, trouble] => builder.trouble_at_70_percent(limit, trouble),
         _ => unreachable!("{name} is not among the names"),
