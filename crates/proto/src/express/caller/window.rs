@@ -67,6 +67,8 @@ pub(super) struct Window {
     bound_at: Time,
     /// The share of recent answers that showed congestion.
     alpha: f32,
+    /// The mean delay while there is no congestion.
+    ambient: Duration,
     overflow: Overflow,
     /// The latest answer that showed congestion, and the mean round trip of those.
     congested_at: Time,
@@ -126,7 +128,12 @@ impl Window {
             true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
             false => (least_rtt + TARGET_DELAY, wait / WAIT_PARTS),
         };
-        let has_queued = rtt >= base_rtt + SHALLOW_TARGET_DELAY / 8;
+        let delay = rtt.saturating_sub(base_rtt);
+        if self.limit.is_none() && !self.overflow.is_shallow(now) {
+            self.ambient = (self.ambient * 511 + delay) / 512;
+        }
+        // A queue that crept up would pass for ambient, so nothing does once losses have emptied the retry budget.
+        let has_queued = delay >= SHALLOW_TARGET_DELAY / 8 && (is_starved || delay >= 2 * self.ambient);
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
         let lost_at = lost_at.filter(|&at| has_queued && (self.limit.is_none() || at >= self.bound_at));
         self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);
