@@ -43,7 +43,8 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [One timeout, one retry budget, one window](one-timeout-one-budget-one-window.md) | The caller, rebuilt so that it comes back from an outage | in part, [congestion is a queue](congestion-is-a-queue.md) |
 | [One lossy peer](one-lossy-peer.md) | A window that one peer's losses kept shut | [congestion is a queue](congestion-is-a-queue.md) |
 | [Congestion is a queue](congestion-is-a-queue.md) | A loss counts only behind a queue, and only the peers behind it wait. Has the recovery table and every mechanism's ablation | in part, [an overflow persists](an-overflow-persists.md) |
-| [An overflow persists](an-overflow-persists.md) | Why one stray loss shut the window for good on busy hosts, and what proves a shallow buffer now | |
+| [An overflow persists](an-overflow-persists.md) | Why one stray loss shut the window for good on busy hosts, and what proves a shallow buffer now | in part, [loss amid jitter](loss-amid-jitter.md) |
+| [Loss amid jitter](loss-amid-jitter.md) | Why random loss between busy hosts passed for an overflow, and how jitter is told from a queue | |
 | [A busy host answers others first](answers-first.md) | The order in which frames leave, and narrow steps before wide ones | |
 | [What thousands of peers cost](a-rush-of-hellos.md) | Hellos after a restart, and the bytes of an idle peer | |
 | [An endpoint that closes says so](saying-goodbye.md) | Resets on closing, so that a successor loses no call | |

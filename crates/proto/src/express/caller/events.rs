@@ -75,7 +75,7 @@ impl<T> Caller<T> {
         let shows_loss =
             is_repair || matches!(says, Says::Missing(..) | Says::Answered(_)) && !flight.is_parked();
         if earning.is_some() || shows_loss {
-            let signal = session.signal(shows_loss.then_some(flight.timed_out_try_at), is_starved);
+            let signal = session.signal(now, shows_loss.then_some(flight.timed_out_try_at), is_starved);
             self.window.on_answer(
                 now,
                 signal,

@@ -230,7 +230,7 @@ impl<T> Caller<T> {
             let backlog = self.backlog.wait(now, self.peers.first_answering().is_some());
             self.window.on_answer(
                 now,
-                session.signal((sent_at > began).then_some(began), false),
+                session.signal(now, (sent_at > began).then_some(began), false),
                 &mut session.probation,
                 backlog,
             );

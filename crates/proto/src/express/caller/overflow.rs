@@ -10,7 +10,7 @@ use crate::units::Time;
 
 /// The share of losses is taken over about this many answers, or as many as there have been.
 const ANSWERS: f32 = 128.0;
-/// Random loss of 2% stays well under this share.
+/// Stray losses stay well under this share.
 const HEAVY_SHARE: f32 = 1.0 / 16.0;
 const SHALLOW_FOR: Duration = Duration::from_secs(2);
 

@@ -32,6 +32,8 @@ pub(super) struct Session {
     pub rtt: Duration,
     /// When the frame left that it was timed by.
     timed_at: Time,
+    /// When a round trip was last sampled for jitter, and how long it was.
+    sampled: (Time, Duration),
     /// How long the latest call that lost nothing took, with its handler.
     pub response_time: Duration,
     pub probation: Probation,
@@ -56,6 +58,7 @@ impl Session {
             channel,
             rtt: round_trip,
             timed_at: hello_sent_at,
+            sampled: (now, round_trip),
             response_time: Duration::ZERO,
             probation: Probation::default(),
             queue: SocketQueue::default(),
@@ -107,8 +110,18 @@ impl Session {
     }
 
     /// What the latest answer tells the window.
-    pub fn signal(&self, lost_at: Option<Time>, is_starved: bool) -> Signal {
-        Signal { rtt: self.rtt, least_rtt: self.channel.least_round_trip(), lost_at, is_starved }
+    pub fn signal(&mut self, now: Time, lost_at: Option<Time>, is_starved: bool) -> Signal {
+        let (rtt, least_rtt) = (self.rtt, self.channel.least_round_trip());
+        // Frames that were under way together met the same delays, and say nothing of jitter.
+        let earlier =
+            (self.timed_at >= self.sampled.0).then(|| std::mem::replace(&mut self.sampled, (now, rtt)).1);
+        Signal {
+            rtt,
+            least_rtt,
+            fall: earlier.map(|earlier| earlier.saturating_sub(rtt)),
+            lost_at,
+            is_starved,
+        }
     }
 
     /// Notes that the session is in use, which puts off forgetting it.

@@ -1,8 +1,8 @@
 //! The congestion window (rule R6): how many tries may be unanswered at the peers that lie behind a queue.
 //!
-//! **Congestion is a queue.** A loss counts only if what got through had queued, so a link that is merely lossy shuts
-//! no window. **Each peer's own answers say whether it is behind that queue.** One that answers much sooner is not, nor
-//! is one whose answers show no congestion, and the window does not hold up their calls.
+//! **Congestion is a queue.** A loss counts only if what got through had queued for longer than jitter explains, so a
+//! link that is merely lossy shuts no window. **Each peer's own answers say whether it is behind that queue.** One that
+//! answers much sooner is not, nor is one whose answers show no congestion, and the window does not hold up their calls.
 //!
 //! A step should leave at once, so the window binds only while a good part of the answers show congestion, as DCTCP's
 //! alpha measures. It is then AIMD by the answer, until the congestion and the backlog are both gone. The target delay
@@ -25,6 +25,10 @@ const SHALLOW_TARGET_DELAY: Duration = Duration::from_millis(2);
 const WAIT_PARTS: u32 = 8;
 /// The short target grows more slowly, or it would soon pass what the buffer holds.
 const SHALLOW_WAIT_PARTS: u32 = 28;
+/// Jitter explains a delay of so many mean falls of a round trip. Only falls count, since a growing queue has none.
+const JITTER_FALLS: u32 = 12;
+/// The weight of one fall in that mean, and while the window binds, when its own cuts cause falls too.
+const FALL_PARTS: [u32; 2] = [128, 512];
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
 const LOSS_CUT: f32 = 4.0;
@@ -52,6 +56,8 @@ pub(super) struct Signal {
     /// Without the time spent in either host.
     pub rtt: Duration,
     pub least_rtt: Duration,
+    /// How far the round trip has fallen since the peer's last sample. A peer gives one for each round trip.
+    pub fall: Option<Duration>,
     /// When a try left that is now known to be lost.
     pub lost_at: Option<Time>,
     /// Retries wait for the budget, which hides losses. They may be another peer's.
@@ -67,8 +73,7 @@ pub(super) struct Window {
     bound_at: Time,
     /// The share of recent answers that showed congestion.
     alpha: f32,
-    /// The mean delay while there is no congestion.
-    ambient: Duration,
+    mean_fall: Duration,
     overflow: Overflow,
     /// The latest answer that showed congestion, and the mean round trip of those.
     congested_at: Time,
@@ -121,19 +126,20 @@ impl Window {
         probation: &mut Probation,
         backlog: Option<Duration>,
     ) {
-        let (Signal { rtt, least_rtt, lost_at, is_starved }, wait) = (signal, backlog.unwrap_or_default());
+        let Signal { rtt, least_rtt, fall, lost_at, is_starved } = signal;
+        let wait = backlog.unwrap_or_default();
+        if let Some(fall) = fall {
+            let parts = FALL_PARTS[usize::from(self.limit.is_some())];
+            self.mean_fall = (self.mean_fall * (parts - 1) + fall) / parts;
+        }
         // A session that began in the queue has never seen its path empty, and no path in a data centre is longer.
         let base_rtt = least_rtt.min(SHALLOW_TARGET_DELAY);
         let (target, ease) = match self.overflow.is_shallow(now) {
             true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
             false => (least_rtt + TARGET_DELAY, wait / WAIT_PARTS),
         };
-        let delay = rtt.saturating_sub(base_rtt);
-        if self.limit.is_none() && !self.overflow.is_shallow(now) {
-            self.ambient = (self.ambient * 511 + delay) / 512;
-        }
-        // A queue that crept up would pass for ambient, so nothing does once losses have emptied the retry budget.
-        let has_queued = delay >= SHALLOW_TARGET_DELAY / 8 && (is_starved || delay >= 2 * self.ambient);
+        let jitter = (self.mean_fall * JITTER_FALLS).clamp(SHALLOW_TARGET_DELAY / 8, TARGET_DELAY);
+        let has_queued = rtt >= base_rtt + jitter;
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
         let lost_at = lost_at.filter(|&at| has_queued && (self.limit.is_none() || at >= self.bound_at));
         self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);

@@ -2,7 +2,7 @@ use super::*;
 
 const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
-const GOOD: Signal = Signal { rtt: US, least_rtt: US, lost_at: None, is_starved: false };
+const GOOD: Signal = Signal { rtt: US, least_rtt: US, fall: None, lost_at: None, is_starved: false };
 const LATE: Signal = Signal { rtt: Duration::from_millis(80), ..GOOD };
 /// Behind the same queue as the late ones, but within the target.
 const QUEUED: Signal = Signal { rtt: Duration::from_millis(45), ..GOOD };
@@ -49,6 +49,16 @@ fn neither_loss_without_a_queue_nor_jitter_nor_a_little_loss_at_a_short_queue_ma
     assert_eq!(Trial::new().answer(5_000, |_, _| QUEUED), None);
     let lossy = |number, now| if number % 10 == 0 { lost(now, MS) } else { Signal { rtt: MS, ..GOOD } };
     assert_eq!(Trial::new().answer(5_000, lossy), None);
+}
+
+#[test]
+fn heavy_loss_counts_behind_a_steady_delay_and_not_behind_one_that_comes_and_goes() {
+    let [steady, jittery] = [Duration::ZERO, MS].map(|fall| {
+        let (mut trial, delayed) = (Trial::new(), Signal { rtt: 8 * MS, fall: Some(fall), ..GOOD });
+        trial.answer(200, |_, _| delayed);
+        trial.answer(5_000, |number, now| Signal { lost_at: (number % 5 == 0).then_some(now), ..delayed })
+    });
+    assert_eq!((steady, jittery), (Some(MIN_TRIES), None));
 }
 
 #[test]
