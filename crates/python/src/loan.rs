@@ -15,7 +15,7 @@ use std::task::{Context, Poll};
 
 use atomic_waker::AtomicWaker;
 use crossbeam_channel::{Receiver, Sender};
-use lanebreak::{Bytes, Payload, Scatter};
+use lanebreak::{Bytes, Payload, ReceiveBuffer, Scatter};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple};
@@ -185,8 +185,8 @@ impl Loans {
     }
 
     /// The memory for a response: a buffer, some [`Pages`], or a list or tuple of those.
-    pub fn scatter(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Scatter<Writable>> {
-        Ok(self.for_filling(object.py(), Pieces::of(object, true)?)?.collect())
+    pub fn scatter(&mut self, object: &Bound<'_, PyAny>) -> PyResult<Room> {
+        Ok(Room(self.for_filling(object.py(), Pieces::of(object, true)?)?.collect()))
     }
 
     /// One buffer to fill.
@@ -314,6 +314,23 @@ impl AsMut<[u8]> for Writable {
     fn as_mut(&mut self) -> &mut [u8] {
         // SAFETY: as for `Loan::as_ref`, and it was exported as writable.
         unsafe { &mut *self.0.memory }
+    }
+}
+
+/// The memory for one response. A call ends only when it has been dropped, so that must not wait for another thread.
+pub struct Room(Scatter<Writable>);
+
+impl ReceiveBuffer for Room {
+    fn capacity_bytes(&mut self) -> usize {
+        self.0.capacity_bytes()
+    }
+
+    fn run_at(&mut self, offset: usize) -> &mut [u8] {
+        self.0.run_at(offset)
+    }
+
+    fn is_quick_to_drop(&self) -> bool {
+        true
     }
 }
 

@@ -11,7 +11,7 @@ use crate::slot::Slot;
 use crate::workers::Workers;
 
 /// A caller's own buffer, while the lanes have it. It goes back through the call's slot.
-pub(crate) struct Lent<B: Send + 'static> {
+pub(crate) struct Lent<B: ReceiveBuffer> {
     buffer: Option<B>,
     capacity: usize,
     /// Where the buffer goes when the response is whole. `None` once it has.
@@ -53,9 +53,9 @@ impl<B: ReceiveBuffer> Buffer for Lent<B> {
     }
 }
 
-impl<B: Send> Drop for Lent<B> {
+impl<B: ReceiveBuffer> Drop for Lent<B> {
     fn drop(&mut self) {
-        if let Some(buffer) = self.buffer.take() {
+        if let Some(buffer) = self.buffer.take().filter(|buffer| !buffer.is_quick_to_drop()) {
             self.workers.run(move || drop(buffer));
         }
     }

@@ -9,6 +9,12 @@ pub trait ReceiveBuffer: Send + 'static {
 
     /// The memory from `offset`, which is below the capacity, as far as it is contiguous: at least one byte.
     fn run_at(&mut self, offset: usize) -> &mut [u8];
+
+    /// Whether dropping it is quick and never blocks. After a call has failed, a lane then drops it at once. Otherwise
+    /// a worker thread does, which on a busy host may be much later.
+    fn is_quick_to_drop(&self) -> bool {
+        false
+    }
 }
 
 impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for B {
