@@ -150,7 +150,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
-| [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss breaks Moves, and Ends is overrun | |
+| [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
 | [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
 | [Putting the house in order](putting-the-house-in-order.md) | The public API, the field's words, and which duplicates were merged | |

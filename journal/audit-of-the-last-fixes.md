@@ -1,9 +1,53 @@
 # An audit of the last fixes
 
-This is an independent audit of 8141584 on six separate VMs, by someone who wrote none of the library. It says nothing of later commits.
+These are two independent audits on six separate VMs, each by someone who wrote none of the library: one of 8141584, and the same again of the mended code, cf1759b.
 
-**Whole and Once held. Moves did not: random loss makes short calls queue at their caller, and then be shed. Ends was overrun, by up to 564 ms**,
-mostly while the caller's Tokio runtime was as late. Long messages that fit are no longer refused in the traces. Fast was not judged.
+**On the mended code, Whole, Once and Moves held. Ends was still overrun, by up to 295 ms**, nearly always while the caller's Tokio runtime was late too.
+Random loss no longer shut out short calls, as it had at 8141584. The mended code ran on faster VMs, and in trials long pulls that fit were still refused under loss. Fast was not judged.
+
+## Repeated on the mended code
+
+The harness, rules, seeds and plans of faults were [the same](#how), and each run was made once: 1,841,873 calls. Two things differed. **The VMs were faster:** TCP's 50 pulls of 2 MiB took 485 to 714 ms, not 759 to 884,
+and the old code was not run on them. And the network's faults fell about 0.6 s earlier against the kills and pauses.
+
+| Promise | Judged | At 8141584 | At cf1759b |
+|---|---|---|---|
+| Whole | 1,727,009 requests and 1,662,517 responses | Held | Held |
+| Once | 1,707,123 calls that ran, and 93,829 "not executed" | Held | Held |
+| Ends, at all | 1,815,961 calls | Held | Held: no hang or crash |
+| Ends, within 2 s | 1,637,833 | 1,986 did not | **542 did not**, in 24 steps or lone calls, by up to 212 ms |
+| Ends, within a shorter timeout and 100 ms | 175,054 | 114 did not | **30 did not**, in 8 steps or lone calls, by up to 295 ms |
+| Moves: no needless error | 1,368,141 | 22,907 were shed | Held |
+| Moves: no wait of 500 ms within a response | 1,850 | Held | Held: 197 ms at most |
+| A backup saves a call from a faulty peer | 38,575 | 272 failed | Held |
+| Streams: ended in 2 s of silence | 887 clients and 341 servers | One did not | **One client took 2,048 ms** |
+| Streams: ended at their timeout; no needless end | 870; 5,068 | One was late; 37 were shed | Held |
+| All other rules: handlers' deadlines, restarts, quorums, failing fast, streams' contents, transfers, the connector and loans | | Held | Held |
+
+- **Loss.** With seed 3, the hottest caller's median short call was 4 to 41 ms in each second of the two spells of loss, and TCP's 5 to 42. In all runs 1,384 calls with shorter timeouts were shed, not 21,653. No rule judges those.
+- **Thirty of Rust's 31 overruns came with a late runtime**, all on one host, and all but one within 3 s of a heal or a pause. The ticker was held up for 66% of the delay or more, and the sleeping threads for 29 ms at most.
+  Six of them spanned a pause of their own process, and ended about 193 ms after it woke, 3,403 ms after the first began.
+- **The other, a step of 41 that took 2,204 ms, is probably the harness's.** Its start was recorded at the instant that its process was stopped for 301 ms. Without that it took 1,903. It is counted above.
+- **Python's `call_into` can still end late while its controls are on time.** One call overran, not ten: with a timeout of 20 ms it took 132, while a plain thread woke 2 ms late. So the wait for a worker thread was not the only cause. The rest is not known.
+- **The late stream's controls were on time too.** The cut was one-way, and the rule counts from the cut, though the server could still reach the client. It ended 1,906 ms after that server was paused.
+- **The traces** had no error, and their slowest call took 1,254 ms. Fifty pulls of 2 MiB took 902 to 1,195 ms, and with 1% loss 1,182 to 1,254 against TCP's 699 to 848. The rolling restart broke no rule.
+
+**The author's trials** used the same harness at twice the rate, and are not counted above. Their records show no wrong byte, double run or false outcome.
+
+| Trial | Calls | Rules broken |
+|---|---|---|
+| A draft of the window, seed 101, spells of loss | 217,613 | **A pull of 7.4 MB was refused**, where TCP took 426 ms. A Python call of 8 ms took 125, and a Rust call of 30 took 144. A stream's timeout was 106 ms late |
+| A second draft | 217,818 | **A pull of 5.8 MB was refused**, where TCP took 619 ms |
+| A third draft | 219,560 | A step of 300 with a timeout of 30 ms took 146. The connector recomputed one request, which had reached its decoder 3.4 s into a lease of 4 |
+| The mended code, seed 103, four partitions, and no TCP calls | 459,262 | **A Python call of 20 ms took 341**, while a plain thread woke 16 ms late |
+
+In the last, no Rust call overran, and the ticker was at most 70 ms late. That points at the harness's TCP calls as what holds up the runtime. It is one run, with another seed and no kills or pauses, so it does not prove it.
+Nothing since the drafts was aimed at the refused pulls.
+
+**A reading of the library's changes** since bc0cccc found no bug, and one weakness, which was not tried. All of a caller's peers share one mean fall, and no fall is capped.
+So one jittery peer, or one round trip that falls by 0.6 s, can make the window ignore loss behind up to 50 ms of real queue, until some hundreds of samples have brought the mean down.
+
+The rest of this entry is the first audit, of 8141584.
 
 ## How
 

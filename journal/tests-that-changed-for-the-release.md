@@ -87,3 +87,16 @@ A failure that a third of a percent of buffer cures is a resonance of exact cloc
 against 4.51, fills 99% of the port as before, and the median run drops 1,870 packets against 1,810 (9% fewer in all). What is no longer tested is a port that admits nothing of ours for seconds while a neighbour flows. Calls then fail, as in a cut.
 
 Two simulated tests are unchanged, but by their authors' account pass only on the seeds that they have: `sixty_receivers_behind_one_slow_uplink…` and `long_messages_that_short_calls_shut_out…`. They guard against change, and prove less than their names say.
+
+## A third review
+
+Somebody who wrote none of them read the changes from `bc0cccc` to `cf1759b`. **None is weaker.** No test was deleted or newly ignored, and no limit, timing, workload or seed changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The table's snapshot | Accepted anew, in two rows | The promises are checked as before. **Worse:** `chaos`, 721 errors to 722, and `relapse`'s drops, 6,020 to 6,070. `relapse`'s P99s and its stall (1,287 to 1,263 ms) are better |
+| The caller's `window_tests.rs` | A new test, of loss behind a steady and a jittery delay | **Stricter.** The old tests give no falls, so they meet the old threshold and assert the same. The new one is handed its falls, and does not test how a session samples them |
+| `members.rs` | A new test, that a held request does not pass to a later session | **Stricter** |
+| The recovery cases | `overload-creep` and `noise-few` are new | The old cases are the same. No test runs the new ones: only `lanebreak recovery` does |
+
+No test was added for a buffer that is dropped on the lane (`is_quick_to_drop`), nor for the latency of whole calls under [jitter and loss](loss-amid-jitter.md).
