@@ -36,4 +36,5 @@ Falls that the window's own cuts cause are indeed no jitter, so we gave them les
 ## Still weak
 
 - **A steady delay of over 4 ms with a few percent of random loss** looks just like a full buffer, and calls wait some hundreds of milliseconds at their caller. None failed in `noise-few`.
+- The mean is shared by all peers, so one very jittery peer can hide losses behind up to 50 ms of queue elsewhere. An independent review pointed this out, and it is not tested.
 - A caller that starts on a lossy, jittery path is slow until it has learnt the jitter: a second or two, and longer with 5% lost each way.
