@@ -164,8 +164,9 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
-| [The release's figures](the-releases-figures.md) | Every run behind [performance](../docs/performance.md) | |
-| [The release on separate machines](the-release-on-separate-machines.md) | 51 and 200 VMs, a million seeds, and a window that stays shut on busy hosts | |
+| [The last figures](the-last-figures.md) | Every table behind [performance](../docs/performance.md), 51 and 200 VMs, and the long checks | |
+| [The release's figures](the-releases-figures.md) | An earlier candidate, on a Zen 3 | in part, [the last figures](the-last-figures.md) |
+| [The release on separate machines](the-release-on-separate-machines.md) | 51 and 200 VMs, a million seeds, and a window that stays shut on busy hosts | [the last figures](the-last-figures.md) |
 | [The second version on separate machines](the-second-version-on-separate-machines.md) | 51 VMs, where careful TCP won | in part, [ambient delay](ambient-delay.md) |
 | [The second version's first figures](the-second-versions-first-figures.md) | The main job, just after the rebuilding | [performance](../docs/performance.md) |
 | [The second baseline](second-baseline.md) | The first version with its defaults, against which the second is measured | |
