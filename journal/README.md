@@ -106,6 +106,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [Returning a lent buffer](returning-a-lent-buffer.md) | Why `call_into` can end late, and a partial cure | |
 | [Lending Python's buffers to the lanes](python-buffers.md) | Sending from an array without the GIL | |
 | [Who held the GIL](who-held-the-gil.md) | Late results that were the test's own doing | |
 | [A wheel that is enough](the-wheel.md) | The command in the wheel, and old Pythons | |
