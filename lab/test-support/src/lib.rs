@@ -1,0 +1,111 @@
+//! What the tests of every crate share: the marks of open bugs, and ways to run one test apart from the others.
+//!
+//! An open bug is named as its file in `journal/` is, without `.md`. Its test asserts the right behaviour, so that
+//! whoever mends the bug only takes the mark away.
+
+use std::io::{Read, Seek, Write};
+use std::panic::{self, AssertUnwindSafe};
+use std::process::{Command, Stdio};
+use std::{env, io, thread};
+
+/// Set in a process that was started for one test.
+const APART: &str = "LANEBREAK_TEST_APART";
+/// A test in its own process is killed after this long, with all that it has started.
+const LIMIT_SECONDS: &str = "240";
+
+/// Runs the deterministic test of an open bug. It must fail, and with a message that contains `reason`.
+pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
+    let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else {
+        panic!("{bug} no longer shows: make this an ordinary test, and take the bug off the README's list");
+    };
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+    let message = message.unwrap_or_default();
+    assert!(message.contains(reason), "{bug} should fail with {reason:?}, but failed with {message:?}");
+    report("EXPECTED FAILURE", bug);
+}
+
+/// Runs the test of an open bug that depends on timing, in a process of its own. It reports the result, and never fails.
+pub fn may_fail(bug: &str, test: impl FnOnce()) {
+    if is_apart() {
+        return test();
+    }
+    match run_again(&[]) {
+        Ok(()) => report("DID NOT SHOW THIS TIME", bug),
+        Err(output) => {
+            let message = output.lines().skip_while(|line| !line.contains("panicked at")).nth(1);
+            report("EXPECTED FAILURE", &format!("{bug}: {}", message.unwrap_or("its process died")));
+        }
+    }
+}
+
+/// Runs a test in a process of its own: one that measures or limits the whole process, or could abort it.
+pub fn in_own_process(test: impl FnOnce()) {
+    if is_apart() {
+        return test();
+    }
+    run_again(&[]).unwrap_or_else(|output| panic!("{output}"));
+}
+
+/// Runs a test in a process with its own mounts and its own network, which has only loopback. That needs root.
+pub fn in_own_network(test: impl FnOnce()) {
+    const UNSHARE: [&str; 7] =
+        ["unshare", "--net", "--mount", "sh", "-c", "ip link set lo up && exec \"$@\"", "-"];
+    if env::var(APART).is_ok_and(|wrapper| wrapper == UNSHARE[0]) {
+        return test();
+    }
+    let probe = Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg("true").stderr(Stdio::null()).status();
+    if !probe.is_ok_and(|status| status.success()) {
+        return skip("it needs root, to make a network of its own");
+    }
+    run_again(&UNSHARE).unwrap_or_else(|output| panic!("{output}"));
+}
+
+/// Says that this test is left out, and why, even when its output is captured.
+pub fn skip(why: &str) {
+    report("SKIPPED", why);
+}
+
+fn report(verdict: &str, detail: &str) {
+    let line = format!("{verdict}: {}: {detail}\n", test_name());
+    let _ = io::stderr().write_all(line.as_bytes());
+}
+
+fn is_apart() -> bool {
+    env::var_os(APART).is_some()
+}
+
+/// The test harness names each test's thread after the test.
+fn test_name() -> String {
+    thread::current().name().expect("this runs on a test's own thread").to_owned()
+}
+
+/// Runs the current test in a new process, started through `wrapper`. The error is all that it printed.
+fn run_again(wrapper: &[&str]) -> Result<(), String> {
+    // A file, since a pipe would stay open for as long as any process that the test left behind.
+    let mut log = tempfile::tempfile().unwrap();
+    let status = Command::new("timeout")
+        .args(["--signal=KILL", LIMIT_SECONDS])
+        .args(wrapper)
+        .arg(env::current_exe().unwrap())
+        .args(["--exact", &test_name(), "--nocapture", "--include-ignored"])
+        .env(APART, wrapper.first().unwrap_or(&"process"))
+        .stdin(Stdio::null())
+        .stdout(log.try_clone().unwrap())
+        .stderr(log.try_clone().unwrap())
+        .status()
+        .unwrap();
+    let mut output = Vec::new();
+    log.rewind().and_then(|()| log.read_to_end(&mut output)).unwrap();
+    let output = String::from_utf8_lossy(&output);
+    for (_, why) in output.lines().filter_map(|line| line.split_once("SKIPPED: ")?.1.split_once(": ")) {
+        skip(why);
+    }
+    if status.success() && output.contains("running 1 test") {
+        Ok(())
+    } else {
+        Err(format!("{output}\nthe test's own process ended with {status}"))
+    }
+}
+
+#[cfg(test)]
+mod lib_tests;
