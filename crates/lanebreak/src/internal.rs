@@ -11,7 +11,7 @@ pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::wait::block_for;
-use crate::{Builder, CallError, Endpoint};
+use crate::{Builder, CallError, Endpoint, Request};
 
 /// The settings that experiments vary.
 pub trait BuilderExt {
@@ -23,6 +23,21 @@ impl BuilderExt for Builder {
     fn tuning(mut self, tuning: Tuning) -> Self {
         self.settings.config.tuning = tuning;
         self
+    }
+}
+
+/// What a service that bounds its memory must know of a request.
+pub trait RequestExt {
+    /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,
+    /// rounded up to a power of two. Whoever keeps a slice must charge for this, or copy the slice.
+    fn pinned_bytes(&self) -> usize;
+}
+
+impl RequestExt for Request {
+    fn pinned_bytes(&self) -> usize {
+        /// The express lane has no smaller buffer.
+        const MIN_BUFFER_BYTES: usize = 256;
+        (self.envelope_bytes() + self.body().len()).max(MIN_BUFFER_BYTES).next_power_of_two()
     }
 }
 

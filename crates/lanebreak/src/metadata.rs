@@ -14,7 +14,8 @@ const HEADER_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 /// The padding keeps a long body as well aligned for a tensor as it would be alone.
 const ALIGNMENT: usize = 64;
 
-fn body_offset(metadata_bytes: usize) -> usize {
+/// How much of a request with this much metadata is not its body.
+pub(crate) fn body_offset(metadata_bytes: usize) -> usize {
     (HEADER_BYTES + metadata_bytes).next_multiple_of(ALIGNMENT)
 }
 

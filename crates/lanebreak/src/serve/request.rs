@@ -56,14 +56,19 @@ impl Request {
         self.peer
     }
 
-    /// The request's bytes.
+    /// The request's bytes. A clone or a slice of them pins the whole message, with its metadata.
     pub fn body(&self) -> &Bytes {
         &self.body
     }
 
-    /// The request's bytes, to keep.
+    /// The request's bytes, to keep. They are copied only if they would pin more metadata than they are long.
     pub fn into_body(self) -> Bytes {
-        self.body
+        if self.envelope_bytes() > self.body.len() { Bytes::copy_from_slice(&self.body) } else { self.body }
+    }
+
+    /// What lies before the body in its buffer.
+    pub(crate) fn envelope_bytes(&self) -> usize {
+        self.metadata.as_ref().map_or(0, |metadata| crate::metadata::body_offset(metadata.len()))
     }
 
     /// What the caller sent [beside](crate::Endpoint::with_metadata) the request. Empty if nothing.

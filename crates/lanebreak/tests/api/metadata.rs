@@ -25,6 +25,21 @@ fn metadata_reaches_the_handler_beside_a_request_of_any_length() {
 }
 
 #[test]
+fn a_body_that_is_kept_does_not_pin_longer_metadata() {
+    let is_moved = |request: lanebreak::Request| {
+        let arrived = request.body().clone();
+        let kept = request.into_body();
+        assert!(kept == arrived);
+        Ok(vec![u8::from(kept.as_ptr() != arrived.as_ptr())].into())
+    };
+    let server = bind(builder().handle("is_moved", Handler::inline(is_moved)));
+    for (metadata_bytes, moved) in [(55, 0), (1 << 20, 1)] {
+        let call = server.with_metadata(payload(metadata_bytes));
+        assert_eq!(call.call(server.address(), "is_moved", payload(100_000)).wait().unwrap(), [moved][..]);
+    }
+}
+
+#[test]
 fn every_kind_of_call_carries_metadata_and_the_endpoint_that_it_came_from_does_not() {
     let (server, plain) = (server(), bind(builder()));
     let (peer, traced) = (server.address(), plain.with_metadata(TRACEPARENT));
