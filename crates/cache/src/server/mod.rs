@@ -13,6 +13,7 @@ mod writers;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
+use lanebreak::internal::RequestExt;
 use lanebreak::{Builder, Handler, HandlerError, MAX_MESSAGE_BYTES, Request};
 
 use self::headroom::Headroom;
@@ -102,7 +103,7 @@ impl Cache {
     fn put(&self, request: Request) -> Reply {
         let key = lock(&self.tickets).redeem(request.method());
         let key = key.ok_or("this cache has no such method or ticket; if it has restarted, store again")?;
-        let entry = Entry::new(&key, request.into_body());
+        let entry = Entry::new(&key, request.body(), request.pinned_bytes());
         let mut store = lock(&self.store);
         let (evicted, free_bytes) = (store.insert(key, entry)?, store.free_bytes());
         drop(store);

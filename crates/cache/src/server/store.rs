@@ -19,14 +19,13 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    /// A message arrives in a buffer whose size is a power of two. It stays there, and is charged for all of it,
-    /// unless that would waste more than an eighth.
-    pub fn new(key: &[u8], message: Bytes) -> Self {
-        let buffer_bytes = message.len().next_power_of_two();
+    /// A value arrives in a buffer of `buffer_bytes`. It stays there, and is charged for all of it, unless that would
+    /// waste more than an eighth.
+    pub fn new(key: &[u8], message: &Bytes, buffer_bytes: usize) -> Self {
         let (value, bytes) = if message.len() >= ALWAYS_COPY_BYTES.max(buffer_bytes / 8 * 7) {
-            (message, buffer_bytes)
+            (message.clone(), buffer_bytes)
         } else {
-            (Bytes::copy_from_slice(&message), message.len())
+            (Bytes::copy_from_slice(message), message.len())
         };
         Self { value, occupied_bytes: bytes + key.len() + OVERHEAD_BYTES }
     }

@@ -22,7 +22,7 @@ fn the_store_agrees_with_a_list_kept_in_order_of_use() {
             }
             _ => {
                 let value = Bytes::from(vec![random.u8(..); random.usize(1..4_000)]);
-                let entry = Entry::new(&key, value.clone());
+                let entry = Entry::new(&key, &value, value.len());
                 model.push((key, value, entry.occupied_bytes));
                 store.insert(key.into(), entry).unwrap();
                 while model.iter().map(|(.., bytes)| bytes).sum::<usize>() > CAPACITY {
@@ -37,7 +37,7 @@ fn the_store_agrees_with_a_list_kept_in_order_of_use() {
 
 #[test]
 fn a_value_is_charged_for_its_whole_buffer_or_moved_to_one_that_fits() {
-    let occupied = |length| Entry::new(b"", vec![0; length].into()).occupied_bytes / 1_000;
+    let occupied = |length| Entry::new(b"", &vec![0; length].into(), 1 << 20).occupied_bytes / 1_000;
     assert_eq!(occupied(1_000_000), 1_048);
     assert_eq!(occupied(600_000), 600);
 }
@@ -50,6 +50,47 @@ fn a_ticket_is_good_once_and_only_where_it_was_issued() {
     assert_eq!(restarted.redeem(ticket), None);
     assert_eq!(tickets.redeem(ticket).as_deref(), Some(&b"mine"[..]));
     assert_eq!(tickets.redeem(ticket), None);
+}
+
+#[test]
+fn a_ticket_names_nothing_after_a_restart_though_the_program_seeds_its_generator() {
+    let start = || {
+        fastrand::seed(42);
+        Tickets::default()
+    };
+    let (ticket, mut restarted) = (start().issue(peer(1), b"mine"), start());
+    restarted.issue(peer(2), b"theirs");
+    assert_eq!(restarted.redeem(ticket), None);
+}
+
+#[test]
+fn a_value_that_came_with_metadata_is_not_left_in_the_larger_buffer() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let endpoint = || lanebreak::Endpoint::builder().without_keys();
+    let (server, (sender, arrivals)) = (Server::new(16 << 20), std::sync::mpsc::channel());
+    let cache = server.0.clone();
+    let put = Handler::inline(move |request| {
+        sender.send(request.body().clone()).unwrap();
+        cache.put(request)
+    });
+    let both = endpoint().handle_others(put).bind("127.0.0.1:0").unwrap();
+    // Even an empty envelope takes this value into a buffer of twice its size.
+    for metadata_bytes in [None, Some(0), Some(55), Some(7 << 20)] {
+        let (ticket, value) = (lock(&server.0.tickets).issue(peer(1), b"key"), vec![2; VALUE_BYTES]);
+        let call = match metadata_bytes {
+            // An endpoint would leave this envelope out, but a member need not.
+            Some(0) => {
+                let enveloped = [&ticket.0.to_be_bytes()[..], &[0; 56], &value].concat();
+                both.call(both.address(), "lanebreak.metadata", enveloped)
+            }
+            _ => both.with_metadata(vec![1; metadata_bytes.unwrap_or(0)]).call(both.address(), ticket, value),
+        };
+        call.wait().unwrap();
+        let (arrived, kept) = (arrivals.recv().unwrap(), lock(&server.0.store).get(b"key").cloned().unwrap());
+        assert!(kept == arrived);
+        assert_eq!(kept.as_ptr() == arrived.as_ptr(), metadata_bytes.is_none(), "with {metadata_bytes:?}");
+        assert_eq!(server.stats().occupied_bytes / 1_000, 1_048);
+    }
 }
 
 #[test]

@@ -29,7 +29,8 @@ pub(super) struct Tickets {
 impl Default for Tickets {
     fn default() -> Self {
         Self {
-            start: fastrand::u64(..),
+            // Not from a generator of the process: the program may seed that, and a fork repeats it.
+            start: getrandom::u64().expect("the operating system has randomness"),
             issued: 0,
             keys: BTreeMap::new(),
             by_peer: BTreeSet::new(),
