@@ -2,6 +2,8 @@
 
 mod conditions;
 mod failover;
+mod fitting;
+mod loads;
 mod model;
 mod overload;
 mod paths;

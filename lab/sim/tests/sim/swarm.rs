@@ -1,6 +1,10 @@
 //! A few thousand seeds, and every seed that has ever failed. `lanebreak swarm --seeds N --out DIR` shows one.
 
 use lanebreak_sim::swarm;
+use lanebreak_test_support::expect_failure;
+use rayon::prelude::*;
+
+use crate::loads::assert_none;
 
 /// A seed means the same only while the swarm draws the same things in the same order. So new kinds of trouble
 /// are drawn last.
@@ -46,4 +50,40 @@ fn a_thousand_seeds_with_backups_and_suspects_break_no_promise() {
 fn a_thousand_seeds_with_a_failing_path_break_no_promise() {
     let tally = swarm::run(swarm::PATH_SEEDS.start..swarm::PATH_SEEDS.start + 1_000, || ());
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+fn assert_pass(seeds: &[u64]) {
+    let breach = |&seed: &u64| swarm::try_seed(seed).breaches.first().map(|it| format!("seed {seed}: {it}"));
+    assert_none(Vec::from_par_iter(seeds.par_iter().filter_map(breach)));
+}
+
+/// 7% of loss and 1.5 ms of jitter at one caller, beside a neighbour at one of its peers.
+#[test]
+fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call() {
+    expect_failure("bug-ambient-delay-shuts-the-window", "may not be", || {
+        assert_pass(&[10_020_173_235]);
+    });
+}
+
+#[test]
+fn a_suspect_that_returns_behind_a_cut_path_is_served_within_a_second() {
+    expect_failure("bug-returning-suspect-is-refused", "may not be", || {
+        assert_pass(&[30_000_003_408, 30_000_020_011, 30_000_020_446, 30_000_020_489, 30_041_004_545]);
+    });
+}
+
+/// The receiver has memory for one message, and gives it to a sender that loses half of its packets.
+#[test]
+fn a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory() {
+    expect_failure("bug-trickling-message-keeps-the-memory", "may not be", || {
+        assert_pass(&[411_009_162]);
+    });
+}
+
+/// 758 KB there and 833 KB back, on an idle link of 247 Gbit/s whose port marks any burst, with a round trip of 20 ms.
+#[test]
+fn marks_alone_make_no_megabyte_late() {
+    expect_failure("bug-early-marks-make-a-message-late", "may not be", || {
+        assert_pass(&[10_020_164_747]);
+    });
 }

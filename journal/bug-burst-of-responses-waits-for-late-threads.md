@@ -1,0 +1,27 @@
+# In a burst of 12,000 responses, messages go up to a second without a byte
+
+Found as: audit-6
+
+Status: open
+
+## How it showed
+
+On real processes, up to 10,948 of 24,000 responses of 9 KB went over 500 ms between two bytes, at 1 Gbit/s, where a packet for each takes 150 ms. None failed. The simulator shows 0.39 s on idle cores, and 0.52 to 0.72 s on busy ones.
+
+## Cause
+
+Inferred from the sketch: fairness grants are due every 25 us, and a thread that wakes late may make up only 200 us of them, at both ends (`bulk/fairness.rs`).
+
+## What was tried
+
+An independent review's sketch allowed 2 ms. That cured one run, but lets a member's one-chunk grants take a larger share of the top priority. Better: let the allowance grow only while some message has waited over 300 ms.
+
+## Test
+
+An expected failure in `lab/sim/tests/sim/fitting.rs`.
+
+    cargo test -p lanebreak-sim --test sim twelve_thousand_responses_at_one_instant_all_keep_moving
+
+## Cost
+
+None yet.

@@ -1,0 +1,194 @@
+//! Loads of short calls that fit get no errors, and no message is starved (promise 5).
+
+use lanebreak_sim::{Options, simulate};
+use lanebreak_test_support::expect_failure;
+use lanebreak_workload::{Action, Host, MS, SECOND, Topology, US, recovery};
+use rayon::prelude::*;
+
+use crate::loads::{
+    COLD, Load, Steps, WARM, assert_each, assert_no_errors, assert_none, distant, rack, stall,
+};
+
+/// Each server is at most 40% full, so the calls that were made during its pause need about 0.3 s more at most.
+#[test]
+fn a_server_with_many_callers_comes_back_from_a_pause() {
+    expect_failure("bug-server-does-not-come-back-from-a-pause", "calls failed", || {
+        let one_core = |hosts| Topology { host_cores: 1, packet_cost_ns: 130 * US, ..rack(hosts) };
+        let load = |name, topology: Topology, calls_per_s, pause_ms: u64| {
+            let steps = Steps::new(0..8_000, calls_per_s, 1..topology.hosts(), 0..1);
+            Load { options: COLD, ..Load::new(name, topology, steps) }.with(
+                Action::Pause,
+                0..1,
+                2_000..2_000 + pause_ms,
+                0.0,
+            )
+        };
+        assert_no_errors(&[
+            load("pause-200-callers", one_core(200), 1_000, 500),
+            load("pause-200-callers-longer", one_core(200), 1_500, 800),
+            load("pause-600-callers", one_core(600), 500, 700),
+            load("pause-slow-link", Topology { link_gbps: 0.004, ..rack(200) }, 500, 700),
+        ]);
+    });
+}
+
+/// No fault, and one caller at the rate that the design gives every host.
+#[test]
+fn calls_that_take_tens_of_milliseconds_are_not_shed() {
+    expect_failure("bug-slow-calls-are-shed", "calls failed", || {
+        let steps = |service_ms| Steps {
+            service_ns: service_ms * MS,
+            ..Steps::new(0..4_500, 45_000, 0..1, 1..4).of(36)
+        };
+        assert_no_errors(&[
+            Load::new("handlers-50-ms", rack(4), steps(50)),
+            Load::new("round-trip-45-ms", distant(4, 45), steps(0)),
+            Load::new(
+                "handlers-70-ms-behind-4-ms",
+                distant(4, 4),
+                Steps { calls_per_s: 20_000, ..steps(70) },
+            ),
+        ]);
+    });
+}
+
+/// The links are all but idle, or are filled by others.
+#[test]
+fn delay_that_is_not_the_callers_own_queue_only_slows_its_calls() {
+    expect_failure("bug-ambient-delay-shuts-the-window", "calls failed", || {
+        let steps = |calls_per_s, hosts| Steps::new(0..7_000, calls_per_s, 0..1, 1..hosts).of(4);
+        let from_1_s = 1_000..9_000;
+        let one_queue = Options { no_priorities: true, ..WARM };
+        assert_no_errors(&[
+            Load::new("jitter-50-ms", rack(4), steps(2_000, 4)).with(
+                Action::Jitter,
+                0..1,
+                from_1_s.clone(),
+                50_000.0,
+            ),
+            Load::new("jitter-30-ms", rack(4), steps(20_000, 4)).with(
+                Action::Jitter,
+                0..1,
+                from_1_s.clone(),
+                30_000.0,
+            ),
+            Load::new("jitter-150-ms", rack(4), steps(2_000, 4)).with(
+                Action::Jitter,
+                0..1,
+                from_1_s.clone(),
+                150_000.0,
+            ),
+            Load::new("loss-behind-20-ms", distant(9, 20), steps(4_000, 9)).with(
+                Action::Loss,
+                0..1,
+                from_1_s.clone(),
+                4.0,
+            ),
+            Load::new("loss-behind-40-ms", distant(9, 40), steps(4_000, 9)).with(
+                Action::Loss,
+                0..1,
+                from_1_s.clone(),
+                4.0,
+            ),
+            Load {
+                options: one_queue,
+                ..Load::new("neighbour", Topology { link_gbps: 0.1, ..rack(8) }, steps(2_000, 8))
+            }
+            .with(Action::Neighbour, 0..1, from_1_s, 4.0),
+        ]);
+    });
+}
+
+/// A handshake and a call take 1.6 s together.
+#[test]
+fn a_welcome_that_took_800_ms_lets_calls_leave() {
+    expect_failure("bug-no-call-leaves-behind-a-long-queue", "calls failed", || {
+        let load = Load::new("round-trip-800-ms", distant(2, 800), Steps::new(0..3_000, 2, 0..1, 1..2));
+        assert_no_errors(&[Load { options: COLD, ..load }]);
+    });
+}
+
+/// Host 0's port is offered three times what it carries. The other ports are a fiftieth full.
+#[test]
+fn calls_that_do_not_cross_the_bottleneck_go_on() {
+    expect_failure("bug-one-overloaded-port-sheds-other-calls", "calls failed", || {
+        let load = |name, jitter_us| {
+            let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(10) };
+            let mut load = Load::new(name, topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+            load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+            Load { is_owed: |row| row.dst != Host(0), ..load }.with(
+                Action::Jitter,
+                1..10,
+                0..9_000,
+                jitter_us,
+            )
+        };
+        assert_no_errors(&[load("bystanders", 0.0), load("bystanders-jitter", 1_000.0)]);
+    });
+}
+
+/// A call that has left, and was lost in an overload or an outage, is sent again within half a second.
+#[test]
+fn a_lost_call_does_not_wait_half_a_second_for_its_retry() {
+    expect_failure("bug-lost-call-waits-for-its-retry", "stalled for", || {
+        let runs = [("overload-deep-5", 0.1), ("shallow-400", 1.0), ("deep-400", 1.0)];
+        assert_none(Vec::from_par_iter(runs.into_par_iter().filter_map(|(name, scale)| {
+            let case = recovery::build(name, 1, scale);
+            let history = simulate(&case.workload, Options { seed: 1, ..WARM }, |_| ()).unwrap();
+            stall(&history).map(|what| format!("{name}: {what}"))
+        })));
+    });
+}
+
+/// The link needs 0.73 s for these.
+#[test]
+fn thousands_of_messages_at_one_instant_all_keep_moving() {
+    expect_failure("bug-burst-of-short-messages-waits", "stalled for", || {
+        let steps = Steps { request_bytes: 6_000, ..Steps::new(0..1, 14_000 * SECOND / MS, 1..80, 0..1) };
+        assert_each(&[Load::new("burst", Topology::new(2, 40, 1.0, 10.0), steps)], |_, _, history| {
+            stall(history)
+        });
+    });
+}
+
+/// Host 4 restarts at 1.1 s and is next called at 5 s, by a caller whose calls to host 3 overload that.
+#[test]
+fn a_restart_costs_no_call_that_begins_seconds_later() {
+    expect_failure("bug-restart-costs-a-congested-caller-a-call", "calls failed", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(5) };
+        let steps = Steps { request_bytes: 2_048, ..Steps::new(1_000..6_000, 4_000, 0..3, 3..4) };
+        let mut load = Load::new("restart", topology, steps).with(Action::Kill, 4..5, 1_000..1_100, 0.0);
+        load.steps.extend([400, 5_000].map(|ms| Steps::new(ms..ms + 1, 1_000, 0..1, 4..5)));
+        assert_no_errors(&[Load { is_owed: |row| row.dst == Host(4), ..load }]);
+    });
+}
+
+/// 14,000 calls a second on idle links.
+#[test]
+fn a_little_loss_across_ten_milliseconds_keeps_no_call_waiting() {
+    expect_failure("bug-loss-across-a-distance-holds-calls-back", "a call took", || {
+        let load = |name, percent| {
+            let steps = Steps::new(0..7_000, 14_000, 0..1, 1..4).of(20);
+            Load::new(name, distant(4, 10), steps).with(Action::Loss, 0..1, 1_000..9_000, percent)
+        };
+        assert_each(&[load("loss-1", 1.0), load("loss-3", 3.0)], |_, workload, history| {
+            let calls = workload.trace.iter().zip(&history.calls);
+            let slowest_ms = calls.map(|(row, call)| (call.ended_ns.unwrap() - row.start_ns) / MS).max()?;
+            (slowest_ms >= 500).then(|| format!("a call took {slowest_ms} ms"))
+        });
+    });
+}
+
+/// The link needs 0.15 s to give each a packet. Threads wake late, since each core has other work.
+#[test]
+fn twelve_thousand_responses_at_one_instant_all_keep_moving() {
+    expect_failure("bug-burst-of-responses-waits-for-late-threads", "stalled for", || {
+        let steps = Steps { response_bytes: 9_000, ..Steps::new(0..1, 12_000 * SECOND / MS, 0..1, 1..4) };
+        let load = Load::new(
+            "burst-of-responses",
+            Topology { host_cores: 2, ..Topology::new(1, 4, 1.0, 10.0) },
+            steps,
+        );
+        assert_each(&[load.with(Action::Busy, 0..4, 0..3_000, 100.0)], |_, _, history| stall(history));
+    });
+}
