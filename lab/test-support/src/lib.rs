@@ -32,7 +32,8 @@ pub fn may_fail(bug: &str, test: impl FnOnce()) {
     match run_again(&[]) {
         Ok(()) => report("DID NOT SHOW THIS TIME", bug),
         Err(output) => {
-            let message = output.lines().skip_while(|line| !line.contains("panicked at")).nth(1);
+            let last_panic = output.rsplit_once("panicked at").map_or("", |(_, rest)| rest);
+            let message = last_panic.lines().skip(1).find(|line| !line.is_empty());
             report("EXPECTED FAILURE", &format!("{bug}: {}", message.unwrap_or("its process died")));
         }
     }
