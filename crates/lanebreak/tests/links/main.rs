@@ -1,0 +1,185 @@
+//! Real endpoints behind the kernel's queues, with TCP as the control.
+//!
+//! A panic that begins with SETUP or CONTROL says nothing of the library.
+#![allow(unsafe_code)]
+
+mod hosts;
+
+use std::net::{SocketAddr, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use hosts::*;
+use lanebreak::{Endpoint, Lane};
+use lanebreak_test_support::may_fail;
+
+/// What TCP finishes within this fits.
+const FITS: Duration = Duration::from_millis(1_200);
+
+fn pull(client: &Endpoint, server: SocketAddr, bytes: usize) -> bool {
+    client.call(server, "get", ask(bytes)).wait().is_ok_and(|response| response == SHARD[..bytes])
+}
+
+/// Runs `measure` while so many `callers` each do what `make` gives them, over and over.
+fn beside<T, F: FnMut()>(callers: usize, make: impl Fn(usize) -> F + Sync, measure: impl FnOnce() -> T) -> T {
+    let (stop, make, began) = (&AtomicBool::new(false), &make, Instant::now());
+    std::thread::scope(|scope| {
+        for caller in 0..callers {
+            scope.spawn(move || {
+                let mut once = make(caller);
+                while !stop.load(Relaxed) && began.elapsed() < Duration::from_secs(30) {
+                    once();
+                }
+            });
+        }
+        std::thread::sleep(Duration::from_millis(300));
+        let result = measure();
+        stop.store(true, Relaxed);
+        result
+    })
+}
+
+/// One host pulls `long` bytes, while `callers` of its threads keep pulling 1 MB from so many `servers`.
+fn starve(mbps: usize, callers: usize, servers: usize, long: usize, memory_bytes: usize) {
+    let (switch, hosts) = rack(&["0.1", "0.2"]);
+    switch.shape("port0", mbps, 1_000_000);
+    let bind = |host: &Host, builder: lanebreak::Builder, address: &str| {
+        host.bind(builder.threads(Lane::Bulk, 8), address)
+    };
+    let serve = |number| bind(&hosts[1], server(), &format!("10.77.0.2:{}", 7400 + 16 * number));
+    let servers = Vec::from_iter((0..servers).map(serve));
+    let to = Vec::from_iter(servers.iter().map(Endpoint::address));
+    let client = bind(&hosts[0], builder().memory_bytes(memory_bytes), "10.77.0.1:7400");
+    let tcp = hosts[1].serve_tcp("10.77.0.2:7000");
+    let (by_tcp, came) = hosts[0].run(move || {
+        let by_tcp = |bytes| {
+            let mut stream = TcpStream::connect(tcp).unwrap();
+            move || pull_by_tcp(&mut stream, bytes)
+        };
+        let steadily = |_| {
+            let mut once = by_tcp(MB);
+            move || _ = once()
+        };
+        let by_tcp = beside(callers, steadily, || [(); 1].map(|()| by_tcp(long)()));
+        let (client, to) = (&client, &to);
+        let steadily = |caller: usize| move || _ = pull(client, to[(1 + caller % 4) % to.len()], MB);
+        (by_tcp, beside(callers, steadily, || [(); 1].map(|()| pull(client, to[0], long))))
+    });
+    assert!(by_tcp.iter().all(|&time| time < FITS), "CONTROL: TCP took {by_tcp:.0?}");
+    assert!(came == [true; 1], "which came: {came:?}. TCP took {by_tcp:.0?}");
+}
+
+/// There is never more than 24 MB under way.
+#[test]
+fn a_message_that_waits_for_memory_gets_it() {
+    if !has_hosts() {
+        return;
+    }
+    may_fail("bug-a-message-waits-for-memory-for-ever", || {
+        starve(2_000, 8, 1, 16 * MB, 30 * MB);
+    });
+}
+
+/// The link loses nothing, so nothing need be sent twice. It carries a round in 1.05 s.
+#[test]
+fn a_full_socket_makes_no_packet_leave_twice_without_offloads() {
+    if !has_hosts() {
+        return;
+    }
+    may_fail("bug-half-sent-batches-are-sent-again", || {
+        let [far, near] = pair(100, 1_450);
+        let server = far.bind(server().without_offloads().threads(Lane::Bulk, 8), "10.77.0.1:7400");
+        let (client, to) = (near.bind(builder().threads(Lane::Bulk, 8), "10.77.0.2:7400"), server.address());
+        let (tcp, bytes) = (far.serve_tcp("10.77.0.1:7000"), 780_000);
+        let (by_tcp, failed, counters) = near.run(move || {
+            let by_tcp = pull_by_tcp(&mut TcpStream::connect(tcp).unwrap(), 16 * bytes);
+            let round = |_| client.step((0..16).map(|_| (to, "get", ask(bytes)))).wait();
+            (by_tcp, (0..2).flat_map(round).filter(Result::is_err).count(), client.stats().counters)
+        });
+        assert!(by_tcp < FITS, "CONTROL: TCP took {by_tcp:.0?}");
+        let (twice, all) = (counters.dropped_replayed, counters.packets_received);
+        assert!(
+            failed == 0 && twice * 20 < all,
+            "{failed} of 32 failed, and {twice} of {all} packets were copies. TCP took {by_tcp:.0?} for a round"
+        );
+    });
+}
+
+/// A server on a wildcard has a slow link, which sixteen callers keep full, and a fast one that is idle.
+#[test]
+fn a_full_link_does_not_hold_up_messages_for_another() {
+    if !has_hosts() {
+        return;
+    }
+    may_fail("bug-one-full-interface-holds-up-the-others", || {
+        let ([hub, slow], fast) = (pair(100, 1_500), Host::new());
+        hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
+        hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
+        fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
+        let _server = hub.bind(server().threads(Lane::Bulk, 8), "0.0.0.0:7400");
+        hub.serve_tcp("0.0.0.0:7000");
+        let caller = |number| {
+            slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.2:{}", 7400 + 16 * number))
+        };
+        let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
+        let [by_slow, by_fast] = ["10.77.0.1:7400", "10.78.0.1:7400"].map(|to| to.parse().unwrap());
+        let (by_tcp, came) = slow.run(move || {
+            let steadily = |_| {
+                let mut stream = TcpStream::connect("10.77.0.1:7000").unwrap();
+                move || _ = pull_by_tcp(&mut stream, 300_000)
+            };
+            let once = || pull_by_tcp(&mut TcpStream::connect("10.78.0.1:7000").unwrap(), 64 * MB);
+            let by_tcp = beside(16, steadily, || fast.run(move || [(); 2].map(|()| once())));
+            let callers = &callers;
+            let steadily = |caller: usize| move || _ = pull(&callers[caller], by_slow, 300_000);
+            (
+                by_tcp,
+                beside(16, steadily, || fast.run(move || [(); 2].map(|()| pull(&client, by_fast, 64 * MB)))),
+            )
+        });
+        assert!(by_tcp.iter().all(|&time| time < FITS), "CONTROL: TCP took {by_tcp:.0?}");
+        assert!(came == [true; 2], "which came: {came:?}. TCP took {by_tcp:.0?}");
+    });
+}
+
+/// A host goes on calling 240 addresses of its own subnet whose machine is unplugged, and one that is well.
+#[test]
+fn dead_neighbours_do_not_hold_up_calls_to_a_live_peer() {
+    if !has_hosts() {
+        return;
+    }
+    may_fail("bug-dead-neighbours-fail-calls-to-a-live-peer", || {
+        let (switch, hosts) = rack(&["0.1", "0.2", "1.0"]);
+        hosts[2].sh("for n in $(seq 240); do ip addr add 10.77.1.$n/16 dev wire; done");
+        switch.sh("ip link set port2 down");
+        let (server, client) =
+            (hosts[1].bind(server(), "10.77.0.2:7400"), hosts[0].bind(builder(), "10.77.0.1:7400"));
+        let (tcp, to) = (hosts[1].serve_tcp("10.77.0.2:7000"), server.address());
+        let (by_tcp, slowest, failed, refused_sends) = hosts[0].run(move || {
+            let (mut stream, mut doomed, mut open) = (TcpStream::connect(tcp).unwrap(), vec![], vec![]);
+            let (mut by_tcp, mut slowest, mut failed) = (Duration::ZERO, Duration::ZERO, 0);
+            for tick in 0..450 {
+                shrink_send_buffers();
+                if tick < 250 {
+                    let dead = (1..=240).map(|n| (SocketAddr::from(([10, 77, 1, n], 7400)), "get", ask(100)));
+                    doomed.extend((tick % 2 == 0).then(|| client.step(dead)));
+                    open.push((Instant::now(), client.call(to, "get", ask(100))));
+                    by_tcp = by_tcp.max(pull_by_tcp(&mut stream, 100));
+                }
+                std::thread::sleep(Duration::from_millis(10));
+                open.retain_mut(|(began, call)| {
+                    let Some(result) = call.try_result() else { return true };
+                    (slowest, failed) = (slowest.max(began.elapsed()), failed + usize::from(result.is_err()));
+                    false
+                });
+            }
+            (by_tcp, slowest, failed, client.stats().failed_sends)
+        });
+        assert!(by_tcp < Duration::from_millis(200), "CONTROL: TCP took {by_tcp:.0?}");
+        assert!(
+            failed == 0 && slowest < Duration::from_millis(500),
+            "{failed} of 250 failed, and the slowest took {slowest:.0?}. TCP's took {by_tcp:.0?}. The kernel refused \
+         {refused_sends} sends"
+        );
+    });
+}

@@ -1,0 +1,27 @@
+# Steady shorter traffic starves a long message until it is refused
+
+Found as: bulk-1
+
+Status: open
+
+## How it showed
+
+Simulated, at 10 Gbit/s: beside 8 Gbit/s of messages of 128 KB, one of 256 MB was refused, though the capacity left over would
+carry it. On real sockets 6 of 25 pulls of 64 MB were refused beside steady pulls of 1 MB, where TCP took 0.2 to 0.5 s.
+
+## Cause
+
+The plan makes a message urgent when it would be late at the rate of the whole link. But an urgent message got only the first of
+eight places, and the seven other flows filled the link.
+
+## What was tried
+
+Nothing yet.
+
+## Test
+
+`lab/sim/tests/sim/long_messages.rs`: `cargo test -p lanebreak-sim --test sim a_long_message_is_not_starved`
+
+## Cost
+
+None: nothing has changed.

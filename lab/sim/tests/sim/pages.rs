@@ -1,0 +1,94 @@
+//! One host pulls shards as thousands of pages, each just too long to be a short message.
+
+use lanebreak_sim::{Hosts, Options, simulate};
+use lanebreak_test_support::expect_failure;
+use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
+
+const PAGE_BYTES: u32 = 20_000;
+
+/// For 3 s, host 0 asks so many `stores`, from `first` on, for `gbps` of pages: a `shard` of them at a time, within
+/// 20 ms. Beside that it makes a short call every millisecond, to the host after the stores.
+fn pages(topology: Topology, (first, stores): (u32, u32), gbps: f64, shard: u32) -> Workload {
+    let mut workload = Workload::new(topology);
+    let period_ns = (f64::from(shard * PAGE_BYTES) * 8.0 / gbps) as usize;
+    for start_ns in (200 * MS..3 * SECOND).step_by(period_ns) {
+        workload.trace.extend((0..shard).map(|nth| {
+            let at_ns = start_ns + u64::from(nth) * 20 * MS / u64::from(shard);
+            Row::new(at_ns, Host(0), Host(first + nth % stores), 100, PAGE_BYTES)
+        }));
+    }
+    let short = |nth: u64| Row::new(nth * MS, Host(0), Host(first + stores), 1_000, 1_000);
+    workload.trace.extend((0..3_000).map(short));
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload
+}
+
+fn run(workload: &Workload, options: Options) -> History {
+    simulate(workload, Options { warm: true, stand_ins: true, ..options }, |_| ()).unwrap()
+}
+
+/// How many calls failed, and the longest that a message went without a new byte.
+fn errors_and_stall_ms(history: &History) -> (usize, u64) {
+    let errors = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    (errors, history.counters.longest_stall_ms.unwrap() as u64)
+}
+
+/// Of the short calls or else of the pages, in order of length.
+fn times_ns(workload: &Workload, history: &History, short: bool) -> Vec<u64> {
+    let calls = workload.trace.iter().zip(&history.calls).filter(|(row, _)| row.is_short() == short);
+    let mut times = Vec::from_iter(calls.map(|(row, call)| call.ended_ns.unwrap() - row.start_ns));
+    times.sort_unstable();
+    times
+}
+
+/// The load is 60% of the link, and the host keeps up with it. So it must work off what one pause of 0.2 s leaves.
+#[test]
+fn a_backlog_of_pages_does_not_feed_itself() {
+    expect_failure("bug-a-backlog-of-pages-feeds-itself", "slowest page", || {
+        let topology =
+            Topology { host_cores: 1, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
+        let calm = pages(topology, (1, 5), 1.8, 800);
+        let paused =
+            Workload { faults: vec![Fault::outage(500 * MS, Action::Pause, 0, 200 * MS)], ..calm.clone() };
+        for seed in 1..=3 {
+            let [before, after] = [&calm, &paused].map(|workload| {
+                let history = run(workload, Options { hosts: Hosts::Plain, seed, ..Options::default() });
+                (errors_and_stall_ms(&history), times_ns(workload, &history, false).last().unwrap() / MS)
+            });
+            assert!(
+                matches!(before, ((0, _), ..200)),
+                "CONTROL: the load does not fit without a pause: {before:?}"
+            );
+            let ((errors, stall_ms), slowest_ms) = after;
+            assert!(
+                errors == 0 && stall_ms < 500 && slowest_ms < 1_000,
+                "{errors} errors, a stall of {stall_ms} ms, slowest page {slowest_ms} ms (unpaused: {} ms), seed {seed}",
+                before.1
+            );
+        }
+    });
+}
+
+/// The receiver knows its own link's rate, as it does of any real NIC, but its 50 stores are behind a slower uplink.
+#[test]
+fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
+    expect_failure("bug-waiting-messages-fill-a-slower-bottleneck", "short P99", || {
+        let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 1.0) };
+        let workload = pages(topology, (51, 50), 0.7, 5_000);
+        let [unknown, known] = [true, false].map(|no_link_rate| {
+        let history = run(&workload, Options { hosts: Hosts::Tuned, no_link_rate, ..Options::default() });
+        let short = times_ns(&workload, &history, true);
+        // The first calls are over before the first page is asked for.
+        let (unloaded_us, p99_us) = (short[0] / US, short[short.len() * 99 / 100] / US);
+        let (errors, stall_ms) = errors_and_stall_ms(&history);
+        let told = format!(
+            "short P99 {p99_us} us, unloaded {unloaded_us} us, {errors} errors, a stall of {stall_ms} ms, {} drops",
+            history.counters.switch_drops
+        );
+        println!("{told}");
+        (p99_us < 10 * unloaded_us && errors == 0 && stall_ms < 500, told)
+    });
+        assert!(unknown.0, "CONTROL: with no known rate, {}", unknown.1);
+        assert!(known.0, "{}", known.1);
+    });
+}
