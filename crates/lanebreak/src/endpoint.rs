@@ -31,6 +31,7 @@ pub struct Endpoint {
     timeout: Duration,
     fails_fast: bool,
     pub(crate) is_urgent: bool,
+    pub(crate) is_for_streams: bool,
     metadata: Option<Bytes>,
 }
 
@@ -64,6 +65,7 @@ impl Endpoint {
             timeout: MAX_TIMEOUT,
             fails_fast: false,
             is_urgent: false,
+            is_for_streams: false,
             metadata: None,
         })
     }
@@ -249,6 +251,10 @@ impl Endpoint {
 
     fn call_at(&self, issued: Time, method: Method, body: Payload) -> NewCall {
         let (method, body) = match &self.metadata {
+            metadata if self.is_for_streams => (
+                metadata::STREAM_ENVELOPE,
+                metadata::wrap(method, metadata.as_deref().unwrap_or_default(), &body),
+            ),
             Some(metadata) if method != Method::PING => {
                 (metadata::ENVELOPE, metadata::wrap(method, metadata, &body))
             }

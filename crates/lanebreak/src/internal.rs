@@ -11,7 +11,7 @@ pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::wait::block_for;
-use crate::{Builder, CallError, Endpoint, Request};
+use crate::{Builder, CallError, Endpoint, Handler, Request};
 
 /// The settings that experiments vary.
 pub trait BuilderExt {
@@ -41,8 +41,26 @@ impl RequestExt for Request {
     }
 }
 
+/// The hooks of a handler.
+pub trait HandlerExt {
+    /// The same handler, which takes the calls of [`EndpointExt::for_streams`] instead of plain ones.
+    #[must_use]
+    fn for_streams(self) -> Self;
+}
+
+impl HandlerExt for Handler {
+    fn for_streams(mut self) -> Self {
+        self.serves_streams = true;
+        self
+    }
+}
+
 /// The hooks of an endpoint.
 pub trait EndpointExt {
+    /// The same endpoint, with calls that only a handler [for streams](HandlerExt::for_streams) takes.
+    #[must_use]
+    fn for_streams(&self) -> Self;
+
     /// The same endpoint, with calls that are neither queued nor shed here in an overload, as pings are not.
     /// Only for heartbeats: much traffic that passed the congestion window would keep an overload going.
     #[must_use]
@@ -65,6 +83,12 @@ pub trait EndpointExt {
 }
 
 impl EndpointExt for Endpoint {
+    fn for_streams(&self) -> Self {
+        let mut endpoint = self.clone();
+        endpoint.is_for_streams = true;
+        endpoint
+    }
+
     fn urgent(&self) -> Self {
         let mut endpoint = self.clone();
         endpoint.is_urgent = true;

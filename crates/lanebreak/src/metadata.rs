@@ -9,6 +9,8 @@ use bytes::{Buf, BufMut, Bytes};
 use lanebreak_proto::{Method, Payload};
 
 pub(crate) const ENVELOPE: Method = Method::named("lanebreak.metadata");
+/// The same envelope, for the calls that move a stream. Only a server of streams takes these, and it takes no others.
+pub(crate) const STREAM_ENVELOPE: Method = Method::named("lanebreak.stream");
 
 const HEADER_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 /// The padding keeps a long body as well aligned for a tensor as it would be alone.

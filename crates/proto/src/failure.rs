@@ -58,7 +58,7 @@ pub enum Refusal {
     VersionMismatch { theirs: u8 },
     #[error("the request is larger than {MAX_MESSAGE_BYTES} bytes or the peer's memory; use a transfer")]
     TooLarge,
-    #[error("the peer has no handler for this method")]
+    #[error("the peer has no handler for this method, or one end expects a stream and the other does not")]
     UnknownMethod,
     #[error("it could not have finished in time under the present load; retry in {retry_after:?}")]
     Overloaded { retry_after: Duration },

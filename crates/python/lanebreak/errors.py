@@ -67,7 +67,7 @@ class RequestTooLarge(NotExecuted):
 
 
 class UnknownMethod(NotExecuted):
-    """The peer has no handler for this method."""
+    """The peer has no handler for this method, or one end expects a stream and the other does not."""
 
 
 class Overloaded(NotExecuted):

@@ -48,8 +48,10 @@ def test_an_error_follows_the_items_before_it_and_keeps_its_status(client, eithe
         client.long_call(either_peer.address, "fail long")
     with pytest.raises(errors.UnknownMethod):
         client.long_call(either_peer.address, "absent")
-    with pytest.raises(errors.HandlerFailed, match="expects a stream"):
+    with pytest.raises(errors.UnknownMethod, match="expects a stream"):
         client.call(either_peer.address, "words", b"one")
+    with pytest.raises(errors.UnknownMethod, match="expects a stream"):
+        client.long_call(either_peer.address, "echo")
 
 
 def test_a_long_call_outlives_two_seconds_or_ends_at_its_timeout(client, either_peer):

@@ -44,7 +44,7 @@ pub const NO_PLACE: Refusal = Refusal::Overloaded { retry_after: Duration::from_
 
 /// A message that is not in this format.
 #[derive(Debug, thiserror::Error)]
-#[error("one end of this method expects a stream and the other does not, or they run different versions")]
+#[error("a message of the stream is malformed; check that both ends run the same version")]
 pub struct Malformed;
 
 impl From<TryGetError> for Malformed {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
+use lanebreak::internal::{EndpointExt, HandlerExt};
 use lanebreak::{
     Builder, Bytes, CallError, Doubt, Endpoint, Failure, Fault, Handler, HandlerError, Key, Outcome, Refusal,
     Status,
@@ -109,7 +110,7 @@ impl Pair {
         refuses: impl Fn(u8) -> bool + Send + Sync + 'static,
         loses: impl Fn(u8) -> bool + Send + Sync + 'static,
     ) -> Endpoint {
-        let (onward, server) = (self.calling.clone(), self.serving.address());
+        let (onward, server) = (self.calling.for_streams(), self.serving.address());
         let pass_on = Handler::deferred(move |request, responder| {
             let (kind, time_left) = (request.body()[0], request.deadline() - std::time::Instant::now());
             let call = (!refuses(kind))
@@ -121,7 +122,7 @@ impl Pair {
                 _ => drop(responder),
             });
         });
-        builder().handle("obey", pass_on).bind(address::own_address()).unwrap()
+        builder().handle("obey", pass_on.for_streams()).bind(address::own_address()).unwrap()
     }
 
     async fn keeps_nothing(&self) {
@@ -300,4 +301,35 @@ async fn a_plain_call_to_a_stream_is_told_so() {
     let pair = Pair::new();
     let error = pair.calling.call(pair.serving.address(), "obey", "count").await.unwrap_err();
     assert!(error.to_string().contains("expects a stream"), "{error}");
+}
+
+#[tokio::test]
+async fn a_plain_call_never_starts_a_stream_whatever_its_bytes() {
+    let pair = Pair::new();
+    let open = [&[OPEN][..], &[1; 8], &[255; 8], &[2, 0, 0, 0, 0]].concat();
+    for plain in [pair.calling.clone(), pair.calling.with_metadata("trace")] {
+        let error = plain.call(pair.serving.address(), "obey", open.clone()).await.unwrap_err();
+        assert_eq!(error.failure, Failure::NotExecuted(Refusal::UnknownMethod));
+    }
+    assert_eq!(pair.counts.begun.load(SeqCst), 0);
+    pair.calling.for_streams().call(pair.serving.address(), "obey", open).await.unwrap();
+    assert_eq!(pair.counts.begun.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_stream_never_reaches_a_plain_handler() {
+    let runs = Arc::<AtomicU64>::default();
+    let counted = runs.clone();
+    // Its answer reads as the end of a stream.
+    let plain = Handler::inline(move |_| {
+        counted.fetch_add(1, SeqCst);
+        Ok(Bytes::from_static(&[2, 0, 0, 0, 0]))
+    });
+    let endpoint = builder().handle("plain", plain.clone()).handle_others(plain).bind("127.0.0.1:0").unwrap();
+    for (method, length) in [("plain", 0), ("plain", 50_000), ("any other", 0)] {
+        let result = Client::new(&endpoint, endpoint.address(), method).call(vec![0; length]).await;
+        assert_eq!(result.unwrap_err().failure, Failure::NotExecuted(Refusal::UnknownMethod));
+    }
+    endpoint.drain().await;
+    assert_eq!(runs.load(SeqCst), 0);
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
+use lanebreak::internal::{EndpointExt, HandlerExt};
 use lanebreak::{Bytes, Handler};
 use lanebreak_grpc_testbed::Ending;
 use tokio::time::sleep;
@@ -41,7 +42,7 @@ async fn streams_side_by_side_keep_their_order_and_their_bytes() {
 async fn a_push_or_pull_whose_answer_is_lost_is_sent_again_and_counts_once() {
     const OPEN: u8 = 0;
     let (pair, passed) = (Pair::new(), Arc::new(AtomicU64::new(0)));
-    let (onward, server, count) = (pair.calling.clone(), pair.serving.address(), passed.clone());
+    let (onward, server, count) = (pair.calling.for_streams(), pair.serving.address(), passed.clone());
     let forgetful = Handler::deferred(move |request, responder| {
         let lose = request.body()[0] != OPEN && count.fetch_add(1, Relaxed) % 3 == 0;
         let call = onward.call(server, METHOD, request.into_body());
@@ -50,7 +51,7 @@ async fn a_push_or_pull_whose_answer_is_lost_is_sent_again_and_counts_once() {
             answer => responder.respond(answer.map_err(Into::into)),
         });
     });
-    let between = builder().handle(METHOD, forgetful).bind("127.0.0.1:0").unwrap();
+    let between = builder().handle(METHOD, forgetful.for_streams()).bind("127.0.0.1:0").unwrap();
     converse_in_many_lengths(pair.client_of(between.address()), 1).await;
     assert!(passed.load(Relaxed) > 9);
 }
@@ -109,7 +110,7 @@ async fn nonsense_is_refused_and_harms_no_stream() {
     for kind in 0..6 {
         for length in [1, 9, 17, 40] {
             let nonsense = Bytes::from(vec![kind; length]);
-            pair.calling.call(pair.serving.address(), METHOD, nonsense).await.unwrap_err();
+            pair.calling.for_streams().call(pair.serving.address(), METHOD, nonsense).await.unwrap_err();
         }
     }
     sender.send(Note::new(1, 1, 10)).await.unwrap();

@@ -14,7 +14,11 @@ pub(super) type Reply = Result<Bytes, HandlerError>;
 
 /// Code that serves a method. If it panics, only its own call fails.
 #[derive(Clone)]
-pub struct Handler(pub(super) Kind);
+pub struct Handler {
+    pub(super) kind: Kind,
+    /// It takes the calls that move streams, and no plain ones.
+    pub(crate) serves_streams: bool,
+}
 
 #[derive(Clone)]
 pub(crate) enum Kind {
@@ -38,41 +42,45 @@ impl Handler {
     where
         F: Future<Output = Reply> + Send + 'static,
     {
-        Self(Kind::Tokio(Arc::new(TokioHandler::new(handler))))
+        Self::of(Kind::Tokio(Arc::new(TokioHandler::new(handler))))
     }
 
     /// Runs on a worker thread, where it may block.
     pub fn blocking(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
-        Self(Kind::Blocking(Arc::new(handler)))
+        Self::of(Kind::Blocking(Arc::new(handler)))
     }
 
     /// Runs on the thread that read the request: the fastest, for work of a few microseconds that never blocks.
     /// Other short calls wait for it. A long request goes to a worker instead.
     pub fn inline(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
-        Self(Kind::Inline(Arc::new(handler)))
+        Self::of(Kind::Inline(Arc::new(handler)))
     }
 
     /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for work that is
     /// begun at once and finished elsewhere.
     pub fn deferred(handler: impl Fn(Request, Responder) + Send + Sync + 'static) -> Self {
-        Self(Kind::Deferred(Arc::new(handler)))
+        Self::of(Kind::Deferred(Arc::new(handler)))
     }
 
     /// Gives each request, from the thread that read it, to a queue, event loop or executor of your own, which
     /// [starts](Job::start) it when it has room. `enqueue` must never block.
     pub fn queued(enqueue: impl Fn(Job) + Send + Sync + 'static) -> Self {
-        Self(Kind::Queued(Arc::new(enqueue)))
+        Self::of(Kind::Queued(Arc::new(enqueue)))
+    }
+
+    fn of(kind: Kind) -> Self {
+        Self { kind, serves_streams: false }
     }
 
     #[cfg(feature = "tokio")]
     pub(crate) fn runtime(&self) -> Option<&tokio::runtime::Handle> {
-        if let Kind::Tokio(handler) = &self.0 { Some(&handler.runtime) } else { None }
+        if let Kind::Tokio(handler) = &self.kind { Some(&handler.runtime) } else { None }
     }
 }
 
 impl fmt::Debug for Handler {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self.0 {
+        f.write_str(match self.kind {
             Kind::Inline(_) => "Handler::inline",
             Kind::Deferred(_) => "Handler::deferred",
             Kind::Queued(_) => "Handler::queued",

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanebreak::internal::EndpointExt;
 use lanebreak::{CallError, Endpoint, Failure, Fault, Method, Outcome, Peer, Refusal, Status, ToPeer};
 use tokio::time::Instant;
 
@@ -52,7 +53,7 @@ impl Client {
             Peer::Address(address) => Target::Address(address),
             Peer::Name(name) => Target::Name(name.into()),
         };
-        Self { endpoint: endpoint.clone(), peer, method: method.into(), timeout: None }
+        Self { endpoint: endpoint.for_streams(), peer, method: method.into(), timeout: None }
     }
 
     /// Ends each stream this long after it was opened. By default one lasts for as long as both ends live.

@@ -35,7 +35,7 @@ impl Conversation {
             }
         });
         let builder = Endpoint::builder().keys(lanebreak::Key::generate());
-        let endpoint = builder.handle("talk", handler).bind("127.0.0.1:0").unwrap();
+        let endpoint = builder.handle("talk", handler.for_streams()).bind("127.0.0.1:0").unwrap();
         let (notes, unsent) = channel();
         tokio::spawn(async move {
             let _answers = Client::new(&endpoint, endpoint.address(), "talk").open(unsent).await;

@@ -19,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use lanebreak::internal::HandlerExt;
 use lanebreak::{CallError, Failure, Fault, Handler, HandlerError, Method, Refusal, Request};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -99,7 +100,7 @@ impl Server {
     /// Outside a Tokio runtime.
     pub fn handler(&self) -> Handler {
         let server = Arc::new(self.clone());
-        Handler::tokio(move |call| server.clone().answer(call))
+        Handler::tokio(move |call| server.clone().answer(call)).for_streams()
     }
 
     /// Like [`handler`](Self::handler), on a runtime that should not read the endpoint's other requests.
@@ -115,6 +116,7 @@ impl Server {
                 }
             });
         })
+        .for_streams()
     }
 
     /// Refuses new streams for good, and returns when those in progress have ended. It comes before
