@@ -22,6 +22,9 @@ An expected failure in `lab/sim/tests/sim/swarm.rs`.
 
     cargo test -p lanebreak-sim --test sim a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory
 
+That seed stopped showing it, by chance, when sessions got other names. `a_message_that_only_trickles_gives_its_buffer_to_a_healthy_one` in
+`crates/proto/src/tests/trickling.rs` needs no luck: `cargo test -p lanebreak-proto --lib trickling`.
+
 ## Cost
 
 None yet.

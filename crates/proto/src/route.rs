@@ -37,10 +37,16 @@ impl Route {
         Self(session.0.to_be_bytes()[1])
     }
 
+    /// Makes `random` a nonce with this route.
+    pub(crate) fn nonce(self, mut random: [u8; 16]) -> [u8; 16] {
+        random[0] = self.0;
+        random
+    }
+
     /// The name of the session that has this route and the server's `serial` number. It is never zero.
     pub(crate) fn name(self, serial: u64) -> SessionId {
-        let mut name = (serial | 1 << 63).to_be_bytes();
-        name[1] = self.0;
+        let mut name = (serial | 1 << SessionId::SERIAL_BITS).to_be_bytes();
+        (name[0], name[1]) = (name[1], self.0);
         SessionId(u64::from_be_bytes(name))
     }
 }

@@ -164,6 +164,11 @@ impl Priority {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SessionId(pub u64);
 
+impl SessionId {
+    /// The bits that its server chooses. The others are its route, and one that is always set.
+    pub const SERIAL_BITS: u32 = 55;
+}
+
 /// A call's number within its session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Seq(pub u64);

@@ -26,7 +26,7 @@ use self::shared::Shared;
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
-use crate::crypto::{self, Keys};
+use crate::crypto::Keys;
 use crate::handoff::{ToBulk, ToExpress};
 use crate::route::Destination;
 use crate::units::Time;
@@ -46,12 +46,12 @@ pub struct Express<T> {
 }
 
 impl<T> Express<T> {
-    /// A new incarnation. `seed` must be random, and never used again: all of at-most-once rests on that.
+    /// A new incarnation. `seed` must be random, secret and never used again: all of at-most-once rests on that.
     /// `config` must be [valid](Config::validate).
     pub fn new(config: Config, keys: Keys, seed: [u8; 32]) -> Self {
         Self {
-            caller: Caller::new(crypto::expand(&seed, &[b"caller"]), &config),
-            server: Server::new(crypto::expand(&seed, &[b"server"])),
+            caller: Caller::new(&seed, &config),
+            server: Server::new(&seed),
             scratch: vec![0; config.mtu].into(),
             shared: Shared::new(config, keys),
         }
@@ -162,9 +162,9 @@ impl<T> Express<T> {
 
     /// Takes a report from the bulk lane.
     pub fn handle_handoff(&mut self, now: Time, handoff: ToExpress) {
-        let (destination, ToExpress { id, report, .. }) = (handoff.destination(), handoff);
+        let (destination, ToExpress { peer, id, report }) = (handoff.destination(), handoff);
         if let Destination::Caller(_) = destination {
-            self.caller.handle_report(now, id, report, &mut self.shared);
+            self.caller.handle_report(now, (peer, id), report, &mut self.shared);
             self.caller.settle_hedges(now, &mut self.shared);
         } else {
             self.server.handle_report(now, id, report, &mut self.shared);

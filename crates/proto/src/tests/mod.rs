@@ -7,6 +7,8 @@ mod calls;
 #[cfg(test)]
 mod failover;
 pub mod hostile;
+#[cfg(test)]
+mod impostors;
 mod long_messages;
 mod members;
 mod network;
@@ -17,5 +19,7 @@ mod paths;
 mod recovery;
 mod sessions;
 mod steps;
+#[cfg(test)]
+mod trickling;
 #[cfg(test)]
 mod wire;

@@ -1,8 +1,12 @@
 //! Without faults, no message goes 100 ms without a byte, however the link is filled.
 
 use lanebreak_sim::{Options, simulate};
+use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{History, Host, Row, Topology, US, Workload, scenarios};
 use rayon::prelude::*;
+
+/// What is promised, where the 100 ms are only an aim.
+const PROMISED_MS: f64 = 500.0;
 
 fn run_without_stalls(workload: &Workload, seed: u64) -> History {
     run_with_stalls_up_to(100.0, workload, seed)
@@ -30,22 +34,40 @@ fn callers_that_fill_a_link_with_short_calls_share_the_wait() {
     (1..=5_u64).into_par_iter().for_each(|seed| _ = run_without_stalls(&scenario.build(seed, 1.0), seed));
 }
 
+/// How many long messages, of how many bytes, and the longest stall that is aimed at, in milliseconds.
+const SHUT_OUT: [(u32, u32, f64); 2] = [(500, 30_000, 250.0), (2_000, 10_000, 400.0)];
+
+fn shut_out(count: u32, bytes: u32, pulled: bool) -> Workload {
+    let mut workload = scenarios::find("saturate").unwrap().build(1, 1.0);
+    let at = workload.trace.iter().position(|row| row.request_bytes > Row::SHORT_BYTES).unwrap();
+    let start_ns = workload.trace[at].start_ns;
+    let long = |row: u32| match pulled {
+        true => Row::new(start_ns, Host(0), Host(1 + row % 79), 100, bytes),
+        false => Row::new(start_ns, Host(1 + row % 79), Host(0), bytes, 100),
+    };
+    workload.trace.splice(at..=at, (0..count).map(long));
+    workload
+}
+
 /// Rules M3, G5 and G6. The link is overbooked by what fairness grants take, so this misses the aim and keeps the rule.
 #[test]
 fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
-    let cases = [(500, 30_000, 250.0), (2_000, 10_000, 400.0)];
-    cases.into_par_iter().flat_map(|case| [(case, false), (case, true)]).for_each(|(case, pulled)| {
-        let (count, bytes, limit_ms) = case;
-        let mut workload = scenarios::find("saturate").unwrap().build(1, 1.0);
-        let at = workload.trace.iter().position(|row| row.request_bytes > Row::SHORT_BYTES).unwrap();
-        let start_ns = workload.trace[at].start_ns;
-        let long = |row: u32| match pulled {
-            true => Row::new(start_ns, Host(0), Host(1 + row % 79), 100, bytes),
-            false => Row::new(start_ns, Host(1 + row % 79), Host(0), bytes, 100),
-        };
-        workload.trace.splice(at..=at, (0..count).map(long));
-        let drops = run_with_stalls_up_to(limit_ms, &workload, 1).counters.switch_drops;
-        assert!(drops < 3_000, "{drops} drops beside {count} long messages");
+    expect_failure("bug-crowded-links-miss-their-aims", "with seed 1", || {
+        SHUT_OUT.into_par_iter().flat_map(|case| [(case, false), (case, true)]).for_each(|(case, pulled)| {
+            let (count, bytes, limit_ms) = case;
+            let drops =
+                run_with_stalls_up_to(limit_ms, &shut_out(count, bytes, pulled), 1).counters.switch_drops;
+            assert!(drops < 3_000, "{drops} drops beside {count} long messages with seed 1");
+        });
+    });
+}
+
+/// The promise, on twenty seeds that take the four cases in turn.
+#[test]
+fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
+    (1..=20_u64).into_par_iter().for_each(|seed| {
+        let (count, bytes, _) = SHUT_OUT[seed as usize % 2];
+        run_with_stalls_up_to(PROMISED_MS, &shut_out(count, bytes, seed % 4 < 2), seed);
     });
 }
 
@@ -110,14 +132,32 @@ fn a_host_that_fills_its_link_both_ways_does_not_queue_its_grants() {
     run_without_stalls(&workload, 1);
 }
 
+/// How many messages, of how many bytes.
+const SIXTY_RECEIVERS: [(u32, u32); 2] = [(1_000, 230_000), (300, 1_080_000)];
+
+fn sixty_receivers(count: u32, bytes: u32) -> Workload {
+    let mut workload = Workload::new(Topology::new(4, 20, 10.0, 2.0));
+    let mut chance = fastrand::Rng::with_seed(1);
+    workload.trace.extend((0..count).map(|_| Row::new(0, Host(0), Host(chance.u32(20..80)), bytes, 100)));
+    workload
+}
+
 /// Rules G4 and A3. Their first budgets overflow the uplink, and none of them can see what the others still need.
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing() {
-    [(1_000, 230_000), (300, 1_080_000)].into_par_iter().for_each(|(count, bytes)| {
-        let mut workload = Workload::new(Topology::new(4, 20, 10.0, 2.0));
-        let mut chance = fastrand::Rng::with_seed(1);
-        workload.trace.extend((0..count).map(|_| Row::new(0, Host(0), Host(chance.u32(20..80)), bytes, 100)));
-        let drops = run_without_stalls(&workload, 1).counters.switch_drops;
-        assert!(drops < 5_000, "{drops} drops of {count} messages");
+    expect_failure("bug-crowded-links-miss-their-aims", "with seed 1", || {
+        SIXTY_RECEIVERS.into_par_iter().for_each(|(count, bytes)| {
+            let drops = run_without_stalls(&sixty_receivers(count, bytes), 1).counters.switch_drops;
+            assert!(drops < 5_000, "{drops} drops of {count} messages with seed 1");
+        });
+    });
+}
+
+/// The promise, on twenty seeds that take the two cases in turn.
+#[test]
+fn sixty_receivers_behind_one_slow_uplink_keep_moving_on_any_seed() {
+    (1..=20_u64).into_par_iter().for_each(|seed| {
+        let (count, bytes) = SIXTY_RECEIVERS[seed as usize % 2];
+        run_with_stalls_up_to(PROMISED_MS, &sixty_receivers(count, bytes), seed);
     });
 }

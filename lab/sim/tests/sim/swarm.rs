@@ -75,9 +75,7 @@ fn a_suspect_that_returns_behind_a_cut_path_is_served_within_a_second() {
 /// The receiver has memory for one message, and gives it to a sender that loses half of its packets.
 #[test]
 fn a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory() {
-    expect_failure("bug-trickling-message-keeps-the-memory", "may not be", || {
-        assert_pass(&[411_009_162]);
-    });
+    assert_pass(&[411_009_162]);
 }
 
 /// 758 KB there and 833 KB back, on an idle link of 247 Gbit/s whose port marks any burst, with a round trip of 20 ms.

@@ -11,7 +11,7 @@ use super::peers::Overdue;
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
 use crate::failure::{Doubt, Failure, Refusal};
-use crate::handoff::{MessageId, Report};
+use crate::handoff::{PeersMessage, Report};
 use crate::path::Path;
 use crate::units::{SessionId, Time};
 use crate::wire::frame::{Frame, Says};
@@ -98,8 +98,15 @@ impl<T> Caller<T> {
     }
 
     /// Takes the bulk lane's word on a long request or response.
-    pub fn handle_report(&mut self, now: Time, id: MessageId, report: Report, shared: &mut Shared<T>) {
-        let handle = self.sessions.get(&id.session).and_then(|session| session.find(id.seq));
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        (peer, id): PeersMessage,
+        report: Report,
+        shared: &mut Shared<T>,
+    ) {
+        let session = self.sessions.get(&id.session).filter(|session| session.channel.peer == peer);
+        let handle = session.and_then(|session| session.find(id.seq));
         let Some((handle, Stage::Sent(flight))) =
             handle.map(|handle| (handle, &mut self.calls[handle].stage))
         else {

@@ -108,8 +108,7 @@ impl Server {
             return Err(Dropped::NoRoom);
         }
         let credential = shared.keys.find(hello.key.into()).ok_or(Dropped::Unauthentic)?;
-        self.last_id.0 += 1;
-        let id = Route(hello.preamble.nonce[0]).name(self.last_id.0);
+        let id = Route(hello.preamble.nonce[0]).name(self.names.serial());
         let keyed = (credential.id, credential.secret(hello.server, &hello_id.0, &self.incarnation, id.0));
         let ours = shared.config.parameters_for(from);
         let channel = Channel::new(Side::Server, id, (Some(to.ip()), from), keyed, ours, hello.parameters);

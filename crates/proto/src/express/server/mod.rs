@@ -21,6 +21,7 @@ use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
 use crate::CALL_LIFETIME;
+use crate::crypto::{Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_TURN, Timers};
@@ -44,10 +45,9 @@ struct Common {
     draining: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Server {
     incarnation: [u8; 16],
-    last_id: SessionId,
+    names: Unguessable,
     /// Boxed, so that the lane has little to move or fault in when the table grows.
     sessions: FxHashMap<SessionId, Box<Session>>,
     /// The session that each recent hello opened, so that a copy of the hello does not open another. Whoever
@@ -60,13 +60,15 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub fn new(random: [u8; 24]) -> Self {
-        let (first_id, incarnation) = (random.first_chunk().copied(), random.last_chunk().copied());
+    pub fn new(seed: &[u8; 32]) -> Self {
         Self {
-            incarnation: incarnation.unwrap_or_default(),
-            // With the top bit clear, counting up never comes round to zero.
-            last_id: SessionId(first_id.map_or(0, u64::from_be_bytes) >> 1),
-            ..Self::default()
+            incarnation: expand(seed, &[b"incarnation"]),
+            names: Unguessable::new(expand(seed, &[b"names"])),
+            sessions: FxHashMap::default(),
+            hellos: HashMap::new(),
+            hello_order: VecDeque::new(),
+            timers: Timers::default(),
+            common: Common::default(),
         }
     }
 

@@ -66,8 +66,12 @@ impl Member {
     }
 
     fn new(welcome: &Welcome, parameters: Parameters, is_caller: bool) -> Self {
-        let id = SessionId(welcome.session.get());
-        let server = address(if is_caller { 0 } else { MEMBER }).into();
+        Self::posing(if is_caller { 0 } else { MEMBER }, welcome, parameters, is_caller)
+    }
+
+    /// One end of the session that `welcome` would open with host `server`.
+    pub fn posing(server: usize, welcome: &Welcome, parameters: Parameters, is_caller: bool) -> Self {
+        let (id, server) = (SessionId(welcome.session.get()), address(server).into());
         let secret =
             Keys::from(key(1)).first().secret(server, &welcome.preamble.nonce, &welcome.incarnation, id.0);
         Self { id, parameters, next_number: 0, is_caller, secret }

@@ -1,0 +1,47 @@
+//! A caller's nonces and a server's session names (rules S1 and S2).
+//!
+//! A member holds the cluster key. So all that keeps it out of the session of two others is that it has not seen their
+//! handshake, and cannot tell their nonce or name from those that it has been sent. Both therefore come from a counter
+//! under a key that never leaves this endpoint.
+
+use aws_lc_rs::hmac;
+
+use crate::units::SessionId;
+
+/// As in FF1 (NIST SP 800-38G), which also permutes a small domain.
+const FEISTEL_ROUNDS: u8 = 10;
+
+/// Values that do not repeat, and of which none can be told from the others.
+pub(crate) struct Unguessable {
+    key: hmac::Key,
+    count: u64,
+}
+
+impl Unguessable {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self { key: hmac::Key::new(hmac::HMAC_SHA256, &key), count: 0 }
+    }
+
+    /// A keyed hash of the count.
+    pub fn nonce(&mut self) -> [u8; 16] {
+        self.count += 1;
+        self.hash(0, self.count)
+    }
+
+    /// The server's part of a session's name. That is too short for a hash never to repeat, so it is a keyed permutation of the count.
+    pub fn serial(&mut self) -> u64 {
+        const LOW: u64 = (1 << (SessionId::SERIAL_BITS / 2)) - 1;
+        const HIGH: u64 = ((1 << SessionId::SERIAL_BITS) - 1) & !LOW;
+        self.count += 1;
+        (0..FEISTEL_ROUNDS).fold(self.count, |serial, round| {
+            let (kept, changed) = if round % 2 == 0 { (LOW, HIGH) } else { (HIGH, LOW) };
+            serial ^ u64::from_be_bytes(self.hash(round, serial & kept)) & changed
+        })
+    }
+
+    fn hash<const N: usize>(&self, round: u8, value: u64) -> [u8; N] {
+        let mut input = [round; 9];
+        input[1..].copy_from_slice(&value.to_be_bytes());
+        *hmac::sign(&self.key, &input).as_ref().first_chunk().expect("SHA-256 has 32 bytes")
+    }
+}
