@@ -1,8 +1,10 @@
 //! `lanebreak keygen`, and the keys of the commands that talk to other hosts.
 
+use std::path::Path;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
-use lanebreak::{BindError, KEY_FILE_VARIABLE, Key, Keys};
+use lanebreak::{BindError, Builder, KEY_FILE_VARIABLE, Key, Keys};
 
 #[derive(clap::Args)]
 pub struct Arguments {}
@@ -17,4 +19,17 @@ impl Arguments {
 /// The keys in the file that the environment names.
 pub fn from_environment() -> Result<Keys, BindError> {
     lanebreak::read_keys(std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?)
+}
+
+/// Reads the keys now, since a command should fail before it has done anything else. The endpoint reads a file again,
+/// and follows it. A pipe can be read only once, so every endpoint of the command is given what it held.
+pub fn give_to(builder: Builder) -> Result<Builder, BindError> {
+    static PIPED: OnceLock<Keys> = OnceLock::new();
+    if let Some(keys) = PIPED.get() {
+        return Ok(builder.keys(keys.clone()));
+    }
+    let path = std::env::var_os(KEY_FILE_VARIABLE).ok_or(BindError::NoKey)?;
+    let keys = lanebreak::read_keys(&path)?;
+    let is_pipe = Path::new(&path).metadata().is_ok_and(|found| !found.is_file());
+    Ok(if is_pipe { builder.keys(PIPED.get_or_init(|| keys).clone()) } else { builder })
 }

@@ -6,6 +6,8 @@ mod cache;
 mod cp;
 mod doctor;
 mod keys;
+mod log;
+mod metrics_port;
 mod network;
 mod ping;
 mod proxy;
@@ -54,7 +56,9 @@ impl Command {
             Self::Ping(arguments) => arguments.run(),
             Self::Proxy(arguments) => arguments.run(),
         };
-        result.unwrap_or_else(|error| fail(&error, ExitCode::FAILURE))
+        let code = result.unwrap_or_else(|error| fail(&error, ExitCode::FAILURE));
+        log::flush();
+        code
     }
 }
 
@@ -79,7 +83,7 @@ pub fn start_with<C: clap::Subcommand>(line: impl IntoIterator<Item = OsString>)
 
 /// Reports `error`, and returns `code`.
 pub fn fail(error: &anyhow::Error, code: ExitCode) -> ExitCode {
-    eprintln!("lanebreak: {error:#}");
+    log::say(format_args!("lanebreak: {error:#}"));
     code
 }
 
@@ -103,7 +107,7 @@ fn log_if_asked() {
         let printer = tracing_subscriber::fmt::layer()
             .with_ansi(false)
             .with_span_events(FmtSpan::CLOSE)
-            .with_writer(std::io::stderr);
+            .with_writer(|| log::Log);
         tracing_subscriber::registry().with(printer).with(filter).init();
     }
 }

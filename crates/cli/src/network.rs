@@ -30,9 +30,7 @@ pub struct NetworkArguments {
 impl NetworkArguments {
     pub fn builder(&self) -> anyhow::Result<Builder> {
         let builder = Endpoint::builder();
-        // The endpoint reads the file itself, but a command should fail before it has done anything else.
-        let builder =
-            if self.no_key { builder.without_keys() } else { keys::from_environment().map(|_| builder)? };
+        let builder = if self.no_key { builder.without_keys() } else { keys::give_to(builder)? };
         let builder = self.mtu.into_iter().fold(builder, Builder::mtu);
         let builder = self.link_gbps.into_iter().fold(builder, Builder::link_gbps);
         let builder = self.dscp.into_iter().fold(builder, Builder::dscp);

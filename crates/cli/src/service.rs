@@ -1,17 +1,21 @@
 //! What every long-running command does: offer metrics, print warnings, reload its keys at once on SIGHUP, and drain on SIGTERM.
 
+use std::cell::Cell;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::anyhow;
+use anyhow::Context;
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Builder, Endpoint};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tiny_http::{Header, Response, Server};
 use tracing::Level;
 
-use crate::keys;
+use crate::log::{self, Log, say};
+use crate::metrics_port::{self, Page};
 use crate::network::NetworkArguments;
 
 #[derive(clap::Args)]
@@ -26,10 +30,9 @@ pub struct ServiceArguments {
     network: NetworkArguments,
     #[arg(skip)]
     own_metrics: Option<Page>,
+    #[arg(skip)]
+    signals: Cell<Option<Signals>>,
 }
-
-/// Writes lines for Prometheus.
-type Page = Arc<dyn Fn() -> String + Send + Sync>;
 
 impl ServiceArguments {
     /// Adds the service's own lines to the endpoint's metrics.
@@ -37,8 +40,13 @@ impl ServiceArguments {
         Self { own_metrics: Some(Arc::new(page)), ..self }
     }
 
+    /// Also makes the process ready to serve, since a peer or a signal may come as soon as the endpoint is bound.
     pub fn builder(&self) -> anyhow::Result<Builder> {
-        Ok(self.alias.iter().copied().fold(self.network.builder()?, Builder::alias))
+        let builder = self.alias.iter().copied().fold(self.network.builder()?, Builder::alias);
+        allow_all_descriptors();
+        log::detach()?;
+        self.signals.set(Some(catch_signals()?));
+        Ok(builder)
     }
 
     /// Says that `endpoint` is ready, and keeps it running until SIGTERM or Ctrl-C. Returns once it has drained.
@@ -54,43 +62,39 @@ impl ServiceArguments {
         address: SocketAddr,
         finish: impl FnOnce(),
     ) -> anyhow::Result<()> {
-        let stopping = Arc::<AtomicBool>::default();
-        for signal in [SIGTERM, SIGINT] {
-            signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
-            signal_hook::flag::register(signal, stopping.clone())?;
-        }
-        let mut signals = Signals::new([SIGHUP, SIGTERM, SIGINT])?;
+        let mut signals = self.signals.take().expect("the endpoint was made by `builder`");
         if let Some(address) = self.metrics {
             let (own, metrics) = (self.own_metrics.clone(), endpoint.metrics());
             let page = move || format!("{}{metrics}", own.as_ref().map_or_else(String::new, |page| page()));
-            eprintln!("metrics at http://{}/metrics", serve_metrics(address, Arc::new(page))?);
+            let address = metrics_port::serve(address, Arc::new(page))
+                .with_context(|| format!("cannot serve metrics on {address}"))?;
+            say(format_args!("metrics at http://{address}/metrics"));
         }
-        eprintln!("listening on {address}");
+        say(format_args!("listening on {address}"));
         print_warnings(endpoint);
         for _ in signals.forever().take_while(|&signal| signal == SIGHUP) {
-            self.reload_keys(endpoint);
+            reload_keys(endpoint);
         }
-        eprintln!("draining");
+        say("draining");
         finish();
         endpoint.drain().wait().into_iter().try_for_each(|drained| Ok(drained?))
     }
+}
 
-    fn reload_keys(&self, endpoint: &Endpoint) {
-        match self.network.has_keys().then(keys::from_environment) {
-            Some(Ok(keys)) => {
-                endpoint.set_keys(keys);
-                eprintln!("keys reloaded");
-            }
-            Some(Err(error)) => eprintln!("keeping the old keys: {error}"),
-            None => eprintln!("no keys to reload"),
-        }
+/// The endpoint alone reads its key file, and it does not keep this thread from the next signal.
+fn reload_keys(endpoint: &Endpoint) {
+    let follows_a_file = endpoint.reload_keys(|result| match result {
+        Ok(()) => say("keys reloaded"),
+        Err(error) => say(format_args!("keeping the old keys: {error}")),
+    });
+    if !follows_a_file {
+        say("no key file to reload");
     }
 }
 
 /// From now on, so that whoever started the command reads its address first. `LANEBREAK_LOG` has its own printer.
 fn print_warnings(endpoint: &Endpoint) {
-    let printer =
-        tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(std::io::stderr);
+    let printer = tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(|| Log);
     if printer.log_internal_errors(false).try_init().is_ok() {
         endpoint
             .fallbacks()
@@ -99,21 +103,20 @@ fn print_warnings(endpoint: &Endpoint) {
     }
 }
 
-fn serve_metrics(address: SocketAddr, page: Page) -> anyhow::Result<tiny_http::ListenAddr> {
-    let server =
-        Server::http(address).map_err(|error| anyhow!("cannot serve metrics on {address}: {error}"))?;
-    let address = server.server_addr();
-    let format: Header =
-        "Content-Type: text/plain; version=0.0.4; charset=utf-8".parse().expect("it is a header");
-    std::thread::Builder::new().name("metrics".into()).spawn(move || {
-        for request in server.incoming_requests() {
-            let response = match request.url().split('?').next() {
-                Some("/metrics") => Response::from_string(page()).with_header(format.clone()),
-                _ => Response::from_string("see /metrics\n").with_status_code(404),
-            };
-            // A scraper that has gone away will be back.
-            let _ = request.respond(response);
-        }
-    })?;
-    Ok(address)
+/// The usual soft limit of 1,024 is for programs that use `select`, and is below what a busy server needs.
+fn allow_all_descriptors() {
+    let limit = getrlimit(Resource::Nofile);
+    // Without them, it only makes its peers wait sooner.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Keeps the signals until they are asked for. A second SIGTERM or Ctrl-C ends the process at once.
+fn catch_signals() -> io::Result<Signals> {
+    let signals = Signals::new([SIGHUP, SIGTERM, SIGINT])?;
+    let stopping = Arc::<AtomicBool>::default();
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
+        signal_hook::flag::register(signal, stopping.clone())?;
+    }
+    Ok(signals)
 }

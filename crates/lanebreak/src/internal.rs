@@ -11,7 +11,7 @@ pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::wait::block_for;
-use crate::{Builder, CallError, Endpoint, Handler, Request};
+use crate::{BindError, Builder, CallError, Endpoint, Handler, Request};
 
 /// The settings that experiments vary.
 pub trait BuilderExt {
@@ -73,6 +73,9 @@ pub trait EndpointExt {
     /// Lets the event loop or the threads behind a [`Handler::queued`](crate::Handler::queued) read the requests.
     fn request_reader(&self) -> io::Result<Reader>;
 
+    /// Has the thread that follows the key file read it now, and then `report`. Returns whether there is such a thread.
+    fn reload_keys(&self, report: impl FnOnce(Result<(), BindError>) + Send + 'static) -> bool;
+
     /// Has this endpoint and `peer` watch each other's packets while `traffic` runs. It blocks.
     /// An endpoint watches one peer at a time, so of two inspections at once the earlier fails.
     fn inspect(
@@ -101,6 +104,10 @@ impl EndpointExt for Endpoint {
 
     fn request_reader(&self) -> io::Result<Reader> {
         Reader::new(self.lanes().servers().collect())
+    }
+
+    fn reload_keys(&self, report: impl FnOnce(Result<(), BindError>) + Send + 'static) -> bool {
+        self.lanes().key_reloads.get().is_some_and(|follower| follower.send(Box::new(report)).is_ok())
     }
 
     fn inspect(

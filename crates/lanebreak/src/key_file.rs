@@ -2,8 +2,11 @@
 //!
 //! The file is read again every half second. Unlike inotify, that also sees a change on a network file system or behind
 //! a swapped symlink, as in a Kubernetes secret. A file that is unusable, or still being written, changes nothing.
+//!
+//! Only one thread reads it, even when a reload is asked for. So the keys in use are those of the last usable text that it saw.
 
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -16,6 +19,9 @@ use crate::lanes::Lanes;
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// A new text counts once it is still the same after this long. The first lines of a file are a valid file too.
 const SETTLE_FOR: Duration = Duration::from_millis(100);
+
+/// A request to read the file now. It is told whether the file's keys are in use.
+pub(crate) type Reload = Box<dyn FnOnce(Result<(), BindError>) + Send>;
 
 /// Reads a file of keys, one on each line. Calls use the first; callers may use any.
 pub fn read_keys(path: impl AsRef<Path>) -> Result<Keys, BindError> {
@@ -44,38 +50,49 @@ impl KeyFile {
 
     /// Gives `lanes` each new set of keys, from a thread of its own: a read may hang. A pipe cannot be read twice.
     pub fn follow(self, lanes: &Arc<Lanes>) -> io::Result<()> {
-        if !self.path.is_file() {
+        // A file that is missing just now is being replaced.
+        if self.path.metadata().is_ok_and(|found| !found.is_file()) {
             return Ok(());
         }
+        let (sender, reloads) = mpsc::channel();
+        lanes.key_reloads.get_or_init(|| sender);
         let lanes = Arc::downgrade(lanes);
-        thread::Builder::new().name("lb-keys".into()).spawn(move || self.run(&lanes)).map(drop)
+        thread::Builder::new().name("lb-keys".into()).spawn(move || self.run(&lanes, &reloads)).map(drop)
     }
 
-    fn run(mut self, lanes: &Weak<Lanes>) {
+    fn run(mut self, lanes: &Weak<Lanes>, reloads: &Receiver<Reload>) {
         let open_lanes = || lanes.upgrade().filter(|lanes| !lanes.is_closed());
         lanes
             .upgrade()
             .map(|lanes| lanes.settings.on_thread_start.clone())
             .inspect(|hook| hook(crate::Role::Worker));
+        let mut reload = None;
         while open_lanes().is_some() {
-            thread::sleep(READ_EVERY);
-            let Some((changed, lanes)) = self.change().zip(open_lanes()) else { continue };
-            match changed.keys() {
-                Ok(keys) => {
-                    lanes.set_keys(&keys);
-                    tracing::info!(endpoint = %lanes.address, "the key file has changed, and its keys are in use");
-                }
-                Err(error) => tracing::warn!(endpoint = %lanes.address, "keeping the old keys: {error}"),
+            reload = reload.or_else(|| reloads.recv_timeout(READ_EVERY).ok());
+            let Some((settled, lanes)) = self.read_settled().zip(open_lanes()) else { continue };
+            if settled == self && reload.is_none() {
+                continue;
             }
-            self = changed;
+            self = settled;
+            match (self.keys().map(|keys| lanes.set_keys(&keys)), reload.take()) {
+                (result, Some(report)) => report(result),
+                (Ok(()), None) => {
+                    tracing::info!(endpoint = %lanes.address, "the key file has changed, and its keys are in use")
+                }
+                (Err(error), None) => {
+                    tracing::warn!(endpoint = %lanes.address, "keeping the old keys: {error}")
+                }
+            }
         }
     }
 
-    /// The file, if it has changed and then stayed the same.
-    fn change(&self) -> Option<Self> {
-        Some(Self::read(&self.path)).filter(|changed| changed != self).filter(|changed| {
-            thread::sleep(SETTLE_FOR);
-            Self::read(&self.path) == *changed
+    /// The file, unless it is still changing.
+    fn read_settled(&self) -> Option<Self> {
+        Some(Self::read(&self.path)).filter(|found| {
+            found == self || {
+                thread::sleep(SETTLE_FOR);
+                Self::read(&self.path) == *found
+            }
         })
     }
 }

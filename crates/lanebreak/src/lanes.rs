@@ -32,6 +32,8 @@ pub(crate) struct Lanes {
     pub workers: Workers,
     pub queue: Arc<Queue>,
     pub accounting: Arc<Accounting>,
+    /// To the thread that follows the key file, if one does.
+    pub key_reloads: OnceLock<std::sync::mpsc::Sender<crate::key_file::Reload>>,
 }
 
 impl Lanes {
@@ -69,6 +71,7 @@ impl Lanes {
             workers,
             queue: Arc::default(),
             accounting,
+            key_reloads: OnceLock::new(),
         });
         way_back.get_or_init(|| Arc::downgrade(&lanes));
         lanes.express.threads.start(&lanes).inspect_err(|_| lanes.close()).map_err(BindError::Threads)?;

@@ -8,6 +8,7 @@ mod documents;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;
+mod metrics_port;
 mod pipes;
 mod rack;
 mod service;

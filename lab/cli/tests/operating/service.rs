@@ -72,6 +72,24 @@ fn sighup_rotates_keys_under_load_and_a_bad_file_changes_nothing() {
 }
 
 #[test]
+fn a_key_that_leaves_the_file_just_after_a_sighup_is_refused() {
+    let (site, passing) = (Site::new(), Key::generate());
+    let (mut server, peer) = site.serve("127.0.0.1:0", "");
+    // Twice, since the endpoint's own look at the file may chance to fall between the two changes.
+    for _ in 0..2 {
+        site.write_keys(&[&site.key, &passing]);
+        server.signal(Signal::HUP);
+        server.wait_for("keys reloaded");
+        site.write_keys(&[&site.key]);
+        eventually("the key is refused", || {
+            let holder = site.builder().keys(passing.clone()).bind("127.0.0.1:0").unwrap();
+            let failure = holder.ping(peer, "").wait().err().map(|error| error.failure);
+            failure == Some(Failure::NotExecuted(Refusal::KeyMismatch))
+        });
+    }
+}
+
+#[test]
 fn promtool_accepts_the_metrics_of_a_server_and_of_a_caller() {
     let site = Site::new();
     let mut server = site.start("serve served --listen 127.0.0.1:0 --metrics 127.0.0.1:0");

@@ -63,8 +63,7 @@ impl Site {
     }
 
     pub fn start(&self, words: &str) -> Process {
-        let mut child = self.command(words).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-        Process { said: BufReader::new(child.stderr.take().unwrap()).lines(), child }
+        Process::start(&mut self.command(words))
     }
 
     pub fn serve(&self, listen: &str, flags: &str) -> (Process, SocketAddr) {
@@ -81,6 +80,16 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        Self { said: BufReader::new(child.stderr.take().unwrap()).lines(), child }
+    }
+
+    #[allow(dead_code, reason = "the tests of operating use it")]
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     /// The rest of its next line that starts so.
     #[track_caller]
     pub fn wait_for(&mut self, start: &str) -> String {
@@ -92,7 +101,6 @@ impl Process {
         crate::signal::signal(&self.child, signal);
     }
 
-    #[allow(dead_code, reason = "the tests of exhaustion use it")]
     pub fn peak_memory_bytes(&self) -> usize {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();

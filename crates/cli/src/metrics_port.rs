@@ -1,0 +1,96 @@
+//! The HTTP port for Prometheus. It has no key, so whatever a stranger sends, it takes one thread, a few descriptors
+//! and a little memory, and it goes on listening.
+//!
+//! A connection carries one request. When there are too many the oldest is closed, so idle ones keep no scraper out.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+const MAX_CONNECTIONS: usize = 32;
+/// The request line and the headers together.
+const MAX_HEAD_BYTES: u64 = 16 << 10;
+/// From accepting a connection to closing it. Prometheus gives a scrape as long by default.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// After `accept` has failed, as it does while the process has no descriptor to spare.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// Writes lines for Prometheus.
+pub type Page = Arc<dyn Fn() -> String + Send + Sync>;
+
+/// Serves `page` for as long as the process runs. Returns the address that it listens on.
+pub fn serve(address: SocketAddr, page: Page) -> io::Result<SocketAddr> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = std::net::TcpListener::bind(address)?;
+    listener.set_nonblocking(true)?;
+    let address = listener.local_addr()?;
+    let listener = {
+        let _in_runtime = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    std::thread::Builder::new()
+        .name("metrics".into())
+        .spawn(move || runtime.block_on(accept(listener, page)))?;
+    Ok(address)
+}
+
+async fn accept(listener: TcpListener, page: Page) {
+    let mut open = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((connection, _)) = listener.accept().await else {
+            sleep(ACCEPT_AGAIN_AFTER).await;
+            continue;
+        };
+        open.retain(|task| !task.is_finished());
+        if open.len() == MAX_CONNECTIONS
+            && let Some(oldest) = open.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        // Nobody looks at the result: a scraper that has gone away will be back.
+        open.push_back(tokio::spawn(timeout(CONNECTION_TIMEOUT, answer(connection, page.clone()))));
+        // A request that is here already is answered before a flood of connections can push it out.
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn answer(mut connection: TcpStream, page: Page) -> io::Result<()> {
+    let request_line = read_head(&mut connection).await?;
+    let mut words = request_line.split([' ', '?']);
+    let (method, path) = (words.next(), words.next());
+    let (status, body) = if path == Some("/metrics") {
+        ("200 OK", page())
+    } else {
+        ("404 Not Found", "see /metrics\n".into())
+    };
+    let response = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{}",
+        body.len(),
+        if method == Some("HEAD") { "" } else { &body }
+    );
+    connection.write_all(response.as_bytes()).await?;
+    connection.shutdown().await
+}
+
+/// Reads up to the empty line that ends the headers, and returns the request line.
+async fn read_head(connection: &mut TcpStream) -> io::Result<String> {
+    let mut head = BufReader::new(connection.take(MAX_HEAD_BYTES));
+    let (mut request_line, mut header) = (String::new(), Vec::new());
+    head.read_line(&mut request_line).await?;
+    while !matches!(&header[..], b"\r\n" | b"\n") {
+        header.clear();
+        if head.read_until(b'\n', &mut header).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(request_line)
+}
