@@ -13,6 +13,7 @@ mod client;
 mod ends;
 mod pipe;
 mod server;
+mod task;
 mod timing;
 mod wire;
 

@@ -8,9 +8,11 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
+use bytes::Bytes;
+use lanebreak::CallError;
 use tokio::sync::Notify;
 
-use crate::wire::{CHUNK_BYTES, Chunk, End, Piece};
+use crate::wire::{CHUNK_BYTES, Chunk, End, Malformed, PIECE_BYTES, Piece};
 
 /// Two chunks: one to travel while the other is made or read.
 const WINDOW_BYTES: usize = 2 * CHUNK_BYTES;
@@ -23,6 +25,7 @@ pub struct Pipe(Arc<Shared>);
 struct Shared {
     contents: Mutex<Contents>,
     closing: Notify,
+    writing: Notify,
 }
 
 #[derive(Default)]
@@ -31,7 +34,9 @@ struct Contents {
     cost: usize,
     /// It comes after the last of the pieces. Nothing is written after it.
     end: Option<End>,
-    /// The application has dropped its end, and will read no more.
+    /// The piece that was written last continues, so no good end may follow it.
+    is_mid_item: bool,
+    /// The application has let go of its end: it will read no more, or has written its last.
     is_abandoned: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -100,12 +105,19 @@ impl Pipe {
         }
         for piece in pieces {
             contents.cost += piece.cost();
+            contents.is_mid_item = piece.continues;
             contents.pieces.push_back(piece);
         }
-        contents.end = end;
+        contents.end = match end {
+            Some(Ok(_)) if contents.is_mid_item => {
+                Some(Err(CallError { peer: None, failure: Malformed.into() }))
+            }
+            end => end,
+        };
         let (reader, has_ended) = (contents.reader.take(), contents.end.is_some());
         drop(contents);
         reader.into_iter().for_each(Waker::wake);
+        self.0.writing.notify_one();
         if has_ended {
             self.0.closing.notify_waiters();
         }
@@ -120,6 +132,21 @@ impl Pipe {
             ready_if(!contents.pieces.is_empty() || contents.end.is_some(), &mut contents.reader, context)
         })
         .await
+    }
+
+    /// Ready once anything has been written. It is for one waiter, which need not be the reader.
+    pub async fn written(&self) {
+        self.0.writing.notified().await
+    }
+
+    /// Puts back the start of an item, of which the rest has not been read.
+    pub fn unread(&self, start: &[u8]) {
+        let mut contents = self.contents();
+        for bytes in start.chunks(PIECE_BYTES).rev() {
+            let piece = Piece { bytes: Bytes::copy_from_slice(bytes), continues: true };
+            contents.cost += piece.cost();
+            contents.pieces.push_front(piece);
+        }
     }
 
     /// What there is, up to a cost of `most`.

@@ -69,6 +69,12 @@ impl Deadline {
         Self(timeout.and_then(|timeout| now.checked_add(timeout)))
     }
 
+    /// At the server. The `Open` was given as much of the `timeout` as a call can have, and its deadline counts the time
+    /// that it has spent on its way.
+    pub fn of_stream(timeout: Option<Duration>, open_deadline: Instant) -> Self {
+        Self::after(timeout.map(|timeout| timeout.saturating_sub(lanebreak::MAX_TIMEOUT)), open_deadline)
+    }
+
     pub fn time_left(self) -> Duration {
         self.0.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
     }

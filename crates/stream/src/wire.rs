@@ -57,6 +57,13 @@ impl From<TryGetError> for Malformed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamId(pub u64);
 
+impl StreamId {
+    /// From the system, since a generator in this process would give the same numbers on both sides of a `fork`.
+    pub fn random() -> Self {
+        Self(getrandom::u64().expect("the system has a random generator"))
+    }
+}
+
 /// Counts a stream's `Push`es, or its `Pull`s, so that one that is sent again is recognised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Turn(u64);

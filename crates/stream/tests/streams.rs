@@ -2,6 +2,12 @@
 
 #[path = "../../lanebreak/tests/common/address.rs"]
 mod address;
+#[path = "streams/endings.rs"]
+mod endings;
+#[path = "streams/forks.rs"]
+mod forks;
+#[path = "streams/lateness.rs"]
+mod lateness;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -72,6 +78,23 @@ async fn obey(mut stream: Exchange, Running(counts): &Running) -> Result<(), Han
             return Err(Status::new(5, "no more").into());
         }
         _ => std::panic::resume_unwind(Box::new("as the test intends")),
+    }
+    Ok(())
+}
+
+/// An endpoint that serves `handler` as "talk", and a client of that on another.
+fn serve<F>(handler: impl Fn(Exchange) -> F + Send + Sync + 'static) -> (Endpoint, Client)
+where
+    F: Future<Output = Result<(), HandlerError>> + Send + 'static,
+{
+    let serving = builder().handle("talk", Server::new(handler).handler()).bind("127.0.0.1:0").unwrap();
+    let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
+    (serving, client)
+}
+
+async fn repeat(mut stream: Exchange) -> Result<(), HandlerError> {
+    while let Some(item) = stream.requests.recv().await? {
+        stream.responses.send(item).await?;
     }
     Ok(())
 }

@@ -2,18 +2,20 @@
 
 mod driver;
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak::internal::EndpointExt;
-use lanebreak::{CallError, Endpoint, Failure, Fault, Method, Outcome, Peer, Refusal, Status, ToPeer};
+use lanebreak::{
+    Call, CallError, Doubt, Endpoint, Failure, Fault, Method, Outcome, Peer, Refusal, Status, ToPeer,
+};
 use tokio::time::Instant;
 
 use self::driver::Driver;
 use crate::pipe::Pipe;
+use crate::task::Task;
 use crate::timing::Deadline;
 use crate::wire::{Ask, CHUNK_BYTES, Chunk, Malformed, StreamId};
 use crate::{Receiver, channel};
@@ -88,21 +90,25 @@ impl Client {
     /// first call.
     ///
     /// Only an error from here can be "not executed".
-    pub async fn open(&self, requests: Receiver) -> Result<Receiver, CallError> {
-        let (opened_at, first) = (Instant::now(), requests.pipe.take(CHUNK_BYTES));
-        if first.end.as_ref().is_some_and(Result::is_err) {
+    pub async fn open(&self, mut requests: Receiver) -> Result<Receiver, CallError> {
+        let first = requests.rewind().then(|| requests.pipe.take(CHUNK_BYTES));
+        let Some(first) = first.filter(|first| first.end.as_ref().is_none_or(Result::is_ok)) else {
             return Err(CallError { peer: None, failure: Failure::NotExecuted(Refusal::Cancelled) });
-        }
-        let (deadline, unsent) =
-            (Deadline::after(self.timeout, opened_at), first.end.is_none().then_some(requests));
-        let mut stream =
-            Opened { client: self.clone(), id: StreamId(RandomState::new().hash_one(())), ended: false };
-        let (answer, responses) = (stream.open(first).await?, Pipe::default());
-        responses.write(answer);
-        if !stream.ended {
-            Driver::new(stream, opened_at, deadline).spawn(unsent, responses.clone());
-        }
-        Ok(Receiver::new(responses))
+        };
+        let (opened_at, unsent) = (Instant::now(), first.end.is_none().then_some(requests));
+        let deadline = Deadline::after(self.timeout, opened_at);
+        let mut stream = Opened { client: self.clone(), id: StreamId::random(), ended: false };
+        let (call, closed) = (stream.open(first), stream.error(Failure::Unknown(Doubt::Closed)));
+        // On a task, so that the stream is kept alive whether or not this future is polled.
+        let opening = Task::spawn(async move {
+            let (answer, responses) = (stream.first_answer(call).await?, Pipe::default());
+            responses.write(answer);
+            if !stream.ended {
+                Driver::new(stream, opened_at, deadline).spawn(unsent, responses.clone());
+            }
+            Ok(Receiver::new(responses))
+        });
+        opening.join().await.unwrap_or(Err(closed))
     }
 }
 
@@ -115,15 +121,20 @@ struct Opened {
 }
 
 impl Opened {
-    /// Makes the first call, once, and ties the stream to the address that it went to.
-    async fn open(&mut self, first: Chunk) -> Result<Chunk, CallError> {
+    /// Makes the first call, once.
+    fn open(&mut self, first: Chunk) -> Call {
         let Client { endpoint, peer, method, timeout } = &mut self.client;
         let request = Ask::Open(*timeout, first).encode(self.id);
-        let mut call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
+        let call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
         *endpoint = endpoint.with_metadata("");
+        call
+    }
+
+    /// Also ties the stream to the address that its first call went to.
+    async fn first_answer(&mut self, mut call: Call) -> Result<Chunk, CallError> {
         let answer = (&mut call).await;
         if let Some(address) = call.peer() {
-            *peer = Target::Address(address);
+            self.client.peer = Target::Address(address);
         }
         let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted)?;
         let chunk = self.decode(answer).map_err(|failure| self.error(failure))?;

@@ -1,5 +1,7 @@
 //! A real client and server, with answers withheld between them.
 
+use std::future::pending;
+
 use lanebreak::Endpoint;
 use tokio::sync::mpsc;
 use tokio::time::sleep;

@@ -1,30 +1,28 @@
 //! The server's end: a Lanebreak handler that runs the application's handler once for each stream.
 //!
-//! A stream that is over by the time that its `Open` is answered leaves nothing behind, and has cost one task.
+//! A stream that is over by the time that its `Open` is answered leaves nothing behind, and has cost only its handler's task.
 //! Any other is kept in the [`Table`].
 
 #[cfg(test)]
 mod liveness_tests;
+mod run;
 mod table;
 
-use std::convert::Infallible;
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use lanebreak::internal::HandlerExt;
-use lanebreak::{CallError, Failure, Fault, Handler, HandlerError, Method, Refusal, Request};
+use lanebreak::{Failure, Handler, HandlerError, Method, Refusal, Request};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::run::{Handling, Run};
 use self::table::{Key, Stream, Table};
 use crate::pipe::Pipe;
 use crate::timing::{Deadline, SILENCE};
@@ -35,9 +33,6 @@ use crate::{Receiver, Sender};
 /// not to be refused under load.
 const FIRST_ANSWER_BYTES: usize = 64 << 10;
 const DEFAULT_MAX_STREAMS: u32 = 16_384;
-
-/// Runs the handler, and ends the responses with its result. It never returns.
-type Work = BoxFuture<'static, Infallible>;
 
 /// One stream, as its handler is given it.
 #[derive(Debug)]
@@ -51,7 +46,7 @@ pub struct Exchange {
     pub metadata: Bytes,
     /// When the client stops waiting, if ever.
     pub deadline: Option<std::time::Instant>,
-    /// The client's items. If the stream is cut short they end with [`Fault::Interrupted`].
+    /// The client's items. If the stream is cut short they end with [`Interrupted`](lanebreak::Fault::Interrupted).
     pub requests: Receiver,
     /// The way to the client. The responses end when the handler returns, and with its error if it has one.
     pub responses: Sender,
@@ -62,7 +57,7 @@ pub struct Exchange {
 /// A handler is dropped when its stream is cancelled, runs out of time or loses its client.
 #[derive(Clone)]
 pub struct Server {
-    start: Arc<dyn Fn(Exchange, Pipe) -> Work + Send + Sync>,
+    start: Arc<dyn Fn(Exchange) -> Handling + Send + Sync>,
     table: Arc<Table>,
     /// One permit for each stream in progress.
     places: Arc<Semaphore>,
@@ -77,9 +72,9 @@ impl Server {
         F: Future<Output = Result<(), HandlerError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
-        let start = move |exchange, responses| {
+        let start = move |exchange| {
             let handler = handler.clone();
-            Box::pin(work(async move { handler(exchange).await }, responses)) as Work
+            Box::pin(async move { handler(exchange).await }) as Handling
         };
         let (table, is_draining) = Default::default();
         let places = Arc::new(Semaphore::new(DEFAULT_MAX_STREAMS as usize));
@@ -106,12 +101,13 @@ impl Server {
     /// Like [`handler`](Self::handler), on a runtime that should not read the endpoint's other requests.
     pub fn handler_on(&self, runtime: Handle) -> Handler {
         let server = Arc::new(self.clone());
-        Handler::deferred(move |call, mut responder| {
-            let answering = server.clone().answer(call);
+        Handler::queued(move |job| {
+            let server = server.clone();
             runtime.spawn(async move {
+                let Some((call, mut responder)) = job.start() else { return };
                 tokio::select! {
                     biased;
-                    answer = answering => responder.respond(answer),
+                    answer = server.answer(call) => responder.respond(answer),
                     () = poll_fn(|context| responder.poll_cancelled(context)) => {}
                 }
             });
@@ -152,51 +148,40 @@ impl Server {
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             return Chunk::failing(Failure::NotExecuted(NO_PLACE));
         };
-        let (arrived, whole) = (Instant::now(), first.end.is_some());
+        let (arrived, whole, place) = (Instant::now(), first.end.is_some(), Arc::new(place));
         let (deadline, requests, responses) =
-            (Deadline::after(time_left, arrived), Pipe::default(), Pipe::default());
+            (Deadline::of_stream(time_left, call.deadline().into()), Pipe::default(), Pipe::default());
         requests.write(first);
         // However this ends, even by being dropped, whoever holds an end of the pipes learns of it.
-        let stream = Stream::new(key.client, requests.clone(), responses.clone(), arrived, place);
-        let exchange = Exchange {
+        let stream = Stream::new(key.client, requests.clone(), responses.clone(), arrived, place.clone());
+        let (last_write, last) = oneshot::channel();
+        let handler = (self.start)(Exchange {
             peer: key.client,
             method: call.method(),
             metadata: Bytes::copy_from_slice(call.metadata()),
             deadline: deadline.0.map(Instant::into_std),
             requests: Receiver::new(requests),
-            responses: Sender::of_handler(responses.clone()),
-        };
-        let mut work = (self.start)(exchange, responses.clone());
+            responses: Sender::of_handler(responses.clone(), last_write),
+        });
+        let (handler, has_responses) =
+            Run { handler, responses: responses.clone(), last, deadline, place }.spawn();
 
         // A client with more to send needs its answer first.
         if whole {
-            let hold = first_hold(deadline, Instant::from(call.deadline()) - arrived);
-            tokio::select! {
-                biased;
-                never = &mut work => match never {},
-                _ = timeout(hold, responses.readable()) => {}
-            }
+            let _ =
+                timeout(first_hold(time_left, Instant::from(call.deadline()) - arrived), has_responses).await;
         }
         let answer = responses.take(FIRST_ANSWER_BYTES);
         if answer.end.is_none() {
-            self.table.keep(key, stream, work, deadline);
+            // Never sooner than its client gives it up, which then knows the reason.
+            self.table.keep(key, stream, handler, Deadline::after(time_left, arrived));
         }
         answer
     }
 }
 
-/// How long an `Open` waits for a response: to the end if the deadline is that near, and otherwise for half
+/// How long an `Open` waits for a response: to the end if the stream lasts no longer than a call, and otherwise for half
 /// of what its Lanebreak call has left, which leaves the other half for the answer to travel.
-fn first_hold(deadline: Deadline, call_time_left: Duration) -> Duration {
-    if deadline.time_left() <= SILENCE { SILENCE } else { call_time_left / 2 }
-}
-
-async fn work(handler: impl Future<Output = Result<(), HandlerError>>, responses: Pipe) -> Infallible {
-    let result = match AssertUnwindSafe(handler).catch_unwind().await {
-        Ok(result) => result.map_err(|error| Fault::Handler(error.into())),
-        Err(_) => Err(Fault::Panicked),
-    };
-    let failed = |fault| CallError { peer: None, failure: Failure::Executed(fault) };
-    responses.add([], Some(result.map(|()| Bytes::new()).map_err(failed)));
-    pending().await
+fn first_hold(timeout: Option<Duration>, call_time_left: Duration) -> Duration {
+    if timeout.is_some_and(|timeout| timeout <= SILENCE) { SILENCE } else { call_time_left / 2 }
 }

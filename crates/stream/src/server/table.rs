@@ -1,6 +1,6 @@
 //! The streams that a server keeps between one Lanebreak call and the next.
 //!
-//! Each has a task, which runs its handler and is the only one to remove it: on `Close`, at its deadline, or
+//! Each has a task, which owns its handler and is the only one to remove it: on `Close`, at its deadline, or
 //! when its client is out of touch. A `Push` or `Pull` that comes again changes nothing, and gets the same answer.
 
 use std::collections::HashMap;
@@ -13,8 +13,8 @@ use lanebreak::{CallError, Failure, Fault};
 use tokio::sync::{self, Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use super::Work;
 use crate::pipe::Pipe;
+use crate::task::Task;
 use crate::timing::{Deadline, HOLD, Heard, SILENCE};
 use crate::wire::{self, CHUNK_BYTES, Chunk, StreamId, Turn};
 
@@ -42,14 +42,13 @@ pub struct Key {
 pub struct Table(Mutex<HashMap<Key, Arc<Stream>>>);
 
 impl Table {
-    /// Keeps `stream`, and runs `work` for as long as it lasts.
-    pub fn keep(self: &Arc<Self>, key: Key, stream: Stream, mut work: Work, deadline: Deadline) {
+    /// Keeps `stream`, and lets its `handler` run for as long as it lasts.
+    pub fn keep(self: &Arc<Self>, key: Key, stream: Stream, handler: Task<()>, deadline: Deadline) {
         let stream = Arc::new(stream);
         self.streams().insert(key, stream.clone());
         let kept = Kept { table: self.clone(), key, stream };
         tokio::spawn(async move {
             tokio::select! {
-                never = &mut work => match never {},
                 () = kept.stream.closed.notified() => {}
                 () = deadline.passes() => {}
                 () = kept.stream.heard.not_for(SILENCE) => {}
@@ -57,7 +56,7 @@ impl Table {
             let was_reading = !kept.stream.requests.is_closed();
             drop(kept);
             if was_reading {
-                let _ = timeout(LAST_WORD, work).await;
+                let _ = timeout(LAST_WORD, handler.join()).await;
             }
         });
     }
@@ -100,7 +99,7 @@ pub struct Stream {
     pulled: sync::Mutex<Pulled>,
     heard: Heard,
     closed: Notify,
-    _place: OwnedSemaphorePermit,
+    _place: Arc<OwnedSemaphorePermit>,
 }
 
 #[derive(Default)]
@@ -116,7 +115,7 @@ impl Stream {
         requests: Pipe,
         responses: Pipe,
         opened: Instant,
-        place: OwnedSemaphorePermit,
+        place: Arc<OwnedSemaphorePermit>,
     ) -> Self {
         let (next_push, pulled, closed) = Default::default();
         Self {
@@ -164,7 +163,7 @@ impl Stream {
 
     /// Ends whichever directions have not ended.
     fn break_off(&self) {
-        for pipe in [&self.requests, &self.responses].into_iter().filter(|pipe| !pipe.is_closed()) {
+        for pipe in [&self.requests, &self.responses] {
             pipe.add(
                 [],
                 Some(Err(CallError {

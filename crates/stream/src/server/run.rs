@@ -1,0 +1,75 @@
+//! One run of the application's handler, on a task of its own, so that calls are answered while it holds its thread.
+//!
+//! Only the handler's result ends the responses: a client that is told of success knows that the handler returned it.
+
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
+use lanebreak::{CallError, Failure, Fault, HandlerError, Status};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::pipe::Pipe;
+use crate::task::Task;
+use crate::timing::Deadline;
+use crate::wire::Chunk;
+
+pub type Handling = BoxFuture<'static, Result<(), HandlerError>>;
+
+pub struct Run {
+    pub handler: Handling,
+    pub responses: Pipe,
+    /// What the handler's sender wrote with its trailer.
+    pub last: oneshot::Receiver<Chunk>,
+    pub deadline: Deadline,
+    /// A handler counts as a stream in progress for as long as it runs.
+    pub place: Arc<OwnedSemaphorePermit>,
+}
+
+impl Run {
+    /// Also gives a future that is ready once there are responses. That is only between two polls of the handler, so that
+    /// an item and the end that follows it at once can travel together.
+    pub fn spawn(self) -> (Task<()>, impl Future) {
+        let (no_responses, has_responses) = oneshot::channel::<()>();
+        let task = Task::spawn(async move {
+            // The runtime may be late.
+            if self.deadline.time_left().is_zero() || self.responses.is_closed() {
+                return;
+            }
+            let (responses, mut running) = (self.responses.clone(), pin!(self.complete()));
+            tokio::select! {
+                biased;
+                () = &mut running => return,
+                () = responses.written() => drop(no_responses),
+            }
+            running.await
+        });
+        (task, has_responses)
+    }
+
+    async fn complete(self) {
+        let Self { handler, responses, mut last, place, .. } = self;
+        // An error's text is the application's code too.
+        let mut handler = AssertUnwindSafe(handler.map_err(Status::from)).catch_unwind();
+        let (result, Chunk { pieces, end }) = tokio::select! {
+            biased;
+            result = &mut handler => (result, last.try_recv().unwrap_or_default()),
+            Ok(Chunk { pieces, end }) = &mut last => {
+                // The handler goes on, and may be waiting for what its client makes of these.
+                responses.add(pieces, None);
+                (handler.await, Chunk { pieces: Vec::new(), end })
+            }
+        };
+        let failed = |fault| Err(CallError { peer: None, failure: Failure::Executed(fault) });
+        let end = match result {
+            Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),
+            Ok(Err(status)) => failed(Fault::Handler(status)),
+            Err(_) => failed(Fault::Panicked),
+        };
+        drop(place);
+        responses.add(pieces, Some(end));
+    }
+}

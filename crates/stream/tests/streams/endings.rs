@@ -1,0 +1,107 @@
+//! What was cut short never looks complete.
+
+use futures_util::FutureExt;
+use tokio::sync::Notify;
+
+use crate::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_handler_that_has_finished_its_responses_runs_to_its_end_before_its_client_is_told() {
+    let stored = Arc::<AtomicU64>::default();
+    let store = stored.clone();
+    let (_endpoint, client) = serve(move |Exchange { mut requests, responses, .. }| {
+        let store = store.clone();
+        async move {
+            responses.finish();
+            while requests.recv().await?.is_some() {
+                sleep(Duration::from_millis(5)).await;
+                store.fetch_add(1, SeqCst);
+            }
+            Ok(())
+        }
+    });
+    let (mut sender, requests) = channel();
+    sender.write((0..20).map(|_| "a record".into()), Some(Bytes::new()));
+    assert_eq!(client.open(requests).await.unwrap().recv().await, Ok(None));
+    assert_eq!(stored.load(SeqCst), 20);
+}
+
+#[tokio::test]
+async fn a_handlers_error_or_panic_after_its_trailer_reaches_the_client_after_the_items() {
+    let (_endpoint, client) = serve(async |mut stream: Exchange| {
+        stream.responses.write(["all there is".into()], Some("a trailer".into()));
+        assert!(stream.responses.send("one too many").await.is_err());
+        stream.responses.write(["another".into()], Some("another".into()));
+        // The client must have the item before it says how this is to end.
+        match &stream.requests.recv().await?.unwrap()[..] {
+            b"succeed" => Ok(()),
+            b"fail" => Err(Status::new(13, "the commit failed").into()),
+            _ => std::panic::resume_unwind(Box::new("as the test intends")),
+        }
+    });
+    let failed = Fault::Handler(Status::new(13, "the commit failed"));
+    for (order, fault) in [("succeed", None), ("fail", Some(failed)), ("panic", Some(Fault::Panicked))] {
+        let (mut sender, requests) = channel();
+        let mut responses = client.open(requests).await.unwrap();
+        assert_eq!(responses.recv().await.unwrap().unwrap(), "all there is");
+        let _ = sender.send(order).await;
+        let trailer = fault.is_none().then(|| Bytes::from("a trailer"));
+        let expected = fault.map_or(Ok(None), |fault| Err(Failure::Executed(fault)));
+        assert_eq!(responses.recv().await.map_err(|error| error.failure), expected);
+        assert_eq!(responses.trailer(), trailer);
+    }
+}
+
+/// gRPC relies on this, for headers that are also trailers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn items_that_are_written_with_a_trailer_just_before_the_handler_returns_arrive_with_it() {
+    let go = Arc::<Notify>::default();
+    let told = go.clone();
+    let (_endpoint, client) = serve(move |mut stream: Exchange| {
+        let told = told.clone();
+        async move {
+            told.notified().await;
+            stream.responses.write(["head".into()], Some("trailer".into()));
+            tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(50)));
+            Ok(())
+        }
+    });
+    let (_sender, requests) = channel();
+    let mut responses = client.open(requests).await.unwrap();
+    go.notify_one();
+    assert_eq!(responses.recv().await.unwrap().unwrap(), "head");
+    assert_eq!(responses.trailer().unwrap(), "trailer");
+}
+
+#[tokio::test]
+async fn an_item_stays_whole_when_its_receiver_is_passed_on_after_a_recv_was_dropped() {
+    let (_source, source) = serve(async |mut stream: Exchange| Ok(stream.responses.send(item(7)).await?));
+    let (_sink, sink) = serve(repeat);
+    let mut items = source.stream("").await.unwrap();
+    // As a `timeout` or a `select!` does, when only the first piece is here.
+    assert!(items.recv().now_or_never().is_none());
+    expect(&mut sink.open(items).await.unwrap(), 7..8).await;
+}
+
+#[tokio::test]
+async fn the_rest_of_an_item_that_was_too_long_is_not_passed_on() {
+    let (_sink, sink) = serve(repeat);
+    let (mut sender, mut items) = channel();
+    sender.write([vec![0; lanebreak::MAX_MESSAGE_BYTES + 2 * PIECE_BYTES].into()], Some(Bytes::new()));
+    items.recv().await.unwrap_err();
+    assert_eq!(sink.open(items).await.unwrap_err().outcome(), Outcome::NotExecuted);
+}
+
+#[tokio::test]
+async fn a_direction_that_ends_in_the_middle_of_an_item_ends_with_an_error() {
+    const CUT_CHUNK: &[u8] = b"\x02\0\0\0\0\x80\0\0\x04half";
+    let (endpoint, _) = serve(repeat);
+    let open = [&[OPEN][..], &[1; 8], &[255; 8], CUT_CHUNK].concat();
+    let answer = endpoint.for_streams().call(endpoint.address(), "talk", open).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("malformed"), "the handler read a clean end");
+
+    let broken = Handler::inline(|_| Ok(CUT_CHUNK.into())).for_streams();
+    let endpoint = builder().handle("talk", broken).bind("127.0.0.1:0").unwrap();
+    let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
+    assert!(responses.recv().await.is_err() && responses.trailer().is_none());
+}

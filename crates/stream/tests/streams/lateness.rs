@@ -1,0 +1,73 @@
+//! Handlers, callers and runtimes that are late.
+
+use std::time::Instant;
+
+use futures_util::FutureExt;
+
+use crate::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_call_may_compute_before_its_first_await() {
+    let (_endpoint, client) = serve(async |mut stream: Exchange| {
+        tokio::task::block_in_place(|| std::thread::sleep(LONG));
+        Ok(stream.responses.send("done").await?)
+    });
+    assert_eq!(client.call("").await.expect("both ends lived"), "done");
+}
+
+#[tokio::test]
+async fn a_stream_lives_while_the_future_that_opens_it_is_not_polled_and_ends_when_that_is_dropped() {
+    let pair = Pair::new();
+    let client = pair.client();
+    let (mut kept, mut dropped) = (Box::pin(client.stream("count")), Box::pin(client.stream("hang")));
+    let opened = (&mut kept).now_or_never();
+    assert!((&mut dropped).now_or_never().is_none());
+    eventually(|| pair.counts.begun.load(SeqCst) == 2).await;
+    drop(dropped);
+    sleep(LONG).await;
+    let opened = if let Some(opened) = opened { opened } else { kept.await };
+    expect(&mut opened.unwrap(), 0..20).await;
+    pair.keeps_nothing().await;
+}
+
+/// A server on a runtime that does nothing until it is told to. Each handler gives its deadline.
+fn late_server() -> (tokio::runtime::Runtime, Endpoint, std::sync::mpsc::Receiver<Instant>) {
+    let late = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (begins, begun) = std::sync::mpsc::channel();
+    let server = Server::new(move |stream: Exchange| {
+        begins.send(stream.deadline.unwrap()).unwrap();
+        std::future::ready(Ok(()))
+    });
+    let handler = server.handler_on(late.handle().clone());
+    (late, builder().handle("talk", handler).bind("127.0.0.1:0").unwrap(), begun)
+}
+
+fn run_briefly(runtime: tokio::runtime::Runtime) {
+    let running = move || runtime.block_on(async { sleep(Duration::from_millis(200)).await });
+    std::thread::spawn(running).join().unwrap();
+}
+
+#[tokio::test]
+async fn a_handler_on_a_late_runtime_does_not_start_after_its_stream_has_timed_out() {
+    let (late, endpoint, begun) = late_server();
+    let client = Client::new(&endpoint, endpoint.address(), "talk").with_timeout(Duration::from_millis(300));
+    client.call("").await.unwrap_err();
+    sleep(Duration::from_millis(300)).await;
+    run_briefly(late);
+    assert!(begun.try_recv().is_err(), "the handler began");
+}
+
+#[tokio::test]
+async fn a_handlers_deadline_counts_the_time_that_its_stream_has_waited() {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    const WAIT: Duration = Duration::from_millis(800);
+    let (late, endpoint, begun) = late_server();
+    let client = Client::new(&endpoint, endpoint.address(), "talk").with_timeout(TIMEOUT);
+    let (before, mut call) = (Instant::now(), Box::pin(client.call("")));
+    assert!((&mut call).now_or_never().is_none());
+    let after = Instant::now();
+    sleep(WAIT).await;
+    run_briefly(late);
+    let expected = before + TIMEOUT - WAIT / 2..after + TIMEOUT + WAIT / 2;
+    assert!(expected.contains(&begun.try_recv().unwrap()));
+}
