@@ -8,6 +8,8 @@
 //! ```
 //!
 //! An item is a run of pieces, of which all but the last continue. The detail is a trailer or a handler's status.
+//!
+//! What is read is copied. A slice would keep the whole of its call in memory, and count only for its own length.
 
 use std::time::Duration;
 
@@ -27,6 +29,7 @@ const PANICKED: u8 = 4;
 const FULL: u8 = 5;
 const DRAINING: u8 = 6;
 const BROKEN_OFF: u8 = 7;
+const TOO_LARGE: u8 = 8;
 
 const CONTINUES: u32 = 1 << 31;
 
@@ -34,8 +37,10 @@ const CONTINUES: u32 = 1 << 31;
 pub const CHUNK_BYTES: usize = 1 << 20;
 /// What a piece costs beside its bytes, so that a flood of tiny ones fills a window too.
 const PIECE_OVERHEAD_BYTES: usize = 128;
-/// A longer item travels in pieces, and is copied once to join them.
+/// A longer item travels in pieces, and is copied once more to join them.
 pub const PIECE_BYTES: usize = (64 << 10) - PIECE_OVERHEAD_BYTES;
+/// The longest trailer.
+pub const TRAILER_BYTES: usize = 2 << 20;
 /// The fixed fields of the longest request.
 const HEADER_BYTES: usize = 22;
 
@@ -97,11 +102,11 @@ impl Piece {
         self.bytes.len() + PIECE_OVERHEAD_BYTES
     }
 
-    fn read(bytes: &mut Bytes) -> Result<Self, Malformed> {
+    fn read(bytes: &mut &[u8], longest: usize) -> Result<Self, Malformed> {
         let header = bytes.try_get_u32()?;
-        let length =
-            Some((header & !CONTINUES) as usize).filter(|&length| length <= bytes.len()).ok_or(Malformed)?;
-        Ok(Self { bytes: bytes.split_to(length), continues: header & CONTINUES != 0 })
+        let length = Some((header & !CONTINUES) as usize).filter(|&length| length <= longest);
+        let own = length.and_then(|length| bytes.split_off(..length)).ok_or(Malformed)?;
+        Ok(Self { bytes: Bytes::copy_from_slice(own), continues: header & CONTINUES != 0 })
     }
 }
 
@@ -160,9 +165,9 @@ impl Ask {
         let ask = match kind {
             OPEN => {
                 let micros = Some(bytes.try_get_u64()?).filter(|&micros| micros != u64::MAX);
-                Self::Open(micros.map(Duration::from_micros), Chunk::decode(bytes)?)
+                Self::Open(micros.map(Duration::from_micros), Chunk::decode(&bytes)?)
             }
-            PUSH => Self::Push(Turn(bytes.try_get_u64()?), Chunk::decode(bytes)?),
+            PUSH => Self::Push(Turn(bytes.try_get_u64()?), Chunk::decode(&bytes)?),
             PULL => Self::Pull(Turn(bytes.try_get_u64()?)),
             PING => Self::Ping,
             CLOSE => Self::Close,
@@ -198,6 +203,7 @@ impl Chunk {
             Some(Err(Failure::Executed(Fault::Panicked))) => (PANICKED, Bytes::new()),
             Some(Err(Failure::NotExecuted(Refusal::Overloaded { .. }))) => (FULL, Bytes::new()),
             Some(Err(Failure::NotExecuted(Refusal::Draining))) => (DRAINING, Bytes::new()),
+            Some(Err(Failure::NotExecuted(Refusal::TooLarge))) => (TOO_LARGE, Bytes::new()),
             Some(Err(_)) => (BROKEN_OFF, Bytes::new()),
         };
         out.put_u8(ending);
@@ -205,8 +211,8 @@ impl Chunk {
         self.pieces.iter().for_each(|piece| put_piece(out, &piece.bytes, piece.continues));
     }
 
-    pub fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
-        let (ending, detail) = (bytes.try_get_u8()?, Piece::read(&mut bytes)?.bytes);
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let (ending, detail) = (bytes.try_get_u8()?, Piece::read(&mut bytes, TRAILER_BYTES)?.bytes);
         let mut chunk = match ending {
             GOES_ON => Self::default(),
             FINISHED => Self { pieces: Vec::new(), end: Some(Ok(detail)) },
@@ -214,12 +220,13 @@ impl Chunk {
             PANICKED => Self::failing(Failure::Executed(Fault::Panicked)),
             FULL => Self::failing(Failure::NotExecuted(NO_PLACE)),
             DRAINING => Self::failing(Failure::NotExecuted(Refusal::Draining)),
+            TOO_LARGE => Self::failing(Failure::NotExecuted(Refusal::TooLarge)),
             BROKEN_OFF => Self::failing(Failure::Unknown(Doubt::SessionLost)),
             _ => return Err(Malformed),
         };
         let mut room = CHUNK_BYTES;
         while !bytes.is_empty() {
-            let piece = Piece::read(&mut bytes)?;
+            let piece = Piece::read(&mut bytes, PIECE_BYTES)?;
             room = room.checked_sub(piece.cost()).ok_or(Malformed)?;
             chunk.pieces.push(piece);
         }

@@ -21,10 +21,11 @@ fn a_failure_keeps_what_is_known_of_its_handler() {
         Failure::Executed(Fault::Panicked),
         Failure::NotExecuted(NO_PLACE),
         Failure::NotExecuted(Refusal::Draining),
+        Failure::NotExecuted(Refusal::TooLarge),
         Failure::Unknown(Doubt::SessionLost),
     ] {
         let chunk = Chunk::failing(failure);
-        assert_eq!(Chunk::decode(chunk.encode()).unwrap(), chunk);
+        assert_eq!(Chunk::decode(&chunk.encode()).unwrap(), chunk);
     }
 }
 
@@ -39,8 +40,8 @@ fn a_message_that_is_cut_anywhere_but_between_pieces_is_malformed() {
 fn a_chunk_of_more_pieces_than_a_client_would_send_is_malformed() {
     let empties =
         |count| Chunk { pieces: (0..count).flat_map(|_| Piece::all_of(Bytes::new())).collect(), end: None };
-    assert!(Chunk::decode(empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES).encode()).is_ok());
-    assert!(Chunk::decode(empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES + 1).encode()).is_err());
+    assert!(Chunk::decode(&empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES).encode()).is_ok());
+    assert!(Chunk::decode(&empties(CHUNK_BYTES / PIECE_OVERHEAD_BYTES + 1).encode()).is_err());
 }
 
 #[test]

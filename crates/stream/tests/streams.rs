@@ -8,6 +8,8 @@ mod endings;
 mod forks;
 #[path = "streams/lateness.rs"]
 mod lateness;
+#[path = "streams/memory.rs"]
+mod memory;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -29,6 +31,8 @@ use tokio::time::{sleep, timeout};
 const LONG: Duration = Duration::from_millis(2_500);
 /// The first byte of these calls.
 const OPEN: u8 = 0;
+const PUSH: u8 = 1;
+const PULL: u8 = 2;
 const PING: u8 = 3;
 
 fn builder() -> Builder {

@@ -49,7 +49,7 @@ impl ToPeer for Target {
 
 impl Client {
     /// A client of the server that `peer` has under `method`. Any [metadata](Endpoint::with_metadata) of `endpoint` goes
-    /// with each stream.
+    /// with each stream, and may have 1 MiB.
     pub fn new(endpoint: &Endpoint, peer: impl ToPeer, method: impl Into<Method>) -> Self {
         let peer = match peer.to_peer() {
             Peer::Address(address) => Target::Address(address),
@@ -146,7 +146,7 @@ impl Opened {
     }
 
     fn decode(&self, answer: Bytes) -> Result<Chunk, Failure> {
-        let Chunk { pieces, end } = Chunk::decode(answer)?;
+        let Chunk { pieces, end } = Chunk::decode(&answer)?;
         Ok(Chunk { pieces, end: end.map(|end| end.map_err(|error| self.error(error.failure))) })
     }
 

@@ -32,6 +32,8 @@ use crate::{Receiver, Sender};
 /// The most in the answer to an `Open`. That answer is not kept to be sent again, so it must be small enough
 /// not to be refused under load.
 const FIRST_ANSWER_BYTES: usize = 64 << 10;
+/// A stream keeps its metadata for as long as it lasts, where the endpoint no longer counts it.
+const METADATA_BYTES: usize = 1 << 20;
 const DEFAULT_MAX_STREAMS: u32 = 16_384;
 
 /// One stream, as its handler is given it.
@@ -144,6 +146,9 @@ impl Server {
     async fn open(&self, key: Key, call: &Request, time_left: Option<Duration>, first: Chunk) -> Chunk {
         if self.is_draining.load(Relaxed) {
             return Chunk::failing(Failure::NotExecuted(Refusal::Draining));
+        }
+        if call.metadata().len() > METADATA_BYTES {
+            return Chunk::failing(Failure::NotExecuted(Refusal::TooLarge));
         }
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             return Chunk::failing(Failure::NotExecuted(NO_PLACE));

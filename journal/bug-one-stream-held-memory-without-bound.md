@@ -1,0 +1,34 @@
+# A member made one stream hold memory without bound
+
+Found as: streams-8
+
+Status: mended
+
+## How it showed
+
+128 unread items of one byte held 994 MiB, in a server with `memory_bytes` of 64 MiB. A server could do the same to a client.
+
+## Cause
+
+A piece was a slice of its call, and counted only for its own length. The call could be padded by an unused detail, or by metadata. Trailers, and the metadata that a stream keeps, had no bound but a call's.
+
+## Fix
+
+Each piece and trailer is copied out of its call, at both ends, so it pins exactly what it counts for, whatever came with it and wherever it is passed on. A piece may have 64 KiB,
+a trailer 2 MiB and a stream's metadata 1 MiB.
+
+## Test
+
+In `crates/stream/tests/streams/memory.rs`:
+
+- `unread_requests_keep_none_of_the_padding_that_came_with_them`
+- `unread_responses_keep_none_of_the_padding_that_came_with_them`
+- `a_trailer_or_metadata_beyond_its_bound_fails_its_stream`
+
+```text
+cargo test -p lanebreak-stream --test streams -- unread_requests_keep_none_of_the_padding_that_came_with_them unread_responses_keep_none_of_the_padding_that_came_with_them a_trailer_or_metadata_beyond_its_bound_fails_its_stream
+```
+
+## Cost
+
+One more copy of each byte received, and an allocation for each piece. The bounds on trailers and metadata are new. A chunk has a new ending, for metadata that is too large.
