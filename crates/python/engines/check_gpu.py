@@ -57,7 +57,7 @@ def load(prefill, decode, there, here, meanwhile=lambda: time.sleep(0.000_5)):
         kv_transfer_params={"do_remote_decode": True},
         all_token_ids=[0] * tokens,
         **dict.fromkeys(["num_tokens", "num_prompt_tokens", "num_computed_tokens"], tokens),
-        **dict.fromkeys(["lora_request", "cache_salt", "prompt_embeds"]),
+        **dict.fromkeys(["lora_request", "cache_salt", "prompt_embeds", "prompt_is_token_ids"]),
         num_in_flight_tokens=0,
         mm_features=[],
     )

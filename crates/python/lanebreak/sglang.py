@@ -5,6 +5,7 @@ names all that decides a page's bytes, so engines that share a cache share only 
 """
 
 import ctypes
+import hashlib
 import itertools
 from collections.abc import Sequence
 from typing import Any
@@ -14,6 +15,7 @@ from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-fo
     HiCacheStorageConfig,
     PoolName,
 )
+from sglang.srt.runtime_context import get_context  # type: ignore[import-not-found]
 
 from ._buffers import Buffer
 from ._cache import Cache
@@ -22,6 +24,9 @@ from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
 _OPTIONS = {"timeout", "streams", *Settings.__annotations__}
+# The engine's settings that change a model's KV, and that SGLang leaves out of the model's name.
+_DECIDING_THE_KV = """revision json_model_override_args training_free_loop dtype quantization quantization_param_path
+modelopt_quant""".split()
 
 
 class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
@@ -112,4 +117,12 @@ def _prefix(config: HiCacheStorageConfig, tag: str) -> str:
     """The model, and this rank's share of it. With MLA, every TP rank has the same pages and only one stores them."""
     tensor = "all" if config.is_rank_replicated else f"{config.tp_rank}of{config.tp_size}"
     pipeline, context = f"{config.pp_rank}of{config.pp_size}", f"{config.attn_cp_rank}of{config.attn_cp_size}"
-    return f"sglang/{tag}/{config.model_name}/tp-{tensor}/pp-{pipeline}/cp-{context}"
+    return f"sglang/{tag}/{config.model_name}/{_settings_digest()}/tp-{tensor}/pp-{pipeline}/cp-{context}"
+
+
+def _settings_digest() -> str:
+    """Outside an engine there are no settings, and no model makes the pages."""
+    if not get_context().is_config_namespace_published("model"):
+        return ""
+    model = get_context().config_bag("model")
+    return hashlib.sha256(repr([getattr(model, name) for name in _DECIDING_THE_KV]).encode()).hexdigest()[:16]

@@ -34,6 +34,7 @@ def request(request_id, params, prompt=PROMPT, **changes):
         mm_features=[],
         cache_salt=None,
         prompt_embeds=None,
+        prompt_is_token_ids=None,
         abort_immediately=False,
     )
     return SimpleNamespace(**fields | changes)

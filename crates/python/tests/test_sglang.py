@@ -12,11 +12,25 @@ import lanebreak
 from lanebreak import errors
 
 PAGE, KEYS = 4, ["a", "b", "c"]
+MODEL = dict.fromkeys(
+    "revision json_model_override_args dtype quantization quantization_param_path modelopt_quant".split()
+    + ["training_free_loop"]
+)
 
 
 class Base:
     def register_mem_pool_host(self, pool):
         self.mem_pool_host = pool
+
+
+class Context:
+    model = None
+
+    def is_config_namespace_published(self, _):
+        return True
+
+    def config_bag(self, name):
+        return getattr(self, name)
 
 
 class Pool:
@@ -48,9 +62,11 @@ def storage(server, monkeypatch):
         HiCacheStorage=Base, HiCacheStorageConfig=None, PoolName=SimpleNamespace(KV="kv")
     )
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", stand_in)
+    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", SimpleNamespace(get_context=Context))
     module = importlib.import_module("lanebreak.sglang")
 
-    def storage(pool, given=(), **changes):
+    def storage(pool, given=(), model=(), **changes):
+        monkeypatch.setattr(Context, "model", SimpleNamespace(**MODEL | dict(model)))
         config = dict(
             model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
         )
@@ -91,6 +107,13 @@ def test_only_engines_that_lay_a_page_out_alike_share_it(storage):
     assert not any(other.exists("a") for other in others)
     assert storage(pool, is_rank_replicated=True).batch_set_v1(["a"], tokens(0)) == [True]
     assert storage(pool, is_rank_replicated=True, tp_rank=1).exists("a")
+
+
+def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):
+    pool = Pool(1)
+    assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
+    assert [name for name in MODEL if storage(pool, model={name: "another"}).exists("a")] == []
+    assert storage(pool, model={"download_dir": "another"}).exists("a")
 
 
 def test_clearing_forgets_every_page_or_raises_and_a_dead_server_gives_misses(storage, server):

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+from functools import reduce
 from types import SimpleNamespace
 
 import numpy
@@ -27,8 +28,9 @@ from stand_ins import (
 from support import eventually
 
 from lanebreak.vllm import _pools
-from lanebreak.vllm._offer import Offer
+from lanebreak.vllm._offer import Engine, Offer
 from lanebreak.vllm._prefill import OPEN, READ, READ_REQUEST
+from lanebreak.vllm._scheduler import Scheduler
 
 MINE = [5, 60, 1, 2, 33, 17, 48, 12, 50, 8]
 either_pool = pytest.mark.parametrize("pool", [in_place, staged])
@@ -170,13 +172,20 @@ def test_a_waiting_request_renews_its_lease(prefill, start_engine, monkeypatch):
         {"prompt": [*PROMPT[:-1], 999]},
         {"prompt": PROMPT[:-1]},
         {"cache_salt": "another tenant"},
-        {"lora_request": SimpleNamespace(lora_name="adapter")},
+        {"lora_request": SimpleNamespace(lora_name="adapter", lora_path="/adapter")},
+        {"prompt_is_token_ids": [False] * len(PROMPT)},
         {"mm_features": [SimpleNamespace(identifier="image", mm_position=SimpleNamespace(offset=3))]},
     ],
 )
 def test_an_offer_is_of_no_use_to_another_prompt(prefill, decode, change):
     assert decode.decode(prefill.prefill(), MINE, **change) == 0
     assert prefill.wait("p") == "released"
+
+
+def test_an_offer_is_of_no_use_to_another_adapter_of_the_same_name(prefill, decode):
+    old, new = (SimpleNamespace(lora_name="support", lora_path=f"/adapters/{v}") for v in ["v1", "v2"])
+    assert decode.decode(prefill.prefill(lora_request=old), MINE, lora_request=new) == 0
+    assert decode.decode(prefill.prefill("q", lora_request=new), MINE, "e", lora_request=new) == len(PROMPT)
 
 
 def test_a_client_cannot_point_an_offer_at_other_blocks(prefill, decode, caplog):
@@ -200,6 +209,32 @@ def test_a_client_cannot_point_an_offer_at_other_blocks(prefill, decode, caplog)
 )
 def test_parameters_that_make_no_sense_mean_recomputing(prefill, decode, change):
     assert decode.decode(prefill.prefill() | change, MINE) == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("remote_port", "9" * 4_300),
+        ("remote_port", 10**4_299),
+        ("remote_host", "a" * 1_000_000),
+        ("remote_host", reduce(lambda inner, _: [inner], range(5_000), [])),
+        ("remote_num_tokens", 1 << 64),
+        ("remote_block_ids", [[1 << 64]]),
+        ("remote_block_ids", [[0] * 2_000_000]),
+        ("remote_request_id", "9" * 4_300 + ".a.b"),
+        ("remote_request_id", "1.a." + "b" * 1_000_000),
+        ("remote_request_id", "1." + "a" * 1_000_000 + ".b"),
+        ("remote_request_id", "1.a.\ud800"),
+    ],
+    ids=lambda _: "",
+)
+def test_nothing_unbounded_that_a_client_writes_reaches_a_worker_or_the_log(caplog, name, value):
+    scheduler = Scheduler(Engine("127.0.0.1", 5600, 2), "id", BLOCK_TOKENS, prefills=True, decodes=True)
+    params = scheduler.finished(request("p", {"do_remote_decode": True}), OFFERED, completed=True)
+    scheduler.take_orders()
+    scheduler.arrived(request("d", params | {name: value}))
+    assert not scheduler.take_orders()
+    assert name in caplog.text and len(caplog.text) < 500
 
 
 @pytest.mark.parametrize("change", [{"remote_port": 1 << 20}, {"remote_host": "\ud800"}])

@@ -114,10 +114,11 @@ def spec(kind, **fields):
     return type(kind, (), {"tokens_per_state": 1} | fields)()
 
 
-def check(specs=None, speculation=None, extra=None, host_resident=False, **parallel):
+def check(specs=None, speculation=None, extra=None, host_resident=False, non_causal=False, **parallel):
     degrees = {f"{kind}_parallel_size": 1 for kind in ["pipeline", "decode_context", "prefill_context"]}
     config = SimpleNamespace(
         parallel_config=SimpleNamespace(**degrees | parallel),
+        attention_config=SimpleNamespace(use_non_causal=non_causal),
         speculative_config=speculation,
         kv_transfer_config=SimpleNamespace(kv_connector_extra_config=extra or {}),
     )
@@ -145,6 +146,9 @@ def test_full_attention_and_mla_are_supported():
         ({"host_resident": True}, "host-resident"),
         ({"speculation": SimpleNamespace(uses_draft_kv_cache=lambda: True, method="eagle")}, "eagle"),
         ({"extra": {"bidirectional_kv_xfer": True}}, "bidirectional_kv_xfer"),
+        ({"specs": [spec("FullAttentionSpec", non_causal=True)]}, "non-causal"),
+        ({"non_causal": True}, "non-causal"),
+        ({"extra": {"lanebreak": {"without_keys": True}}}, "without_keys"),
     ],
 )
 def test_other_engines_are_refused_by_name(options, name):

@@ -19,7 +19,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
-from ._layout import Layout, check_engine, unsupported
+from ._layout import Layout, check_engine, model_facts, unsupported
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
@@ -162,16 +162,13 @@ class LanebreakConnector(KVConnectorBase_V1):
             self._worker.close()
 
     def _layout(self, tensors: dict[str, Any]) -> Layout:
-        model, first = self._config.model_config, next(iter(tensors.values()))
+        first = next(iter(tensors.values()))
         pages = [
             (name, tensor.dtype, tensor.shape[1:], tensor.stride()[1:]) for name, tensor in tensors.items()
         ]
         facts = {
             "vLLM's version": vllm.__version__,
-            "model": model.model,
-            "revision": model.revision,
-            "quantization": model.quantization,
-            "dtype": model.dtype,
+            **model_facts(self._config),
             "kv_cache_dtype": self._config.cache_config.cache_dtype,
             "block_size": self._block_tokens,
             "tensor_parallel_size": self._engine.ranks,

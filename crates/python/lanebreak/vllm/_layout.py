@@ -3,7 +3,8 @@
 Pages are copied as bytes, so both ends must mean the same by them. Whatever would need more is refused at start.
 """
 
-from collections.abc import Mapping
+import hashlib
+from collections.abc import Mapping, Set
 from typing import Any, TypeAlias
 
 from ..errors import SetupError
@@ -15,6 +16,13 @@ _WHOLE_HISTORIES = {"FullAttentionSpec", "MLAAttentionSpec"}
 _PARALLELISM = ["pipeline_parallel_size", "decode_context_parallel_size", "prefill_context_parallel_size"]
 # GPU copies move this many bytes at a time.
 _WORD_BYTES = 8
+# By the part of vLLM's configuration that has them. Some rotary embeddings are scaled by `max_model_len`.
+_OF_THE_MODEL = """model revision code_revision model_impl model_class_overrides quantization quantization_config dtype
+max_model_len disable_sliding_window""".split()
+_OF_MEDIA = ["mm_processor_kwargs", "media_io_kwargs", "video_pruning_rate"]
+_OF_ADAPTERS = ["target_modules", "enable_tower_connector_lora", "enable_mixed_moe_lora_format"]
+# A longer fact is compared by its hash.
+_MAX_FACT_CHARACTERS = 100
 
 
 def unsupported(what: str) -> SetupError:
@@ -31,6 +39,11 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
         )
     if config.kv_transfer_config.kv_connector_extra_config.get("bidirectional_kv_xfer"):
         raise unsupported("bidirectional_kv_xfer")
+    if config.kv_transfer_config.kv_connector_extra_config.get("lanebreak", {}).get("without_keys"):
+        raise unsupported("without_keys: any client could then have a decoder load and cache KV of its own")
+    # A token's KV then depends on the tokens after it, so that of a prefix is of no use.
+    if config.attention_config.use_non_causal:
+        raise unsupported("non-causal attention")
     groups = kv_cache_config.kv_cache_groups
     for group in groups:
         if group.host_resident:
@@ -39,10 +52,38 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
         for spec in by_layer.values():
             if type(spec).__name__ not in _WHOLE_HISTORIES:
                 raise unsupported(f"layers with a {type(spec).__name__}")
+            if getattr(spec, "non_causal", False):
+                raise unsupported("non-causal attention")
             if spec.tokens_per_state != 1:
                 raise unsupported(f"a compressed KV cache (tokens_per_state={spec.tokens_per_state})")
     if len(groups) != 1:
         raise unsupported(f"a model with {len(groups)} KV cache groups")
+
+
+def model_facts(config: Any) -> Layout:
+    """The settings that decide which KV a prompt has, apart from the weights."""
+    model = config.model_config
+    facts = {name: getattr(model, name) for name in _OF_THE_MODEL}
+    # As the model was built from it, so with any `hf_overrides`.
+    facts |= {f"the model's {name}": value for name, value in model.hf_config.to_dict().items()}
+    facts.pop("the model's transformers_version", None)
+    # An engine that takes no media or adapters agrees with one that has their defaults.
+    for part, names in [(model.multimodal_config, _OF_MEDIA), (config.lora_config, _OF_ADAPTERS)]:
+        facts |= {name: value for name in names if part and (value := getattr(part, name))}
+    if "video_pruning_rate" in facts:
+        facts["video_pruning_method"] = model.multimodal_config.video_pruning_method
+    return {name: _in_words(fact) for name, fact in facts.items()}
+
+
+def _in_words(fact: object) -> str:
+    """The same in every process, whatever order it was given in."""
+    if isinstance(fact, Mapping):
+        words = str(sorted(f"{name}={_in_words(value)}" for name, value in fact.items()))
+    else:
+        words = str(sorted(map(str, fact)) if isinstance(fact, Set) else fact)
+    if len(words) <= _MAX_FACT_CHARACTERS:
+        return words
+    return f"the hash {hashlib.sha256(words.encode()).hexdigest()[:16]}"
 
 
 def page_geometry(name: str, tensor: Any, blocks: int, layout_name: str) -> tuple[int, int]:

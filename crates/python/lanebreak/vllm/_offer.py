@@ -3,17 +3,27 @@
 It travels through a proxy in NixlConnector's keys, and a client can write those keys as it likes. So the prefill
 engine signs it, with a secret that lasts as long as the engine's process. A valid signature proves that this very
 process offered these blocks for this prompt, whatever request ids or engine id an earlier process used.
+
+Whatever a client writes is bounded here, where it enters, so that nothing further on has to be ready for it.
 """
 
 import hashlib
 import hmac
 import json
+import re
 from array import array
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
 # An endpoint listens on two ports, and needs the next fourteen to have all its paths.
 PORTS_PER_RANK = 16
+# No name in the DNS is longer, and so no address is.
+MAX_HOST_CHARACTERS = 254
+# Sixteen million tokens, in vLLM's usual blocks.
+MAX_BLOCKS = 1 << 20
+MAX_NUMBER = (1 << 63) - 1
+_REQUEST_ID = re.compile(r"([0-9]{1,19})\.([0-9a-f]{0,32})\.([0-9a-f]{0,32})")
 
 
 @dataclass(frozen=True)
@@ -42,11 +52,16 @@ class Offer:
 
     @staticmethod
     def from_params(params: dict[str, Any]) -> "Offer":
-        serial, prompt, signature = str(params["remote_request_id"]).split(".")
-        (blocks,) = params["remote_block_ids"]
-        return Offer(
-            int(serial), tuple(map(int, blocks)), int(params["remote_num_tokens"]), prompt, signature
-        )
+        request_id, groups = params["remote_request_id"], params["remote_block_ids"]
+        if not (isinstance(request_id, str) and (parts := _REQUEST_ID.fullmatch(request_id))):
+            raise ValueError("remote_request_id names no offer")
+        match groups:
+            case [[*blocks]] if len(blocks) <= MAX_BLOCKS:
+                numbers = tuple(_number("remote_block_ids", block) for block in blocks)
+            case _:
+                raise ValueError(f"remote_block_ids is not one list of {MAX_BLOCKS} blocks at most")
+        tokens = _number("remote_num_tokens", params["remote_num_tokens"])
+        return Offer(int(parts[1]), numbers, tokens, parts[2], parts[3])
 
 
 @dataclass(frozen=True)
@@ -66,14 +81,28 @@ class Engine:
 
     @staticmethod
     def from_params(params: dict[str, Any]) -> "Engine":
-        return Engine(str(params["remote_host"]), int(params["remote_port"]), int(params["tp_size"]))
+        host = params["remote_host"]
+        if not (isinstance(host, str) and len(host) <= MAX_HOST_CHARACTERS):
+            raise ValueError("remote_host is no name or address")
+        return Engine(host, *(_number(name, params[name]) for name in ["remote_port", "tp_size"]))
+
+
+def _number(name: str, given: Any) -> int:
+    """A proxy may have made a string or a float of it."""
+    with suppress(TypeError, ValueError, OverflowError):
+        if 0 <= (number := int(given)) <= MAX_NUMBER:
+            return number
+    raise ValueError(f"{name} is no number from 0 to {MAX_NUMBER}")
 
 
 def prompt_digest(request: Any, tokens: int) -> str:
     """Covers all of a request that decides the KV of its first `tokens` tokens, or who may share that KV."""
-    adapter = request.lora_request.lora_name if request.lora_request else None
+    # As in vLLM's own hashes, with the path, since a name may be given to another adapter.
+    adapter = (lora.lora_name, lora.lora_path) if (lora := request.lora_request) else None
     media = [(item.identifier, item.mm_position.offset) for item in request.mm_features]
-    digest = hashlib.sha256(json.dumps([adapter, media, request.cache_salt]).encode())
+    # Where a prompt mixes tokens and embeddings, this says which place has which.
+    is_token = request.prompt_is_token_ids and request.prompt_is_token_ids[:tokens]
+    digest = hashlib.sha256(json.dumps([adapter, media, request.cache_salt, is_token]).encode())
     digest.update(array("q", request.all_token_ids[:tokens]))
     if request.prompt_embeds is not None:
         digest.update(request.prompt_embeds[:tokens].float().contiguous().numpy(force=True))

@@ -80,7 +80,7 @@ class Scheduler:
             return
         try:
             engine, offer = Engine.from_params(params), Offer.from_params(params)
-        except (KeyError, TypeError, ValueError, OverflowError) as error:
+        except (KeyError, ValueError) as error:
             log.warning("Recomputing %s: no LanebreakConnector wrote its parameters (%r)", request_id, error)
             return
         if engine.ranks != self._engine.ranks:

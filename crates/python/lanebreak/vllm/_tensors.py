@@ -43,6 +43,7 @@ class Cuda:
         self._stream.wait_stream(torch.cuda.current_stream(self._stream.device))
 
     def gather(self, layers: range, blocks: Sequence[int], buffer: int) -> Wait:
+        self._select_device()
         with torch.inference_mode(), torch.cuda.stream(self._stream):
             index = self._index(blocks)
             for pages, packed in self._packing(layers, len(blocks)):
@@ -52,6 +53,7 @@ class Cuda:
             return self._finished()
 
     def scatter(self, buffer: int, layers: range, blocks: Sequence[int]) -> Wait:
+        self._select_device()
         with torch.inference_mode(), torch.cuda.stream(self._stream):
             index, length = self._index(blocks), self._length(layers, blocks)
             self._packed[:length].copy_(self._pinned[buffer, :length], non_blocking=True)
@@ -77,8 +79,16 @@ class Cuda:
     def _finished(self) -> Wait:
         event = torch.cuda.Event(blocking=True)
         event.record(self._stream)
-        wait: Wait = event.synchronize
+
+        def wait() -> None:
+            self._select_device()
+            event.synchronize()
+
         return wait
+
+    def _select_device(self) -> None:
+        """A thread starts on the first GPU, where its first use of CUDA would take memory that vLLM has counted on."""
+        torch.cuda.set_device(self._stream.device)
 
 
 def _as_rows(layer: Layer) -> Any:

@@ -1,0 +1,89 @@
+"""The modules of the vLLM connector that import vLLM or PyTorch, on stand-ins for those."""
+
+import importlib
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import numpy
+import pytest
+
+from lanebreak.vllm._layout import differences
+from lanebreak.vllm._pools import Layer
+
+ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
+vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request""".split()
+
+
+@pytest.fixture
+def load(monkeypatch):
+    stand_in = MagicMock(__version__="0.32.0", KVConnectorBase_V1=object, KVConnectorMetadata=object)
+    stand_in.KVConnectorHandshakeMetadata = object
+    for name in ABSENT:
+        monkeypatch.setitem(sys.modules, name, stand_in)
+    yield lambda name: importlib.import_module(f"lanebreak.vllm.{name}")
+    for name in ["_connector", "_tensors"]:
+        sys.modules.pop(f"lanebreak.vllm.{name}", None)
+
+
+class Unset(SimpleNamespace):
+    def __getattr__(self, _):
+        return None
+
+
+def layout(load, hf=(), media=(), lora=None, **model):
+    hf = {"rope_parameters": {"rope_type": "default", "rope_theta": 10_000}} | dict(hf)
+    model = Unset(**model, hf_config=SimpleNamespace(to_dict=hf.copy), multimodal_config=Unset(**dict(media)))
+    connector = object.__new__(load("_connector").LanebreakConnector)
+    connector._config = Unset(model_config=model, cache_config=Unset(), lora_config=lora)
+    connector._block_tokens, connector._engine, connector._cache = 16, Unset(), Unset()
+    return connector._layout({"layer": Unset(shape=(1, 2), stride=lambda: (2, 1), device=Unset())})
+
+
+@pytest.mark.parametrize(
+    ("change", "name"),
+    [
+        ({"hf": {"rope_parameters": {"rope_type": "yarn", "rope_theta": 10_000}}}, "rope_parameters"),
+        ({"hf": {"text_config": {"many": list(range(10_000))}}}, "text_config"),
+        ({"max_model_len": 131_072}, "max_model_len"),
+        ({"disable_sliding_window": True}, "disable_sliding_window"),
+        ({"code_revision": "main"}, "code_revision"),
+        ({"media": {"mm_processor_kwargs": {"do_normalize": False}}}, "mm_processor_kwargs"),
+        ({"lora": Unset(target_modules=["q_proj"])}, "target_modules"),
+    ],
+)
+def test_engines_differ_by_name_in_each_setting_that_decides_the_kv(load, change, name):
+    said = differences(layout(load), layout(load, **change))
+    assert name in said and len(said) < 300
+
+
+def test_engines_agree_despite_what_does_not_decide_the_kv(load):
+    reordered = {"rope_parameters": {"rope_theta": 10_000, "rope_type": "default"}}
+    other = layout(load, reordered | {"transformers_version": "5"}, lora=Unset(max_loras=4), seed=1)
+    assert differences(layout(load), other) == ""
+
+
+def test_every_thread_selects_the_gpu_of_its_rank_before_it_uses_cuda(load):
+    """CUDA starts each thread on the first GPU, and takes memory there as soon as the thread uses it."""
+    tensors, thread, used = load("_tensors"), threading.local(), []
+    torch = tensors.torch
+
+    def use(*_):
+        used.append(getattr(thread, "device", "the first GPU"))
+        return MagicMock()
+
+    torch.cuda.set_device = lambda device: setattr(thread, "device", device)
+    torch.cuda.Stream.return_value.device = "this rank's GPU"
+    torch.cuda.stream = torch.cuda.Event.return_value.synchronize = use
+    torch.empty.return_value.__iter__.return_value = [SimpleNamespace(numpy=lambda: numpy.zeros(8))]
+    gpu = tensors.Cuda([Layer(MagicMock(), 8)])
+
+    def on_a_new_thread(*call):
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(*call).result()
+
+    on_a_new_thread(on_a_new_thread(gpu.gather, range(1), [0], 0))
+    on_a_new_thread(on_a_new_thread(gpu.scatter, 0, range(1), [0]))
+    assert used == ["this rank's GPU"] * 4
