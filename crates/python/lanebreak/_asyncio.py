@@ -11,6 +11,7 @@ from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 from . import _calls, _native, _streams
 from ._buffers import Message
 from ._common import BaseEndpoint, Method, report
+from ._log import INTERRUPTS
 from ._native import Request
 from ._reactor import Reactor, finish
 from ._settings import Settings
@@ -30,22 +31,33 @@ _REQUESTS_PER_TURN = 64
 
 
 def _awaited(
-    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Operation[T] | Transfer[T]]",
+    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Operation[T]]",
 ) -> "Callable[Concatenate[AsyncEndpoint, P], Coroutine[Any, Any, T]]":
     @wraps(start)
     async def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> T:
-        work = start(self, *arguments, **keywords)
-        return await (work.finish() if isinstance(work, Transfer) else self._finish(work))
+        self._read_replies()
+        with start(self, *arguments, **keywords) as operation:
+            return await finish(operation)
+
+    return method
+
+
+def _followed(
+    plan: "Callable[Concatenate[AsyncEndpoint, P], Transfer[T]]",
+) -> "Callable[Concatenate[AsyncEndpoint, P], Coroutine[Any, Any, T]]":
+    @wraps(plan)
+    async def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> T:
+        return await plan(self, *arguments, **keywords).finish()
 
     return method
 
 
 def _as_they_arrive(
-    start: "Callable[Concatenate[AsyncEndpoint, P], _native._Source[T]]",
+    start: "Callable[Concatenate[AsyncEndpoint, P], _native.Source[T]]",
 ) -> "Callable[Concatenate[AsyncEndpoint, P], AsyncGenerator[T, None]]":
     @wraps(start)
     def method(self: "AsyncEndpoint", /, *arguments: P.args, **keywords: P.kwargs) -> AsyncGenerator[T, None]:
-        return self._each(start(self, *arguments, **keywords))
+        return _Each(self, lambda: start(self, *arguments, **keywords))
 
     return method
 
@@ -77,11 +89,11 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     send = _awaited(_calls.send)
     connect = _awaited(_calls.connect)
     drain = _awaited(_calls.drain)
-    push = _awaited(_calls.push)
-    push_file = _awaited(_calls.push_file)
-    pull = _awaited(_calls.pull)
-    pull_into = _awaited(_calls.pull_into)
-    pull_file = _awaited(_calls.pull_file)
+    push = _followed(_calls.push)
+    push_file = _followed(_calls.push_file)
+    pull = _followed(_calls.pull)
+    pull_into = _followed(_calls.pull_into)
+    pull_file = _followed(_calls.pull_file)
     arrivals = _as_they_arrive(_calls.arrivals)
     stream = _as_they_arrive(_calls.stream)
     long_call = _awaited(_calls.long_call)
@@ -97,20 +109,12 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    async def _each(self, source: "_native._Source[T]") -> AsyncGenerator[T, None]:
-        try:
-            while (arrival := await self._finish(source.next())) is not None:
-                yield arrival
-        finally:
-            source.close()
-
-    def _finish(self, operation: "_native.Operation[T]") -> Awaitable[T]:
+    def _read_replies(self) -> None:
         if (reactor := Reactor.running()) not in self._reply_readers:
             # Without descriptors to spare, the endpoint's own thread reads.
             with contextlib.suppress(OSError):
                 reactor.read_with(self._native.reply_reader())
             self._reply_readers.add(reactor)
-        return finish(operation)
 
     def _check(self, handler: AsyncHandler) -> None:
         super()._check(handler)
@@ -124,13 +128,44 @@ class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
         self._server = _Server(self._native.inbox(), self._handlers)
 
 
+class _Each(AsyncGenerator[T, None]):
+    """A `Source` for tasks. It is no generator function, since one that has raised looks complete."""
+
+    def __init__(self, endpoint: AsyncEndpoint, start: "Callable[[], _native.Source[T]]") -> None:
+        self._endpoint = endpoint
+        self._source = start()
+
+    async def __anext__(self) -> T:
+        self._endpoint._read_replies()
+        operation = self._source.next()
+        try:
+            item = await finish(operation)
+        except BaseException:
+            self._source.close()
+            raise
+        if item is None:
+            self._source.close()
+            raise StopAsyncIteration
+        return item
+
+    async def asend(self, _: None, /) -> T:
+        return await self.__anext__()
+
+    async def athrow(self, kind: Any, value: Any = None, traceback: Any = None, /) -> T:
+        return self._source.throw(kind, value, traceback)
+
+    async def aclose(self) -> None:
+        self._source.close()
+
+
 class _Server:
     """Takes requests from the inbox to their handlers, on the running loop."""
 
     def __init__(self, inbox: _native.Inbox, handlers: dict[int, tuple[Method, AsyncHandler]]) -> None:
         self._inbox, self._handlers = inbox, handlers
         self._reactor = Reactor.running()
-        self._token = self._reactor.listen(self._take_requests)
+        self._token = self._reactor.token()
+        self._reactor.listen(self._token, self._take_requests)
         self._reactor.bell.ring(self._token)
 
     def stop(self) -> None:
@@ -150,8 +185,11 @@ class _Server:
                     self._answer_later(method, asyncio.ensure_future(response), responder)
                 else:
                     responder.respond(response)
-            except Exception as error:
+            except BaseException as error:
                 report(method, error, responder)
+                # As in any callback, these stop the loop. If it runs again, the reactor calls this again.
+                if isinstance(error, INTERRUPTS):
+                    raise
         self._reactor.bell.ring(self._token)
 
     def _answer_later(
@@ -159,15 +197,24 @@ class _Server:
     ) -> None:
         def answer(_: object) -> None:
             self._reactor.forget(token)
-            try:
-                responder.respond(task.result())
-            except asyncio.CancelledError:
+            if task.cancelled():
                 responder.stop()
-            except Exception as error:
-                report(method, error, responder)
+            elif (failure := task.exception()) is not None:
+                report(method, failure, responder)
+            else:
+                try:
+                    responder.respond(task.result())
+                except Exception as error:
+                    report(method, error, responder)
+
+        def cancel_if_given_up() -> None:
+            if responder.poll_cancelled(self._reactor.bell, token):
+                task.cancel()
+                self._reactor.forget(token)
 
         # Through the bell even if it is cancelled already: the handler counts as run, so its task must begin.
-        token = self._reactor.listen(task.cancel)
+        token = self._reactor.token()
+        self._reactor.listen(token, cancel_if_given_up)
         task.add_done_callback(answer)
         if responder.poll_cancelled(self._reactor.bell, token):
             self._reactor.bell.ring(token)

@@ -4,7 +4,7 @@ import inspect
 import threading
 from collections.abc import Callable, Generator, Iterator, Mapping
 from functools import wraps
-from typing import Any, ParamSpec, TypeAlias, TypeVar
+from typing import Any, ParamSpec, TypeAlias, TypeVar, cast
 
 from . import _calls, _native, _streams
 from ._buffers import Message
@@ -28,12 +28,8 @@ def _blocking(start: "Callable[P, _native.Operation[T] | Transfer[T]]") -> Calla
     return method
 
 
-def _as_they_arrive(start: "Callable[P, _native._Source[T]]") -> Callable[P, Generator[T, None, None]]:
-    @wraps(start)
-    def method(*arguments: P.args, **keywords: P.kwargs) -> Generator[T, None, None]:
-        return _each(start(*arguments, **keywords))
-
-    return method
+def _as_they_arrive(start: "Callable[P, _native.Source[T]]") -> Callable[P, Generator[T, None, None]]:
+    return cast("Callable[P, Generator[T, None, None]]", start)
 
 
 class Endpoint(BaseEndpoint[Handler]):
@@ -93,14 +89,6 @@ class Endpoint(BaseEndpoint[Handler]):
         work = (self._native.inbox(), self._handlers)
         for _ in range(self._handler_threads):
             threading.Thread(target=_serve_all, args=work, name="lanebreak-handler", daemon=True).start()
-
-
-def _each(source: "_native._Source[T]") -> Generator[T, None, None]:
-    try:
-        while (arrival := source.next().result()) is not None:
-            yield arrival
-    finally:
-        source.close()
 
 
 def _serve_all(inbox: _native.Inbox, handlers: dict[int, tuple[Method, Handler]]) -> None:

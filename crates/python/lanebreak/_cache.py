@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from . import _janitor, _native
 from ._buffers import Buffers
-from ._common import log
+from ._log import contained, log
 from ._settings import Settings, checked
 from ._typing import Self, Unpack
 
@@ -38,31 +38,31 @@ class Cache:
 
     def set(self, keys: Sequence[str], values: Sequence[Buffers]) -> list[bool]:
         """Whether each value was stored."""
-        return self._wait(self._client.set(keys, values))
+        return self._noted(self._client.set(keys, values).result())
 
     def get(self, keys: Sequence[str]) -> list[memoryview | None]:
         """Each key's value, whatever its length, or `None`."""
-        return self._wait(self._client.load(keys))
+        return self._noted(self._client.load(keys).result())
 
     def get_into(self, keys: Sequence[str], buffers: Sequence[Buffers]) -> list[bool]:
         """Loads each value straight into its buffer. A key is a hit only if its value is exactly as long."""
-        return self._wait(self._client.get(keys, buffers))
+        return self._noted(self._client.get(keys, buffers).result())
 
     def exists(self, keys: Sequence[str]) -> list[bool]:
         """Whether each key has a value. This counts as a use of it."""
-        return self._wait(self._client.exists(keys))
+        return self._noted(self._client.exists(keys).result())
 
     def delete(self, keys: Sequence[str]) -> list[bool]:
         """Forgets each key, and tells whether it had a value."""
-        return self._wait(self._client.delete(keys))
+        return self._noted(self._client.delete(keys).result())
 
     def clear(self) -> bool:
         """Forgets every value, whoever stored it, and tells whether every server did."""
-        return all(self._wait(self._client.clear()))
+        return all(self._noted(self._client.clear().result()))
 
     def stats(self) -> dict[str, dict[str, int]]:
         """For each server that answers: its `hits`, `misses`, `evictions`, `keys`, `occupied_bytes` and more."""
-        return self._wait(self._client.stats())
+        return self._noted(self._client.stats().result())
 
     def server_of(self, key: str) -> str:
         """The server that holds `key`, if any does."""
@@ -78,8 +78,8 @@ class Cache:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _wait(self, batch: "_native.Operation[tuple[T, str | None]]") -> T:
-        results, error = batch.result()
+    def _noted(self, outcome: tuple[T, str | None]) -> T:
+        results, error = outcome
         self._errors.note(error)
         return results
 
@@ -101,4 +101,5 @@ class ErrorLog:
     def note(self, error: str | None) -> None:
         if error and time.monotonic() >= self._logged_at + _LOG_EVERY_SECONDS:
             self._logged_at = time.monotonic()
-            log.warning("the cache is missing or failing to store: %s", error)
+            with contained():
+                log.warning("the cache is missing or failing to store: %s", error)

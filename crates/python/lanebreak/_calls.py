@@ -1,4 +1,5 @@
 """The endpoints' methods that take time, each written once. A function here only starts its work.
+It returns that as it gets it: a local would let a traceback keep the work going.
 
 `Endpoint` makes a method of it that blocks, and `AsyncEndpoint` a coroutine, with the same signature and text.
 """
@@ -9,7 +10,7 @@ from typing import Any, TypeAlias, TypedDict
 
 from ._buffers import Buffer, Buffers, Message
 from ._common import BaseEndpoint, Method, Target
-from ._native import Arrivals, Items, Operation
+from ._native import Operation, Source
 from ._transfer import Path, Transfer, TransferOptions
 from ._typing import Unpack
 from .errors import CallError
@@ -56,7 +57,9 @@ def step(
     return self._native.step(list(calls), _terms(**options))
 
 
-def arrivals(self: Either, calls: Calls, **options: Unpack[CallOptions]) -> Arrivals:
+def arrivals(
+    self: Either, calls: Calls, **options: Unpack[CallOptions]
+) -> "Source[tuple[int, memoryview | CallError]]":
     """A step whose results come as they arrive, each with its index. Closing the generator cancels the rest."""
     return self._native.arrivals(list(calls), _terms(**options))
 
@@ -84,7 +87,7 @@ def send(
 
 def stream(
     self: Either, peer: str, method: Method, request: Message = b"", **options: Unpack[CallOptions]
-) -> Items:
+) -> "Source[memoryview]":
     """What a generator yields, item by item. Closing this cancels that. It has no `timeout` by default."""
     return self._native.stream(peer, method, request, _terms(**options))
 

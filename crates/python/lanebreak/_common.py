@@ -2,11 +2,12 @@
 
 import inspect
 import itertools
-import logging
+import threading
 from collections.abc import Mapping
 from typing import Generic, TypeAlias, TypeVar
 
 from . import _janitor, _native
+from ._log import contained, log
 from ._settings import Settings, checked
 from ._transfer import Path
 from .errors import Status
@@ -15,8 +16,6 @@ Method: TypeAlias = str | int
 Target: TypeAlias = str | tuple[str, str]
 """A peer, or a peer and its backup. A call with a backup is hedged, and may run on both."""
 H = TypeVar("H")
-
-log = logging.getLogger("lanebreak")
 
 
 class BaseEndpoint(Generic[H]):
@@ -33,8 +32,9 @@ class BaseEndpoint(Generic[H]):
         self._transfers = self._native.transfers()
         self._handlers = dict(enumerate(handlers.items()))
         self._numbers = itertools.count(len(handlers))
+        self._is_serving, self._serving_lock = False, threading.Lock()
         if handlers:
-            self._serve()
+            self._ensure_serving()
 
     @property
     def address(self) -> str:
@@ -51,8 +51,7 @@ class BaseEndpoint(Generic[H]):
         number = next(self._numbers)
         self._handlers[number] = method, handler
         self._native.handle(method, number, _is_stream(handler))
-        if number == 0:
-            self._serve()
+        self._ensure_serving()
 
     def serve_memory(self, store: _native.MemoryStore) -> None:
         """Lets peers push objects into `store` and pull them from it. An endpoint serves one memory store or folder."""
@@ -83,8 +82,14 @@ class BaseEndpoint(Generic[H]):
         if not callable(handler):
             raise TypeError(f"a handler is a function that takes a Request, not {handler!r}")
 
+    def _ensure_serving(self) -> None:
+        with self._serving_lock:
+            if not self._is_serving:
+                self._serve()
+                self._is_serving = True
+
     def _serve(self) -> None:
-        """Starts taking requests from the inbox. It is called once."""
+        """Starts taking requests from the inbox. It is called again only if it has raised."""
         raise NotImplementedError
 
 
@@ -94,7 +99,16 @@ def _is_stream(handler: object) -> bool:
 
 def report(method: Method, error: BaseException, responder: _native.Responder | _native.Outlet) -> None:
     """A `Status` goes to the caller as it is. Any other exception goes there as a line, and to the log in full."""
-    if isinstance(error, Status):
-        return responder.fail(error.code, error.message.encode(errors="replace").decode())
-    responder.fail(0, f"{type(error).__name__}: {error}".encode(errors="replace").decode())
-    log.error("the handler of %r failed", method, exc_info=error)
+    message = type(error).__name__
+    with contained():
+        if isinstance(error, Status):
+            responder.fail(error.code, _encodable(error.message))
+            return
+        message = f"{message}: {error}"
+    responder.fail(0, _encodable(message))
+    with contained():
+        log.error("the handler of %r failed", method, exc_info=error)
+
+
+def _encodable(text: str) -> str:
+    return text.encode(errors="replace").decode()

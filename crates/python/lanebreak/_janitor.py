@@ -4,11 +4,11 @@ One lets go of buffers which nobody waits for, such as responses. The other logs
 """
 
 import functools
-import logging
 import os
 import threading
 
 from . import _native
+from ._log import contained, log
 
 
 def ensure_running() -> None:
@@ -30,4 +30,6 @@ def _work() -> None:
 
 def _log_warnings() -> None:
     while True:
-        logging.getLogger("lanebreak").warning("%s", _native.next_warning())
+        warning = _native.next_warning()
+        with contained():
+            log.warning("%s", warning)

@@ -10,6 +10,9 @@ from . import _native
 
 T = TypeVar("T")
 
+# The token that stands for all the others.
+_EVERY_TOKEN = 0
+
 
 class Reactor:
     _of_loop: ClassVar[weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref["Reactor"]]]
@@ -18,10 +21,10 @@ class Reactor:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
         self.bell = _native.Bell()
-        self._tokens = itertools.count()
+        self._tokens = itertools.count(_EVERY_TOKEN + 1)
         self._callbacks: dict[int, Callable[[], object]] = {}
         # This is what keeps the reactor alive, until the loop closes.
-        loop.add_reader(self.bell.fileno(), self._answer_bell)
+        loop.add_reader(self.bell.fileno(), self._answer, self.bell.collect)
 
     @classmethod
     def running(cls) -> "Reactor":
@@ -33,11 +36,12 @@ class Reactor:
             cls._of_loop[loop] = weakref.ref(reactor)
         return reactor
 
-    def listen(self, callback: Callable[[], object]) -> int:
-        """A new token. Until it is forgotten, ringing the bell with it runs `callback`."""
-        token = next(self._tokens)
+    def token(self) -> int:
+        return next(self._tokens)
+
+    def listen(self, token: int, callback: Callable[[], object]) -> None:
+        """Until `token` is forgotten, ringing the bell with it runs `callback`. So may a false alarm."""
         self._callbacks[token] = callback
-        return token
 
     def forget(self, token: int) -> None:
         self._callbacks.pop(token, None)
@@ -45,39 +49,49 @@ class Reactor:
     def read_with(self, reader: _native.Reader) -> None:
         """Has the loop read packets itself, until either it or the endpoint closes."""
 
-        def read() -> None:
+        def read() -> list[int]:
             tokens, is_open = reader.read(self.bell)
             if not is_open:
                 self.loop.remove_reader(reader.fileno())
-            self._answer(tokens)
+            return tokens
 
-        self.loop.add_reader(reader.fileno(), read)
+        self.loop.add_reader(reader.fileno(), self._answer, read)
 
-    def _answer_bell(self) -> None:
-        self._answer(self.bell.collect())
+    def _answer(self, collect: Callable[[], list[int]]) -> None:
+        try:
+            tokens = collect()
+            for token in list(self._callbacks) if _EVERY_TOKEN in tokens else tokens:
+                if callback := self._callbacks.get(token):
+                    callback()
+        except BaseException:
+            # A signal's handler can raise anywhere, and each token that it loses may be some call's only wake-up.
+            self.bell.ring(_EVERY_TOKEN)
+            raise
 
-    def _answer(self, tokens: list[int]) -> None:
-        for token in tokens:
-            if callback := self._callbacks.get(token):
-                callback()
+
+async def wait(operation: "_native.Operation[T]", seconds: float | None = None) -> bool:
+    """Until an operation has ended, or for `seconds`. Says whether it has ended."""
+    reactor = Reactor.running()
+    ended: asyncio.Future[bool] = reactor.loop.create_future()
+
+    def check(is_late: bool = False) -> None:
+        if not ended.done() and ((has_ended := operation.poll(reactor.bell, token)) or is_late):
+            ended.set_result(has_ended)
+
+    token = reactor.token()
+    timer = None if seconds is None else reactor.loop.call_later(seconds, check, True)
+    try:
+        reactor.listen(token, check)
+        check()
+        return await ended
+    finally:
+        reactor.forget(token)
+        if timer:
+            timer.cancel()
 
 
 async def finish(operation: "_native.Operation[T]") -> T:
-    """Waits for an operation. If the task is cancelled, so is the operation, and its buffers are free at once."""
-    reactor = Reactor.running()
-    ended = reactor.loop.create_future()
-
-    def check() -> None:
-        if not ended.done() and operation.poll(reactor.bell, token):
-            ended.set_result(None)
-
-    token = reactor.listen(check)
-    try:
-        check()
-        await ended
-    except BaseException:
-        operation.abandon()
-        raise
-    finally:
-        reactor.forget(token)
-    return operation.result()
+    """Gives an operation's result. If the task is cancelled, so is the operation."""
+    with operation:
+        await wait(operation)
+        return operation.result()

@@ -1,16 +1,14 @@
 """Following a transfer, from a thread or from a task."""
 
-import asyncio
 import os
 from collections.abc import Callable
 from typing import Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
-from ._reactor import finish
+from ._reactor import wait
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
-Started: TypeAlias = "tuple[_native.Operation[T], _native.Gauge]"
 
 _REPORT_EVERY_SECONDS = 0.1
 
@@ -36,36 +34,30 @@ class TransferOptions(TypedDict, total=False):
 
 
 class Transfer(Generic[T]):
-    """One that has begun. Either `result` or `finish` must follow."""
+    """One that `result` or `finish` begins, and follows to its end."""
 
     def __init__(
         self,
-        start: "Callable[[float], Started[T]]",
+        start: "Callable[[float], _native.Operation[T]]",
         progress: Callable[[Progress], object] | None = None,
         resume_for: float = 0,
     ) -> None:
-        (self._operation, self._gauge), self._progress = start(resume_for), progress
+        self._start, self._progress, self._resume_for = start, progress, resume_for
 
     def result(self) -> T:
-        try:
-            while not self._operation.wait(_REPORT_EVERY_SECONDS):
-                self._report()
-            self._report()
-            return self._operation.result()
-        finally:
-            self._operation.abandon()
+        with self._start(self._resume_for) as operation:
+            while not operation.wait(_REPORT_EVERY_SECONDS):
+                self._report(operation)
+            self._report(operation)
+            return operation.result()
 
     async def finish(self) -> T:
-        ended = asyncio.ensure_future(finish(self._operation))
-        try:
-            while not ended.done():
-                await asyncio.wait([ended], timeout=_REPORT_EVERY_SECONDS)
-                self._report()
-            return ended.result()
-        finally:
-            ended.cancel()
-            self._operation.abandon()
+        with self._start(self._resume_for) as operation:
+            while not await wait(operation, _REPORT_EVERY_SECONDS):
+                self._report(operation)
+            self._report(operation)
+            return operation.result()
 
-    def _report(self) -> None:
+    def _report(self, operation: "_native.Operation[T]") -> None:
         if self._progress:
-            self._progress(Progress(*self._gauge.read()))
+            self._progress(Progress(*operation.progress()))

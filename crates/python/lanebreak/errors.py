@@ -16,6 +16,10 @@ class ForkError(Error, RuntimeError):
     """A child of `fork` used what its parent had made."""
 
 
+class CutShort(Error):
+    """A stream or `arrivals` was asked for more after it was closed, or after a wait failed or was given up."""
+
+
 class Status(Exception):
     """For a handler to raise. Its caller gets `HandlerFailed`, with this `code` and `message`, and nothing is logged.
 

@@ -12,6 +12,7 @@ use crate::endpoint::call_timeout;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
+use crate::sequence::listed;
 use crate::settings::Settings;
 use crate::{error, message};
 
@@ -23,7 +24,7 @@ impl CacheClient {
     #[new]
     fn new(
         py: Python<'_>,
-        servers: Vec<String>,
+        #[pyo3(from_py_with = listed)] servers: Vec<String>,
         timeout: Option<f64>,
         streams: Option<usize>,
         settings: &Settings,
@@ -37,23 +38,27 @@ impl CacheClient {
         Ok(self.0.get()?.server_of(key))
     }
 
-    fn exists(&self, keys: Vec<String>) -> PyResult<Operation> {
+    fn exists(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
         let client = self.0.get()?.clone();
         Ok(batch(Loans::default(), async move { client.exists(keys).await }, |found| found))
     }
 
-    fn delete(&self, keys: Vec<String>) -> PyResult<Operation> {
+    fn delete(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
         let client = self.0.get()?.clone();
         Ok(batch(Loans::default(), async move { client.delete(keys).await }, |found| found))
     }
 
-    fn get(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
+    fn get(
+        &self,
+        #[pyo3(from_py_with = listed)] keys: Vec<String>,
+        #[pyo3(from_py_with = listed)] buffers: Vec<Bound<'_, PyAny>>,
+    ) -> PyResult<Operation> {
         let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
         let wanted = pair(keys, buffers, |buffer| loans.scatter(buffer))?;
         Ok(batch(loans, async move { client.get(wanted).await }, |room| room.is_some()))
     }
 
-    fn load(&self, keys: Vec<String>) -> PyResult<Operation> {
+    fn load(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
         let client = self.0.get()?.clone();
         Ok(Operation::new(Loans::default(), async move { client.load(keys).await }, |py, results| {
             let error = first_error(&results);
@@ -85,7 +90,11 @@ impl CacheClient {
         Ok(Operation::new(Loans::default(), work, |py, summary| summary.into_py_any(py)))
     }
 
-    fn set(&self, keys: Vec<String>, buffers: Vec<Bound<'_, PyAny>>) -> PyResult<Operation> {
+    fn set(
+        &self,
+        #[pyo3(from_py_with = listed)] keys: Vec<String>,
+        #[pyo3(from_py_with = listed)] buffers: Vec<Bound<'_, PyAny>>,
+    ) -> PyResult<Operation> {
         let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
         let values = pair(keys, buffers, |buffer| loans.payload(buffer))?;
         Ok(batch(loans, async move { client.set(values).await }, |()| true))

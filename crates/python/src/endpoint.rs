@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanebreak::internal::EndpointExt;
-use lanebreak::{Call, CallError, Handler, Hedged, MAX_TIMEOUT, Step};
+use lanebreak::{Call, CallError, Failure, Handler, Hedged, MAX_TIMEOUT, Refusal, Step};
 use lanebreak_stream::Client;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -13,7 +13,6 @@ use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::types::{PyDict, PyString, PyTuple};
 
-use crate::arrivals::Arrivals;
 use crate::bell::Reader;
 use crate::error::Name;
 use crate::exit::shielded;
@@ -22,7 +21,8 @@ use crate::inbox::{Inbox, Queue};
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::settings::{Settings, parse_keys};
-use crate::stream::{self, Items, Responses, Streams};
+use crate::source::Source;
+use crate::stream::{self, Responses, Streams};
 use crate::transfer::Transfers;
 use crate::{error, message};
 
@@ -139,9 +139,13 @@ impl Endpoint {
         Ok(many(loans, methods, step, message::view))
     }
 
-    fn arrivals(&self, calls: Calls, terms: Terms) -> PyResult<Arrivals> {
+    fn arrivals(&self, calls: Calls, terms: Terms) -> PyResult<Source> {
         let (step, loans, methods) = self.start_step(calls, terms)?;
-        Ok(Arrivals::new(step.arrivals(), loans, methods))
+        let mut arrivals = step.arrivals();
+        let arrivals = futures_util::stream::poll_fn(move |context| arrivals.poll_next(context));
+        Ok(Source::new(loans, arrivals, move |py, (index, result)| {
+            (index, response_or_error(py, result, &methods[index], message::view)?).into_py_any(py)
+        }))
     }
 
     fn quorum(&self, calls: Calls, needed: usize, terms: Terms) -> PyResult<Operation> {
@@ -178,8 +182,8 @@ impl Endpoint {
         Ok(one(loans, Some(method.1), async { (&mut { call }.0).await }, nothing))
     }
 
-    fn stream(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Items> {
-        Ok(Items::new(self.open(&peer, &method, &request, terms)?, method.1))
+    fn stream(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Source> {
+        Ok(stream::each_of(self.open(&peer, &method, &request, terms)?, method.1))
     }
 
     fn long_call(&self, peer: Peer, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
@@ -241,7 +245,9 @@ impl Endpoint {
     fn open(&self, peer: &Peer, method: &Method, request: &Object, terms: Terms) -> PyResult<Responses> {
         let (timeout, fail_fast, metadata) = terms;
         let client = Client::new(&self.on((None, fail_fast, metadata))?, &*peer.0, method.0);
-        self.0.get()?.streams.open(client, stream::copy_of(request)?, timeout)
+        let too_large = CallError { peer: None, failure: Failure::NotExecuted(Refusal::TooLarge) };
+        let refusal = || shielded(request.py(), || error::call(request.py(), &too_large, Some(&method.1)));
+        self.0.get()?.streams.open(client, stream::copy_of(request)?.ok_or_else(refusal)?, timeout)
     }
 
     fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {
@@ -292,7 +298,7 @@ fn many<T: Send + 'static>(
     })
 }
 
-pub fn response_or_error<T>(
+fn response_or_error<T>(
     py: Python<'_>,
     result: Result<T, CallError>,
     method: &Name,
@@ -300,7 +306,7 @@ pub fn response_or_error<T>(
 ) -> PyResult<Py<PyAny>> {
     match result {
         Ok(response) => convert(py, response),
-        Err(error) => error::call(py, &error, Some(method)).into_py_any(py),
+        Err(error) => Ok(error::call_as_result(py, &error, Some(method))?.unbind()),
     }
 }
 

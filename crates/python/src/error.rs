@@ -7,7 +7,7 @@ use std::path::Path;
 use lanebreak::{CallError, Doubt, Failure, Fault, NoQuorum, Refusal};
 use lanebreak_transfer::TransferError;
 use pyo3::prelude::*;
-use pyo3::types::IntoPyDict;
+use pyo3::types::PyDict;
 
 pyo3::import_exception!(lanebreak.errors, SetupError);
 
@@ -19,31 +19,41 @@ pub fn setup(error: impl Display) -> PyErr {
 pub type Name = Py<PyAny>;
 
 pub fn call(py: Python<'_>, error: &CallError, method: Option<&Name>) -> PyErr {
-    let build = || {
-        let subject = method.map(|name| format!(" (method {:?})", name.bind(py))).unwrap_or_default();
-        let exception = exception(py, class_of(&error.failure), &format_args!("{error}{subject}"))?;
-        exception.setattr("method", method)?;
-        if let Failure::Executed(Fault::BufferTooSmall { response_bytes, .. }) = error.failure {
-            exception.setattr("response_bytes", response_bytes)?;
-        }
-        if let Some(status) = error.status() {
-            exception.setattr("code", status.code)?;
-            exception.setattr("message", &status.message)?;
-        }
-        exception.setattr("peer", error.peer.map(|peer| peer.to_string()))?;
-        if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
-            exception.setattr("retry_after", retry_after.as_secs_f64())?;
-        }
-        Ok(exception)
-    };
-    build().map_or_else(|error: PyErr| error, PyErr::from_value)
+    call_as_result(py, error, method).map_or_else(|error| error, PyErr::from_value)
+}
+
+/// For a call's place in a step's results. `repr` runs signals' handlers, and what those raise belongs in no such place.
+pub fn call_as_result<'py>(
+    py: Python<'py>,
+    error: &CallError,
+    method: Option<&Name>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let name = method.map(|name| name.bind(py).repr()).transpose()?;
+    let subject = name.map(|name| format!(" (method {})", name.to_string_lossy())).unwrap_or_default();
+    let exception = exception(py, class_of(&error.failure), &format_args!("{error}{subject}"))?;
+    exception.setattr("method", method)?;
+    if let Failure::Executed(Fault::BufferTooSmall { response_bytes, .. }) = error.failure {
+        exception.setattr("response_bytes", response_bytes)?;
+    }
+    if let Some(status) = error.status() {
+        exception.setattr("code", status.code)?;
+        exception.setattr("message", &status.message)?;
+    }
+    exception.setattr("peer", error.peer.map(|peer| peer.to_string()))?;
+    if let Failure::NotExecuted(Refusal::Overloaded { retry_after }) = error.failure {
+        exception.setattr("retry_after", retry_after.as_secs_f64())?;
+    }
+    Ok(exception)
 }
 
 pub fn no_quorum(py: Python<'_>, error: &NoQuorum, methods: &[Name]) -> PyErr {
     let build = || {
         let exception = exception(py, "NoQuorum", error)?;
-        let errors = error.errors.iter().map(|(index, error)| (index, call(py, error, methods.get(*index))));
-        exception.setattr("errors", errors.into_py_dict(py)?)?;
+        let errors = PyDict::new(py);
+        for (index, error) in &error.errors {
+            errors.set_item(index, call_as_result(py, error, methods.get(*index))?)?;
+        }
+        exception.setattr("errors", errors)?;
         Ok(exception)
     };
     build().map_or_else(|error: PyErr| error, PyErr::from_value)

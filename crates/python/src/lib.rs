@@ -5,7 +5,6 @@
 
 #![cfg(feature = "extension")]
 
-mod arrivals;
 mod bell;
 mod cache;
 mod command;
@@ -19,7 +18,9 @@ mod message;
 mod operation;
 mod pages;
 mod request;
+mod sequence;
 mod settings;
+mod source;
 mod stream;
 mod transfer;
 mod warnings;
@@ -30,7 +31,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 mod native {
     #[pymodule_export]
     use crate::{
-        arrivals::Arrivals,
         bell::{Bell, Reader},
         cache::CacheClient,
         command::run_command,
@@ -42,8 +42,9 @@ mod native {
         pages::{Lent, Pages},
         request::{Request, Responder},
         settings::{Settings, generate_key},
-        stream::{Items, Outlet},
-        transfer::{Gauge, MemoryStore, Transfers},
+        source::Source,
+        stream::Outlet,
+        transfer::{MemoryStore, Transfers},
         warnings::{collect_warnings, next_warning},
     };
 

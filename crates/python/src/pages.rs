@@ -1,12 +1,25 @@
 //! Two ways to describe a message's memory. Neither exports anything: `loan` does, each time that one is used.
+//!
+//! Neither may hold its own kind, since freeing a long chain of them would overflow the stack.
 
 use std::ops::Range;
 
+use lanebreak::MAX_MESSAGE_BYTES;
 use pyo3::exceptions::{PyIndexError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::{PyTraverseError, PyVisit};
 
 use crate::exit::shielded;
+
+/// The most runs of memory in a message: the longest message, in cache lines. Pages may repeat, so memory is no bound.
+const MAX_RUNS: usize = MAX_MESSAGE_BYTES / 64;
+
+pub fn check_run_count(runs: usize) -> PyResult<()> {
+    match runs {
+        ..=MAX_RUNS => Ok(()),
+        _ => Err(PyValueError::new_err(format!("a message may lie in {MAX_RUNS} pieces at most"))),
+    }
+}
 
 /// Some pages of one buffer, in the order of `indices`. Page `i` begins at byte `i * page_bytes`.
 #[pyclass(frozen, module = "lanebreak")]
@@ -20,7 +33,10 @@ pub struct Pages {
 #[pymethods]
 impl Pages {
     #[new]
-    fn new(buffer: Py<PyAny>, page_bytes: usize, indices: &Bound<'_, PyAny>) -> PyResult<Self> {
+    fn new(buffer: Bound<'_, PyAny>, page_bytes: usize, indices: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if buffer.is_instance_of::<Self>() || buffer.is_instance_of::<Lent>() {
+            return Err(PyTypeError::new_err("pages are those of a buffer, and not of Pages or Lent"));
+        }
         if page_bytes == 0 {
             return Err(PyValueError::new_err("page_bytes must be at least 1"));
         }
@@ -32,10 +48,10 @@ impl Pages {
                 Some(last) if last.end == end - page_bytes => last.end = end,
                 _ => runs.push(end - page_bytes..end),
             }
-            Ok::<_, PyErr>(())
+            check_run_count(runs.len())
         };
         shielded(indices.py(), || indices.try_iter()?.try_for_each(|index| add(index?.extract()?)))?;
-        Ok(Self { buffer, page_bytes, runs })
+        Ok(Self { buffer: buffer.unbind(), page_bytes, runs })
     }
 
     /// The length of these pages together.
@@ -69,11 +85,14 @@ pub struct Lent {
 #[pymethods]
 impl Lent {
     #[new]
-    fn new(message: Py<PyAny>, on_return: Bound<'_, PyAny>) -> PyResult<Self> {
+    fn new(message: Bound<'_, PyAny>, on_return: Bound<'_, PyAny>) -> PyResult<Self> {
+        if message.is_instance_of::<Self>() {
+            return Err(PyTypeError::new_err("this message is Lent already"));
+        }
         if !on_return.is_callable() {
             return Err(PyTypeError::new_err("on_return is a function that takes no arguments"));
         }
-        Ok(Self { message, on_return: on_return.unbind() })
+        Ok(Self { message: message.unbind(), on_return: on_return.unbind() })
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {

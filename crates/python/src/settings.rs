@@ -41,7 +41,7 @@ impl Settings {
         dscp: Option<[u8; 8]>,
         memory_bytes: Option<usize>,
         handler_queue: Option<usize>,
-        aliases: Vec<String>,
+        #[pyo3(from_py_with = crate::sequence::listed)] aliases: Vec<String>,
     ) -> PyResult<Self> {
         let keys = match (key, &key_file, without_keys) {
             (None, _, false) => None,

@@ -2,14 +2,12 @@
 //!
 //! A stream that a peer opens waits in the inbox like a request. Python then runs its generator into an [`Outlet`].
 
-use std::future::poll_fn;
 use std::sync::{Arc, Mutex, Weak};
-use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use lanebreak::{Bytes, CallError, Handler, HandlerError, Status};
+use lanebreak::{Bytes, CallError, Handler, HandlerError, MAX_MESSAGE_BYTES, Status};
 use lanebreak_stream::{Client, Exchange, Sender, Server};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
@@ -24,6 +22,7 @@ use crate::inbox::{Queue, Waiting};
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::request::{Opening, Request};
+use crate::source::Source;
 use crate::{error, lock, message};
 
 /// One thread. Dropping this ends its streams, and does not wait for it.
@@ -113,12 +112,13 @@ fn stream_timeout(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds).ok().filter(|timeout| !timeout.is_zero()).ok_or_else(mistake)
 }
 
-/// A copy, so that a generator may fill the same buffer again.
-pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+/// A copy, so that a generator may fill the same buffer again. `None` if it is longer than an item may be.
+pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
     let mut loans = Loans::default();
-    let copy = loans.payload(message)?.pieces().concat();
+    let payload = Some(loans.payload(message)?).filter(|payload| payload.len() <= MAX_MESSAGE_BYTES);
+    let copy = payload.map(|payload| payload.pieces().concat().into());
     loans.settle(message.py());
-    Ok(copy.into())
+    Ok(copy)
 }
 
 /// The response to a long call is its stream's last item.
@@ -136,34 +136,10 @@ pub fn last_of(mut responses: Responses, method: Name) -> Operation {
 }
 
 /// A stream's responses, at its client.
-#[pyclass(frozen, module = "lanebreak._native")]
-pub struct Items(ThisProcess<Arc<Mutex<Option<Responses>>>>, Arc<Name>);
-
-impl Items {
-    pub fn new(responses: Responses, method: Name) -> Self {
-        Self(ThisProcess::new(Arc::new(Mutex::new(Some(responses)))), method.into())
-    }
-}
-
-#[pymethods]
-impl Items {
-    /// Its result is an item, or `None` after the last.
-    fn next(&self) -> PyResult<Operation> {
-        let (open, method) = (self.0.get()?.clone(), self.1.clone());
-        let next = poll_fn(move |context| {
-            lock(&open).as_mut().map_or(Poll::Ready(None), |responses| responses.poll_next_unpin(context))
-        });
-        Ok(Operation::new(Loans::default(), next, move |py, next| match next {
-            Some(item) => message::view(py, item.map_err(|error| error::call(py, &error, Some(&method)))?),
-            None => Ok(py.None()),
-        }))
-    }
-
-    /// Cancels the stream, unless it has ended.
-    fn close(&self) -> PyResult<()> {
-        lock(self.0.get()?).take();
-        Ok(())
-    }
+pub fn each_of(responses: Responses, method: Name) -> Source {
+    Source::new(Loans::default(), responses, move |py, item| {
+        message::view(py, item.map_err(|error| error::call(py, &error, Some(&method)))?)
+    })
 }
 
 /// Takes a generator's result to its stream's handler. It is closed once that handler has been dropped.
@@ -189,6 +165,10 @@ impl Pending {
 async fn hand_over(exchange: Exchange, queue: Arc<Queue>, number: usize) -> Result<(), HandlerError> {
     let Exchange { peer, metadata, deadline, mut requests, responses, .. } = exchange;
     let (body, (ending, mut result)) = (requests.recv().await?.unwrap_or_default(), mpsc::channel(1));
+    // The generator sees one request. If it ran on the start of an upload, its client would be told that all was taken.
+    if requests.recv().await?.is_some() {
+        return Err("this method takes one request, and was sent more".into());
+    }
     let opening = Opening { peer, metadata, deadline, ending };
     queue.put(number, Waiting::Stream(Box::new(Pending { body, opening, responses })));
     Ok(result.recv().await.unwrap_or_else(|| Err("the handler was stopped".into()))?)
@@ -202,7 +182,8 @@ pub struct Outlet(ThisProcess<(Arc<sync::Mutex<Sender>>, Ending)>);
 impl Outlet {
     /// Sends an item, and says whether another may follow without waiting for [`Self::ready`].
     fn write(&self, item: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
-        let item = item.map(copy_of).transpose()?.unwrap_or_default();
+        let too_large = || PyValueError::new_err("an item may have 256 MiB at most: use a transfer");
+        let item = item.map_or(Ok(Bytes::new()), |item| copy_of(item)?.ok_or_else(too_large))?;
         let mut sender =
             self.0.get()?.0.try_lock().expect("one generator has the outlet, and it is not waiting");
         sender.write([item], None);

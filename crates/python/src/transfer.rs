@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Progress, Source, Transfer, TransferError};
+use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Source, Transfer, TransferError};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -21,7 +21,7 @@ use crate::{error, lock, message};
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Transfers(pub ThisProcess<lanebreak::Endpoint>);
 
-type Started = PyResult<(Operation, Gauge)>;
+type Started = PyResult<Operation>;
 
 #[pymethods]
 impl Transfers {
@@ -65,18 +65,6 @@ impl Transfers {
     }
 }
 
-/// Reads a transfer's progress, without keeping it going.
-#[pyclass(frozen, module = "lanebreak._native")]
-pub struct Gauge(Box<dyn Fn() -> Progress + Send + Sync>);
-
-#[pymethods]
-impl Gauge {
-    fn read(&self) -> (u64, Option<u64>, u64) {
-        let progress = self.0();
-        (progress.done_bytes, progress.total_bytes, progress.resumed_bytes)
-    }
-}
-
 /// `release` takes what Python needs from the transfer's output, and lets go of any loan in it.
 fn follow<T: Send + 'static, U: Send + 'static>(
     loans: Loans,
@@ -84,7 +72,7 @@ fn follow<T: Send + 'static, U: Send + 'static>(
     resume_for: Seconds,
     release: fn(T) -> U,
     convert: Convert<U>,
-) -> (Operation, Gauge) {
+) -> Operation {
     let (transfer, at_end) = (Arc::new(Mutex::new(transfer)), Arc::new(Mutex::default()));
     let (running, ended) = (Arc::downgrade(&transfer), at_end.clone());
     let gauge =
@@ -97,7 +85,7 @@ fn follow<T: Send + 'static, U: Send + 'static>(
     let operation = Operation::new(loans, work, move |py, result| {
         convert(py, result.map_err(|why| error::transfer(py, why))?)
     });
-    (operation, Gauge(Box::new(gauge)))
+    operation.with_gauge(gauge)
 }
 
 /// Resumes the transfer until its peer has been silent for `limit` on end.

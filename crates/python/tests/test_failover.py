@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+from collections.abc import AsyncGenerator
 
 import pytest
 from support import counted, eventually, pattern
@@ -79,7 +80,7 @@ def test_results_come_as_they_arrive_and_closing_cancels_the_rest(caller, run, c
     arrivals = caller.arrivals(
         [(peer.address, "hold", held), (peer.address, "echo", b"1"), (peer.address, "fail", b"")]
     )
-    take, close = (anext, arrivals.aclose) if inspect.isasyncgen(arrivals) else (next, arrivals.close)
+    take, close = (anext, arrivals.aclose) if isinstance(arrivals, AsyncGenerator) else (next, arrivals.close)
     results = dict(run(take(arrivals)) for _ in range(2))
     assert results[1] == b"1" and isinstance(results[2], errors.HandlerFailed)
     eventually(lambda: counted(client, peer, "held") == 1)
@@ -93,7 +94,7 @@ def test_arrivals_end_after_the_last(caller, run, peer):
         return [arrival async for arrival in arrivals]
 
     arrivals = caller.arrivals((peer.address, "echo", pattern(n)) for n in range(300))
-    results = run(gather(arrivals)) if inspect.isasyncgen(arrivals) else list(arrivals)
+    results = run(gather(arrivals)) if isinstance(arrivals, AsyncGenerator) else list(arrivals)
     assert sorted(results) == [(n, pattern(n)) for n in range(300)]
 
 

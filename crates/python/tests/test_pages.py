@@ -127,3 +127,30 @@ def test_a_cycle_through_pages_is_collected():
     del pool
     gc.collect()
     assert alive() is None
+
+
+@pytest.mark.parametrize(
+    "absurd",
+    [
+        "functools.reduce(lambda inner, _: Lent(inner, print), range(1_000_000), b'')",
+        "functools.reduce(lambda inner, _: Lent([inner], print), range(100_000), b'')",
+        "functools.reduce(lambda inner, _: Pages(inner, 1, []), range(1_000_000), b'')",
+        "functools.reduce(lambda inner, _: Pages(Lent(inner, print), 1, []), range(1_000_000), b'')",
+        "Pages(b'', 1, itertools.repeat(0))",
+        "Endpoint().call('127.0.0.1:9', 'any', [Pages(b'a', 1, [0] * 100_000)] * 100_000)",
+        "Endpoint().stream('127.0.0.1:9', 'any', Pages(bytes(1 << 26), 1 << 26, [0] * 100_000))",
+        "Endpoint(dscp=range(1 << 44))",
+        "Endpoint(aliases=range(1 << 44))",
+        "Cache(range(1 << 44))",
+        "Cache(['127.0.0.1:9']).exists(range(1 << 44))",
+    ],
+)
+def test_nothing_absurd_takes_the_interpreter_down(absurd):
+    program = f"""
+        import contextlib, functools, itertools, resource
+        from lanebreak import Cache, Endpoint, Lent, Pages
+        resource.setrlimit(resource.RLIMIT_DATA, (4 << 30, 4 << 30))
+        with contextlib.suppress(Exception):
+            {absurd}
+    """
+    run_python(program)

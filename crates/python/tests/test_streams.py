@@ -3,14 +3,19 @@
 import asyncio
 import contextlib
 import itertools
+import re
+import shutil
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import unquote
 
 import pytest
-from support import counted, eventually, pattern
+from conftest import BINARY
+from support import counted, eventually, pattern, run_python
 
 import lanebreak
 from lanebreak import errors
@@ -138,3 +143,97 @@ def test_draining_finishes_streams_and_refuses_new_ones(client):
         eventually(is_refused)
         assert [first, *items] == list(numbers(None))
         draining.result()
+
+
+def check_never_complete(items):
+    for _ in range(2):
+        with pytest.raises(errors.CutShort):
+            next(items)
+
+
+def test_a_stream_that_has_failed_or_was_closed_never_looks_complete(client, peer):
+    failed, closed, whole = (
+        client.stream(peer.address, "words", words) for words in [b"fail", b"a,b", b"a,b"]
+    )
+    with pytest.raises(errors.HandlerFailed):
+        next(failed)
+    check_never_complete(failed)
+    assert next(closed) == b"a"
+    closed.close()
+    check_never_complete(closed)
+    assert list(whole) == [b"a", b"b"]
+    whole.close()
+    assert list(whole) == []
+
+
+@pytest.mark.parametrize(
+    "items", ["stream(sys.argv[1], 'hold long')", "arrivals([(sys.argv[1], 'hold', b'')])"]
+)
+def test_what_comes_one_by_one_never_looks_complete_after_a_wait_was_interrupted(peer, items):
+    program = f"""
+        import ctypes, signal, sys, lanebreak
+        endpoint = lanebreak.Endpoint()
+        items = endpoint.{items}
+        try:
+            # All of this is native, so the signal is first noticed in the wait.
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            calls = map(getattr(ctypes.CDLL(None), "raise"), [signal.SIGALRM])
+            next(zip(calls, items))
+        except KeyboardInterrupt:
+            pass
+        try:
+            print(list(items))
+        except lanebreak.Error as error:
+            print(type(error).__name__)
+    """
+    assert run_python(program, peer.address) == "CutShort\n"
+
+
+@pytest.mark.parametrize("method", ["stream", "arrivals"])
+@pytest.mark.parametrize("how", ["cancelled", "closed"])
+def test_what_is_awaited_one_by_one_never_looks_complete_after_a_wait_was_cut(peer, method, how):
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as endpoint:
+            arguments = [peer.address, "hold long"] if method == "stream" else [[(peer.address, "hold", b"")]]
+            items = getattr(endpoint, method)(*arguments)
+            waiting = asyncio.ensure_future(anext(items))
+            await asyncio.sleep(0)
+            with pytest.raises(RuntimeError, match="already"):
+                await anext(items)
+            waiting.cancel() if how == "cancelled" else await items.aclose()
+            with pytest.raises(asyncio.CancelledError if how == "cancelled" else errors.CutShort):
+                await waiting
+            for _ in range(2):
+                with pytest.raises(errors.CutShort):
+                    await anext(items)
+
+    asyncio.run(main())
+
+
+def test_an_item_or_a_request_of_over_256_mib_is_refused_before_it_is_copied(client):
+    huge = lanebreak.Pages(bytes(1 << 26), 1 << 26, [0] * 100_000)
+
+    def generate(_):
+        yield huge
+
+    with pytest.raises(errors.RequestTooLarge):
+        client.long_call(client.address, "generate", huge)
+    client.handle("generate", generate)
+    with pytest.raises(errors.HandlerFailed, match="256 MiB"):
+        client.long_call(client.address, "generate")
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="it needs curl")
+def test_a_generator_is_not_run_on_the_first_of_several_requests(client, start):
+    """Python cannot send several. A gRPC call is such a stream: its headers, and then its message."""
+    source, ran = Path(__file__).parents[2] / "grpc/src/lib.rs", []
+
+    def generate(request):
+        yield ran.append(request)
+
+    client.handle(re.search(r'METHOD.*named\("(.*)"\)', source.read_text())[1], generate)
+    proxy = start(BINARY, "proxy", "in", "--peer", client.address)
+    command = "curl -si --noproxy * --http2-prior-knowledge -H content-type:application/grpc --data-binary @-"
+    url, message = f"http://{proxy.address}/Any/Thing", bytes(5)
+    done = subprocess.run([*command.split(), url], input=message, capture_output=True, timeout=20)
+    assert not ran and "takes one request" in unquote(done.stdout)

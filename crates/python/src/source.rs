@@ -1,0 +1,141 @@
+//! What comes one by one: a stream's items, or a step's results. A step keeps its requests' buffers until it is closed.
+//!
+//! A source says "no more" only if it has given everything. A wait that fails or is given up may lose an item, so it
+//! closes the source, which raises `CutShort` from then on. A generator could not do that: one that has raised looks
+//! complete.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker, ready};
+
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt};
+use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
+use pyo3::prelude::*;
+
+use crate::endpoint::nothing;
+use crate::fork::ThisProcess;
+use crate::loan::Loans;
+use crate::lock;
+use crate::operation::{Operation, Outcome};
+
+pyo3::import_exception!(lanebreak.errors, CutShort);
+
+/// For threads it is a generator. That is native, so that no signal's handler can run between an item and its reader.
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Source(ThisProcess<Arc<Mutex<State>>>);
+
+struct State {
+    /// `None` once it has been closed.
+    open: Option<Open>,
+    is_complete: bool,
+    /// There is one for as long as there is a [`Reading`].
+    reader: Option<Waker>,
+}
+
+struct Open {
+    items: BoxStream<'static, Outcome>,
+    /// Dropping this waits for the buffers, so it comes after the calls that have them.
+    loans: Operation,
+}
+
+impl Source {
+    pub fn new<T: Send + 'static>(
+        loans: Loans,
+        items: impl Stream<Item = T> + Send + 'static,
+        convert: impl Fn(Python<'_>, T) -> PyResult<Py<PyAny>> + Send + Sync + 'static,
+    ) -> Self {
+        let convert = Arc::new(convert);
+        let items = items.map(move |item| {
+            let convert = convert.clone();
+            Box::new(move |py: Python<'_>| convert(py, item)) as Outcome
+        });
+        let open = Open { items: items.boxed(), loans: Operation::new(loans, async {}, nothing) };
+        Self(ThisProcess::new(Arc::new(State { open: Some(open), is_complete: false, reader: None }.into())))
+    }
+}
+
+#[pymethods]
+impl Source {
+    /// Its result is an item, or `None` after the last. Unless the caller gets an item, it must close the source.
+    fn next(&self) -> PyResult<Operation> {
+        let reading = Reading::begin(self.0.get()?)?;
+        let next = poll_fn(move |context| reading.poll(context));
+        Ok(Operation::new(Loans::default(), next, |py, outcome| outcome(py)))
+    }
+
+    /// Cancels whatever is left, and waits for the lanes to let go of its buffers.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let mut state = lock(self.0.get()?);
+        let (open, reader) = (state.open.take(), state.reader.clone());
+        drop(state);
+        reader.into_iter().for_each(Waker::wake);
+        let Some(Open { items, loans }) = open else { return Ok(()) };
+        drop(items);
+        loans.abandon(py)
+    }
+
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        match self.next()?.result(py) {
+            Ok(item) if !item.is_none(py) => Ok(item),
+            last => self.close(py).and(last).and(Err(PyStopIteration::new_err(()))),
+        }
+    }
+
+    #[pyo3(signature = (_value, /))]
+    fn send(&self, py: Python<'_>, _value: Py<PyAny>) -> PyResult<Py<PyAny>> {
+        self.__next__(py)
+    }
+
+    #[pyo3(signature = (kind, value = None, _traceback = None, /))]
+    fn throw(
+        &self,
+        kind: Bound<'_, PyAny>,
+        value: Option<Bound<'_, PyAny>>,
+        _traceback: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
+        self.close(kind.py()).and(Err(PyErr::from_value(value.unwrap_or(kind))))
+    }
+}
+
+/// The one wait that a source may have at a time.
+struct Reading(Arc<Mutex<State>>);
+
+impl Reading {
+    fn begin(shared: &Arc<Mutex<State>>) -> PyResult<Self> {
+        let mut state = lock(shared);
+        if state.reader.is_some() && state.open.is_some() {
+            return Err(PyRuntimeError::new_err(
+                "another thread or task is already waiting for the next item",
+            ));
+        }
+        state.reader = Some(Waker::noop().clone());
+        Ok(Self(shared.clone()))
+    }
+
+    fn poll(&self, context: &mut Context<'_>) -> Poll<Outcome> {
+        let mut state = lock(&self.0);
+        state.reader = Some(context.waker().clone());
+        if let Some(open) = &mut state.open {
+            match ready!(open.items.poll_next_unpin(context)) {
+                Some(item) => return Poll::Ready(item),
+                None => state.is_complete = true,
+            }
+        }
+        let why = "the rest was cancelled when this was closed, or when a wait for it failed or was given up";
+        Poll::Ready(match state.is_complete {
+            true => Box::new(|py| Ok(py.None())),
+            false => Box::new(move |_| Err(CutShort::new_err(why))),
+        })
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        lock(&self.0).reader = None;
+    }
+}

@@ -1,0 +1,129 @@
+"""Nothing that the application's code raises ends the serving."""
+
+import asyncio
+import logging
+
+import pytest
+from support import run_python
+
+import lanebreak
+from lanebreak import errors
+
+
+class Wordless(Exception):
+    def __str__(self):
+        raise GeneratorExit
+
+
+class StatusWithoutCode(lanebreak.Status):
+    def __init__(self):
+        pass
+
+
+def raising(error):
+    def handler(_):
+        raise error
+
+    return handler
+
+
+def look_up_a_long_key(_):
+    """Its KeyError cannot be put in words, since the key has too many digits."""
+    return {}[1 << 20_000]
+
+
+def echo(request):
+    return request.body
+
+
+FAILING = {
+    "cancelled": raising(asyncio.CancelledError),
+    "long key": look_up_a_long_key,
+    "wordless": raising(Wordless),
+    "status without code": raising(StatusWithoutCode),
+    "unloggable": raising(LookupError),
+}
+
+
+@pytest.fixture(autouse=True)
+def failing_log(monkeypatch):
+    def refuse(record):
+        if record.args == ("unloggable",):
+            raise OSError("the disk is full")
+
+    monkeypatch.setattr(logging.getLogger("lanebreak"), "filters", [refuse])
+
+
+def check_serving_goes_on(client, address, method):
+    for _ in range(2):
+        with pytest.raises(errors.HandlerFailed, match="Error|Wordless|StatusWithoutCode"):
+            client.call(address, method)
+    assert client.call(address, "echo", b"still") == b"still"
+
+
+@pytest.mark.parametrize("method", FAILING)
+def test_a_handler_thread_goes_on_serving_whatever_a_handler_raises(client, method):
+    with lanebreak.Endpoint("127.0.0.1:0", FAILING | {"echo": echo}, handler_threads=1) as server:
+        check_serving_goes_on(client, server.address, method)
+
+
+@pytest.mark.parametrize("method", FAILING)
+def test_an_event_loop_goes_on_serving_whatever_a_plain_handler_raises(client, method):
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", FAILING | {"echo": echo}) as server:
+            await asyncio.to_thread(check_serving_goes_on, client, server.address, method)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("error", [Wordless, StatusWithoutCode, BaseException])
+def test_the_caller_of_a_coroutine_is_told_whatever_it_raises(error):
+    async def fail(_):
+        raise error
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"fail": fail}) as endpoint:
+            with pytest.raises(errors.HandlerFailed, match=error.__name__):
+                await endpoint.call(endpoint.address, "fail")
+
+    asyncio.run(main())
+
+
+def test_ctrl_c_in_a_plain_handler_stops_the_loop_which_serves_again_when_it_runs_again():
+    async def start():
+        return lanebreak.AsyncEndpoint("127.0.0.1:0", {"stop": raising(KeyboardInterrupt), "echo": echo})
+
+    loop = asyncio.new_event_loop()
+    endpoint = loop.run_until_complete(start())
+    try:
+        call = loop.create_task(endpoint.call(endpoint.address, "stop"))
+        with pytest.raises(KeyboardInterrupt):
+            loop.run_until_complete(call)
+        with pytest.raises(errors.HandlerFailed):
+            loop.run_until_complete(asyncio.wait_for(call, 20))
+        assert loop.run_until_complete(endpoint.call(endpoint.address, "echo", b"still")) == b"still"
+    finally:
+        endpoint.close()
+        loop.close()
+
+
+def test_an_endpoint_serves_though_its_first_handler_was_refused(client):
+    with pytest.raises(TypeError):
+        client.handle(b"echo", echo)
+    client.handle("echo", echo)
+    assert client.call(client.address, "echo", b"served") == b"served"
+
+
+def test_warnings_go_on_after_the_log_has_raised():
+    program = """
+        import logging, queue
+        from lanebreak import _janitor, _native
+
+        warnings, logged = queue.Queue(), queue.Queue()
+        _native.next_warning = warnings.get
+        logging.getLogger("lanebreak").addFilter(lambda record: logged.put(1 // int(record.args[0])))
+        _janitor.threading.Thread(target=_janitor._log_warnings, daemon=True).start()
+        warnings.put("0"), warnings.put("1")
+        print(logged.get(timeout=20))
+    """
+    assert run_python(program) == "1\n"
