@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::path::Path;
+use crate::route::Route;
 use crate::units::Rate;
 use crate::wire::{self, MAX_HEAD_BYTES, MIN_MTU};
 
@@ -12,6 +13,7 @@ const MAX_MTU: usize = 9_216;
 /// The least of a long message that its head holds. Thousands of such heads fit in a port, and fifty delay a short call
 /// by a few microseconds.
 const MIN_PREFIX_BYTES: usize = 64;
+const MAX_PARTITIONS: usize = 1 << Route::BITS;
 
 /// Facts about the host. Both lanes of an endpoint get the same.
 #[derive(Clone, Debug)]
@@ -102,6 +104,9 @@ pub enum ConfigError {
     /// No long message could be received.
     #[error("{0} bytes of memory cannot hold a long message: allow at least 1 MB")]
     Memory(usize),
+    /// No route could name the partition.
+    #[error("partition {0} of {1} is not supported: use 1 to {MAX_PARTITIONS} partitions, numbered from 0")]
+    Partition(u8, usize),
 }
 
 impl Config {
@@ -115,6 +120,9 @@ impl Config {
         }
         if self.memory_bytes < 1_000_000 {
             return Err(ConfigError::Memory(self.memory_bytes));
+        }
+        if usize::from(self.partition) >= MAX_PARTITIONS || !(1..=MAX_PARTITIONS).contains(&self.partitions) {
+            return Err(ConfigError::Partition(self.partition, self.partitions));
         }
         Ok(())
     }

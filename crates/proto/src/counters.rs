@@ -37,7 +37,7 @@ counters! {
     dropped_replayed,
     /// Packets dropped because their session or message is not known here.
     dropped_stray,
-    /// Requests and hellos dropped because a table was full. Their senders try again.
+    /// Frames and hellos dropped, and requests refused as overloaded, because a table was full.
     dropped_for_room,
     /// Hellos sent.
     hellos_sent,

@@ -13,6 +13,19 @@ impl Ranges {
         self.0.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().cloned()
+    }
+
+    /// The memory that it holds beside itself.
+    pub fn heap_bytes(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() * size_of::<Range<u64>>() } else { 0 }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub fn first(&self) -> Option<Range<u64>> {
         self.0.first().cloned()
     }

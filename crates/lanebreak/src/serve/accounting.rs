@@ -85,6 +85,11 @@ impl Accounts {
         Self { accounting, by_peer: HashMap::new() }
     }
 
+    /// Whether a request of this length would find no room even if nothing were held.
+    pub fn is_too_large(&self, bytes: usize) -> bool {
+        bytes >= self.accounting.limit
+    }
+
     /// Whether `peer` may bring a request of this length.
     pub fn has_room(&self, peer: SocketAddr, bytes: usize) -> bool {
         let held = self.accounting.held_bytes();

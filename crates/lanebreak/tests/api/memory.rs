@@ -89,6 +89,13 @@ fn a_caller_that_never_takes_its_responses_is_refused_at_half_of_the_memory() {
 }
 
 #[test]
+fn a_request_that_could_never_fit_is_too_large_and_not_an_overload() {
+    let (server, caller) = (bind(echo_builder().memory_bytes(MB)), bind(builder()));
+    let error = caller.call(server.address(), "echo", payload(2 * MB)).wait().unwrap_err();
+    assert_eq!(error.failure, Failure::NotExecuted(Refusal::TooLarge));
+}
+
+#[test]
 fn requests_that_were_queued_before_the_memory_filled_are_not_started() {
     let (factory, (queue, jobs)) = (Factory::default(), mpsc::channel());
     let (server, way) =

@@ -12,6 +12,7 @@ use aws_lc_rs::hmac;
 use crc_fast::crc32_iscsi as crc32c;
 use fastrand::Rng;
 use lanebreak::{Builder, Method};
+use lanebreak_proto::{Config, Express, Keys, MAX_BATCH_BYTES, Time};
 
 use super::*;
 
@@ -72,15 +73,13 @@ struct Session {
 
 impl Session {
     /// Rules W2, K2 and K3.
-    fn open(socket: &UdpSocket, nonce: [u8; 16]) -> Self {
-        let SocketAddr::V4(server) = socket.peer_addr().unwrap() else { unreachable!() };
+    fn open(server: SocketAddr, nonce: [u8; 16], exchange: impl FnOnce(&[u8]) -> [u8; 100]) -> Self {
+        let SocketAddr::V4(server) = server else { unreachable!() };
         let server = [&server.ip().to_ipv6_mapped().octets()[..], &server.port().to_be_bytes()].concat();
         let terms = [1_472, 8_192, 64, 2_048, 8_192, u16::MAX].map(u16::to_be_bytes);
         let hello =
             [&[1, lanebreak_proto::VERSION][..], &nonce, &[0; 20], terms.as_flattened(), &[0; 4], &server];
-        socket.send(&with_trailer(&[0; 8], &hello.concat(), &[])).unwrap();
-        let mut welcome = [0; 100];
-        socket.recv(&mut welcome).unwrap();
+        let welcome = exchange(&with_trailer(&[0; 8], &hello.concat(), &[]));
         let (name, incarnation) = (&welcome[26..34], &welcome[34..50]);
         let secret = expand(&[0; 32], &[b"lanebreak session", &server, &nonce, incarnation, name]);
         let iv = expand(secret.as_ref(), &[b"caller", &[0; 8]]).as_ref()[16..].to_vec();
@@ -93,8 +92,12 @@ impl Session {
         while body.len() < 1_300 {
             body.extend(self.frame(habits, dice));
         }
+        self.seal(&body)
+    }
+
+    fn seal(&mut self, body: &[u8]) -> Vec<u8> {
         self.packets += 1;
-        with_trailer(&self.iv, &[&[5][..], &self.name, &self.packets.to_be_bytes()].concat(), &body)
+        with_trailer(&self.iv, &[&[5][..], &self.name, &self.packets.to_be_bytes()].concat(), body)
     }
 
     /// Rule W3.
@@ -180,7 +183,13 @@ fn attack(server: SocketAddr, habits: &Habits, mut dice: Rng) -> usize {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.connect(server).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-    let mut sessions: [_; SESSIONS] = std::array::from_fn(|nth| Session::open(&socket, [nth as u8; 16]));
+    let exchange = |hello: &[u8]| {
+        let mut welcome = [0; 100];
+        socket.send(hello).and_then(|_| socket.recv(&mut welcome)).unwrap();
+        welcome
+    };
+    let mut sessions: [_; SESSIONS] =
+        std::array::from_fn(|nth| Session::open(server, [nth as u8; 16], exchange));
     let (began, mut peak) = (Instant::now(), 0);
     while began.elapsed() < ATTACK {
         for nth in (0..SESSIONS).cycle().take(SESSIONS * habits.burst) {
@@ -230,6 +239,48 @@ fn a_member_that_asks_for_long_responses_and_takes_none_harms_nobody() {
 fn a_member_that_asks_for_every_response_again_and_again_harms_nobody() {
     let habits = Habits { burst: 6, ..asking_for(&["short"], &[Act::Probe; 1_000]) };
     withstand("probes", &habits, Rng::with_seed(0));
+}
+
+/// Gives each of so many sessions these frames, at one instant. It is a lane without sockets, so that none is lost.
+fn assert_sessions_hold_what_is_counted(sessions: u16, frames: impl Iterator<Item = Vec<u8>>) {
+    let _alone = alone();
+    let bodies = Vec::from_iter(Vec::from_iter(frames).chunks(80).map(<[_]>::concat));
+    let (from, to) = (SocketAddr::from(([10, 0, 0, 1], 7400)), SocketAddr::from(([10, 0, 0, 2], 7400)));
+    let config = Config { memory_bytes: MEMORY_BYTES, ..Config::default() };
+    let (mut lane, mut buffer) =
+        (Express::<()>::new(config, Keys::none(), [1; 32]), Box::new([0; MAX_BATCH_BYTES]));
+    let before = heap_bytes();
+    for nth in 0..sessions {
+        let mut exchange = |packet: &[u8]| {
+            lane.handle_packet(Time(0), from, to, packet);
+            while lane.poll_transmit(Time(0), &mut buffer).is_some() {}
+            *buffer.first_chunk().unwrap()
+        };
+        let mut session = Session::open(to, u128::from(nth).to_be_bytes(), &mut exchange);
+        bodies.iter().for_each(|body| _ = exchange(&session.seal(body)));
+    }
+    let (growth, counted) = (heap_bytes().saturating_sub(before), lane.held_bytes());
+    assert!(
+        counted <= 65 << 20 && growth < counted + 2_048 * usize::from(sessions) + MB,
+        "{growth} bytes count as {counted}"
+    );
+}
+
+fn ack(seq: u64, end: u64) -> Vec<u8> {
+    [&[4][..], &seq.to_be_bytes(), &end.to_be_bytes()].concat()
+}
+
+#[test]
+fn sessions_that_were_full_do_not_keep_the_memory_of_calls_that_have_ended() {
+    for left in [0, 1, 10] {
+        let cancels = (0..20_000_u64).map(|seq| [&[3][..], &seq.to_be_bytes(), &[0; 4]].concat());
+        assert_sessions_hold_what_is_counted(20, cancels.chain([ack(left, 20_000)]));
+    }
+}
+
+#[test]
+fn the_gaps_in_many_duplicate_tables_stay_within_the_limit() {
+    assert_sessions_hold_what_is_counted(1_200, (0..4_097).map(|nth| ack(2 * nth, 2 * nth + 1)));
 }
 
 fn withstand_seeds(seeds: std::ops::Range<u64>) {

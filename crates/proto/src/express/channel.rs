@@ -19,7 +19,7 @@ use crate::wire::{self, Dropped, Parameters, Sealed, SessionHeader, kind};
 const EPOCH_BITS: u32 = 24;
 
 /// Which end of a session this endpoint is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Side {
     Caller,
     Server,

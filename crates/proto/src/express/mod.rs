@@ -100,6 +100,7 @@ impl<T> Express<T> {
     /// key.
     pub fn set_keys(&mut self, keys: Keys) {
         self.shared.keys = keys;
+        self.server.expel(&mut self.shared);
     }
 
     /// Learns on which paths the driver cannot send for now, as a bit for each. Those are not drawn.

@@ -9,9 +9,10 @@
 //! whose answers show a queue [holds frames back](super::nagle) for others to join.
 //!
 //! Callers decide what a server queues, so that has a bound (rule W7). What exceeds it is dropped, as by a full
-//! port, and is asked for again.
+//! port, and is asked for again. Servers decide what a caller sends again, so at either end only one copy of anything waits.
 
 use std::collections::{HashSet, VecDeque};
+use std::mem::{self, Discriminant};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -49,9 +50,9 @@ struct Waiting {
     data: Bytes,
 }
 
-/// The copy of a response's head that waits at one priority. One that is starved does not keep another from a
+/// The copy of a head, or the fetch of one, that waits at one priority. One that is starved does not keep another from a
 /// higher priority (rule M3).
-type CopyId = (SessionId, Seq, usize);
+type CopyId = ((Side, SessionId), Seq, Discriminant<Says>, usize);
 
 impl Waiting {
     fn bytes(&self) -> usize {
@@ -59,12 +60,15 @@ impl Waiting {
     }
 
     fn copy_id(&self, priority: Priority) -> Option<CopyId> {
-        let is_copy = matches!(self.frame.says, Says::Response { piece, .. } if piece.again);
-        is_copy.then_some((self.owner.1, self.frame.seq, priority.level()))
+        let is_copy = match self.frame.says {
+            Says::Request { piece, .. } | Says::Response { piece, .. } => piece.again,
+            says => matches!(says, Says::Fetch(..)),
+        };
+        is_copy.then_some((self.owner, self.frame.seq, mem::discriminant(&self.frame.says), priority.level()))
     }
 }
 
-/// What the server has queued.
+/// The bytes that the server has queued, and the copies that either end has.
 #[derive(Default)]
 struct Backlog {
     bytes: usize,
@@ -74,10 +78,11 @@ struct Backlog {
 impl Backlog {
     /// Counts a frame in, unless it is to be dropped.
     fn admit(&mut self, waiting: &Waiting, priority: Priority, channel: &Channel) -> bool {
-        let has_room =
-            channel.queued_bytes.get() * PARTS_OF_FREE < MAX_SERVER_BYTES.saturating_sub(self.bytes);
+        let is_servers = channel.side == Side::Server;
+        let has_room = !is_servers
+            || channel.queued_bytes.get() * PARTS_OF_FREE < MAX_SERVER_BYTES.saturating_sub(self.bytes);
         let is_admitted = has_room && waiting.copy_id(priority).is_none_or(|copy| self.copies.insert(copy));
-        if is_admitted {
+        if is_admitted && is_servers {
             self.bytes += waiting.bytes();
         }
         is_admitted
@@ -136,7 +141,7 @@ impl Outbox {
         due: Option<Time>,
     ) {
         let waiting = Waiting { owner: (channel.side, channel.id), frame, data };
-        if channel.side == Side::Server && !self.backlog.admit(&waiting, priority, channel) {
+        if !self.backlog.admit(&waiting, priority, channel) {
             return;
         }
         channel.queued_bytes.update(|bytes| bytes + waiting.bytes());
@@ -181,9 +186,10 @@ impl Outbox {
         self.take_next().inspect(|(priority, waiting)| self.backlog.remove(waiting, *priority));
     }
 
-    /// Drops the frames of a caller's session that was lost, or they would pass to one that was given its name.
+    /// Drops the frames of a caller's session that is gone, or they would pass to one that was given its name.
     pub fn forget(&mut self, id: SessionId) {
         self.held.remove(&id);
+        self.backlog.copies.retain(|&(owner, ..)| owner != (Side::Caller, id));
         for queue in &mut self.frames {
             for (_, slot) in queue.iter_mut() {
                 slot.take_if(|waiting| waiting.owner == (Side::Caller, id));

@@ -1,11 +1,12 @@
-//! What a member can make a server queue and keep, while the server cannot send or has not answered yet.
+//! What a member can make an endpoint queue, keep and do, while that cannot send or has not answered yet.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use super::hostile::member::{MEMBER, Member, usual_parameters};
 use super::network::*;
-use crate::units::Seq;
-use crate::wire::frame::{Frame, Gap, Piece, Says, Stamp};
+use crate::units::{Seq, SessionId};
+use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
 use crate::*;
 
 const HEAD_BYTES: usize = 8_000;
@@ -112,4 +113,141 @@ fn a_request_that_a_full_port_of_others_has_passed_is_not_taken_for_a_replay() {
     }
     network.run(MS);
     assert_eq!(network.executed.len(), 2);
+}
+
+fn cancels(numbers: Range<u64>) -> impl Iterator<Item = Frame> {
+    numbers.map(|seq| Frame { seq: Seq(seq), says: Says::Cancel(Stamp::default()) })
+}
+
+/// The least real time that `work` takes in five tries, which leaves out whatever else the machine does.
+fn least_time(mut work: impl FnMut(u64)) -> Duration {
+    let timed = |nth| {
+        let began = Instant::now();
+        work(nth);
+        began.elapsed()
+    };
+    (0..5).map(timed).min().unwrap()
+}
+
+/// The work for a packet, and for the sweep that it asks for, with a few calls in its session and with many on both sides.
+#[test]
+fn a_packet_costs_about_the_same_however_many_calls_lie_around_its_own() {
+    let [few, many] = [10, 300_000].map(|others| {
+        let mut network = Network::new(1);
+        let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
+        member.say_all(&mut network, cancels(0..others).chain(cancels(1_000_000..1_000_000 + others)));
+        network.run(MS);
+        least_time(|nth| {
+            let first = 500_000 + 200 * nth;
+            let mut fleeting = request(first + 100, 0, HOLD, 1);
+            if let Says::Request { time_left, .. } = &mut fleeting.says {
+                *time_left = Duration::ZERO;
+            }
+            let ack = Frame { seq: Seq(first), says: Says::Ack { end: Seq(first + 10) } };
+            member.say_all(&mut network, cancels(first..first + 20).chain([ack, fleeting]));
+            network.run(25 * MS);
+        })
+    });
+    assert!(many < 20 * few + MS / 2, "{many:?}, and {few:?} with few calls");
+}
+
+/// Rules O3 and O7.
+#[test]
+fn the_gaps_in_duplicate_tables_count_against_the_limit_and_close_when_their_calls_are_over() {
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
+    let ack = |seq| Frame { seq: Seq(seq), says: Says::Ack { end: Seq(seq + 1) } };
+    member.say_all(&mut network, (0..4_000).map(|nth| ack(2 * nth)));
+    network.run(MS);
+    assert!(network.hosts[0].express.held_bytes() >= 4_000 * size_of::<Range<u64>>());
+    for _ in 0..6 {
+        member.say(&mut network, ack(0), &[]);
+        network.run(1_000 * MS);
+    }
+    assert_eq!(network.hosts[0].express.held_bytes(), 0);
+    member.say(&mut network, request(4_001, 0, ECHO, 0), &[]);
+    network.run(MS);
+    assert!(network.executed.is_empty());
+    network.assert_nothing_is_left();
+}
+
+/// Host 0 has ten calls open with the member, which says this of each, again and again. Returns how many bytes it gets back.
+fn pester(remark: fn(Echo) -> Says, can_send: bool) -> usize {
+    let mut network = Network::new(1);
+    (0..10).for_each(|_| _ = network.call(0, MEMBER, ECHO, payload(HEAD_BYTES)));
+    let mut member = Member::welcome(&mut network, SessionId(1), usual_parameters()).unwrap();
+    network.run(50 * MS);
+    network.sent.clear();
+    network.hosts[0].cannot_send = !can_send;
+    for _ in 0..300 {
+        let says = remark(Echo { stamp: Stamp::of(network.now), ..Echo::default() });
+        member.say_all(&mut network, (0..10).map(|seq| Frame { seq: Seq(seq), says }));
+        // Long enough for a probe, or not.
+        network.run(if can_send { 20 * US } else { 5 * MS });
+    }
+    let sent: usize = network.sent.iter().map(|packet| packet.bytes.len()).sum();
+    sent + backlog(&mut network)
+}
+
+/// Rule R2.
+#[test]
+fn a_server_gets_one_copy_for_each_probe_however_often_it_says_that_something_is_lost() {
+    assert_eq!(pester(|echo| Says::Missing(Gap::ALL, echo), true) / (10 * HEAD_BYTES), 1);
+    assert!(pester(Says::Answered, true) < 1_000);
+}
+
+/// Rule W7.
+#[test]
+fn however_often_a_request_is_missed_one_copy_of_it_waits() {
+    assert_eq!(pester(|echo| Says::Missing(Gap::ALL, echo), false) / (10 * HEAD_BYTES), 1);
+}
+
+/// Rule O7. This is what a host of five cores or more gives each partition.
+#[test]
+fn twenty_thousand_slow_calls_to_one_server_all_succeed() {
+    let mut network = Network::with(2, Config { partitions: 8, ..Config::default() });
+    let mut calls = Vec::new();
+    for _ in 0..200 {
+        calls.extend((0..100).map(|_| network.call(0, 1, HOLD, payload(100))));
+        network.run(MS);
+    }
+    network.run(800 * MS);
+    // More than the session's share, so each answer needs the room of earlier ones. Some are lost.
+    let (mut packets, response) = (0_u32, payload(4_000));
+    network.script = Box::new(move |_| {
+        packets += 1;
+        if packets.is_multiple_of(1_000) { vec![] } else { on_time() }
+    });
+    for requests in std::mem::take(&mut network.executed).chunks(100) {
+        for (_, request) in requests {
+            network.hosts[1].express.answer(
+                network.now,
+                request.id,
+                Answer::Response(response.clone().into()),
+            );
+        }
+        network.run(MS);
+    }
+    let errors = Vec::from_iter(calls.iter().filter_map(|&call| network.finish(call).err()));
+    assert!(errors.is_empty(), "{} calls failed: {}", errors.len(), errors[0]);
+    network.assert_nothing_is_left();
+}
+
+/// Rules O5 and O7.
+#[test]
+fn a_call_beyond_its_sessions_share_is_refused_as_overloaded() {
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    let mut calls = Vec::new();
+    for _ in 0..400 {
+        calls.extend((0..100).map(|_| network.call(0, 1, HOLD, payload(100))));
+        network.run(MS);
+    }
+    network.run(500 * MS);
+    let refused = &calls[network.executed.len()..];
+    assert!(!refused.is_empty());
+    for &call in refused {
+        let result = network.finish(call);
+        assert!(matches!(result, Err(Failure::NotExecuted(Refusal::Overloaded { .. }))), "{result:?}");
+    }
+    network.assert_nothing_is_left();
 }

@@ -1,6 +1,6 @@
 //! A few endpoints, each behind a FIFO of 10 Gbit/s unless a test changes it, with a script that decides each packet's fate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -55,6 +55,7 @@ pub struct Network {
     pub cancelled: Vec<RequestId>,
     pub longest_stall: Duration,
     config: Config,
+    dispatched: BTreeSet<RequestId>,
     results: Vec<Option<(Time, Result<Bytes, Failure>)>>,
     in_flight: BTreeMap<(Time, usize), Packet>,
     serial: usize,
@@ -93,6 +94,7 @@ impl Network {
             cancelled: Vec::new(),
             longest_stall: Duration::ZERO,
             config,
+            dispatched: BTreeSet::new(),
             results: Vec::new(),
             in_flight: BTreeMap::new(),
             serial: 0,
@@ -238,7 +240,7 @@ impl Network {
                         HOLD => {}
                         _ => host.express.answer(now, request.id, Answer::Response(Bytes::new().into())),
                     }
-                    assert!(self.executed.iter().all(|(_, earlier)| earlier.id != request.id), "ran twice");
+                    assert!(self.dispatched.insert(request.id), "ran twice");
                     self.executed.push((index, request));
                 }
                 Event::Cancelled(id) => self.cancelled.push(id),

@@ -148,6 +148,24 @@ fn an_outsider_that_outruns_a_hello_and_its_welcome_ends_no_call() {
     assert_eq!(network.finish(held), Ok(payload(3)));
 }
 
+/// Rules K7 and S4. The outsider gives host 2's address, and passes on the welcome that goes there.
+#[test]
+fn an_outsider_that_outruns_a_first_hello_has_no_response_sent_to_the_address_that_it_forged() {
+    let mut network = Network::new(2);
+    network.script =
+        Box::new(|packet| vec![if packet.bytes[0] == kind::HELLO { 20 * MS } else { Duration::ZERO }]);
+    network.call(0, 1, ECHO, payload(8_000));
+    network.run(US);
+    network.inject(Packet { from: address(2), ..network.sent[0].clone() }, network.now);
+    network.run(US);
+    network.inject(Packet { to: address(0), ..network.sent[1].clone() }, network.now);
+    network.run(500 * MS);
+    let to_forged = network.sent.iter().filter(|packet| packet.to == address(2));
+    assert!(to_forged.map(|packet| packet.bytes.len()).sum::<usize>() <= HELLO_BYTES);
+    network.echo(0, 1, 10);
+    network.assert_nothing_is_left();
+}
+
 /// Rule S4.
 #[test]
 fn a_caller_whose_address_has_changed_gets_a_new_session() {
@@ -236,6 +254,30 @@ fn keys_rotate_without_a_failed_call() {
         assert!(calls.iter().all(|&call| network.finish(call).is_ok()));
     }
     network.assert_nothing_is_left();
+}
+
+/// Rule K8.
+#[test]
+fn a_long_request_that_is_arriving_when_its_key_is_removed_does_not_run() {
+    let mut network = Network::new(2);
+    let call = network.call(0, 1, ECHO, payload(5_000_000));
+    network.run(MS);
+    assert_eq!(network.hosts[1].express.unfinished_requests(), 1);
+    network.hosts[1].express.set_keys(key(2).into());
+    assert!(network.finish(call).is_err());
+    assert!(network.executed.is_empty());
+    network.assert_nothing_is_left();
+}
+
+/// Rule W8.
+#[test]
+fn partitions_that_no_route_can_name_are_not_valid() {
+    let is_valid =
+        |(partition, partitions)| Config { partition, partitions, ..Config::default() }.validate().is_ok();
+    assert_eq!(
+        [(0, 1), (15, 16), (0, 0), (16, 16), (0, 17)].map(is_valid),
+        [true, true, false, false, false]
+    );
 }
 
 /// Rule D1.

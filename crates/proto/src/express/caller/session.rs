@@ -12,6 +12,7 @@ use crate::CALL_LIFETIME;
 use crate::crypto::Keys;
 use crate::express::channel::Channel;
 use crate::express::outbox::Outbox;
+use crate::ranges::Ranges;
 use crate::rtt::drift_over;
 use crate::timers::Timers;
 use crate::units::{Seq, Time};
@@ -21,10 +22,8 @@ use crate::wire::frame::{Echo, Says};
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
 /// An unused session is forgotten after this long, well before its server forgets it.
 pub(super) const FORGET_AFTER: Duration = Duration::from_secs(30);
-/// When this many calls have ended above an open one, the server is told, so that it can free them.
+/// When this many calls have ended unknown to the server, it is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
-/// The most ack frames that are sent at one time.
-const ACK_RANGES: usize = 64;
 
 pub(super) struct Session {
     pub channel: Channel,
@@ -45,9 +44,8 @@ pub(super) struct Session {
     next: Seq,
     /// The calls that have left and not ended, in order of number.
     open: VecDeque<(Seq, CallHandle)>,
-    /// The server has been told of the ended calls below this, by an ack or by a floor.
-    acked_to: Seq,
-    ended_since_ack: u64,
+    /// The calls that have ended, and that no floor or ack has covered yet.
+    unacknowledged: Ranges,
 }
 
 impl Session {
@@ -67,8 +65,7 @@ impl Session {
             used_at: now,
             next: Seq(0),
             open: VecDeque::new(),
-            acked_to: Seq(0),
-            ended_since_ack: 0,
+            unacknowledged: Ranges::default(),
         }
     }
 
@@ -136,6 +133,7 @@ impl Session {
             return Some(now + CALL_LIFETIME);
         }
         self.open.shrink_to_fit();
+        self.unacknowledged = Ranges::default();
         Some(self.used_at + FORGET_AFTER).filter(|&at| at > now)
     }
 
@@ -144,6 +142,7 @@ impl Session {
         let seq = self.next;
         self.next = seq.next();
         self.open.push_back((seq, call));
+        self.unacknowledged.remove(0..self.floor().0);
         seq
     }
 
@@ -160,28 +159,15 @@ impl Session {
         self.open.iter().map(|&(_, call)| call)
     }
 
-    /// Notes that a call has ended. The server usually learns that from the next request's floor. Acks are
-    /// sent only if a slow call holds the floor below many that have ended (rule O6).
+    /// Notes that a call has ended. The server usually learns that from the next request's floor. Acks are sent only
+    /// if many have ended that no floor has passed: behind a slow call, or with no request since (rule O6).
     pub fn close(&mut self, seq: Seq, outbox: &mut Outbox) {
         self.position(seq).and_then(|position| self.open.remove(position));
-        self.ended_since_ack += 1;
-        let ended_above_floor = self.next.0 - self.floor().0 - self.open.len() as u64;
-        if self.ended_since_ack.min(ended_above_floor) >= ACK_AFTER_CALLS {
-            self.acknowledge_gaps(outbox);
-        }
-    }
-
-    /// Sends an ack for each run of ended calls between the open ones.
-    fn acknowledge_gaps(&mut self, outbox: &mut Outbox) {
-        self.ended_since_ack = 0;
-        let mut from = self.acked_to.max(self.floor());
-        let later = self.open.range(self.open.partition_point(|&(seq, _)| seq < from)..).map(|&(seq, _)| seq);
-        for end in later.chain([self.next]).take(ACK_RANGES) {
-            if from < end {
-                outbox.say(&self.channel, from, Says::Ack { end });
+        self.unacknowledged.insert(seq.0..seq.next().0);
+        if self.unacknowledged.iter().map(|run| run.end - run.start).sum::<u64>() >= ACK_AFTER_CALLS {
+            for run in std::mem::take(&mut self.unacknowledged).iter() {
+                outbox.say(&self.channel, Seq(run.start), Says::Ack { end: Seq(run.end) });
             }
-            self.acked_to = end;
-            from = end.next();
         }
     }
 

@@ -5,8 +5,9 @@
 
 use std::ops::Range;
 
+use crate::CALL_LIFETIME;
 use crate::ranges::Ranges;
-use crate::units::Seq;
+use crate::units::{Seq, Time};
 use crate::wire::Dropped;
 
 /// Gaps come from loss, and fill within round trips. Only a hostile caller leaves this many.
@@ -16,6 +17,8 @@ const MAX_GAPS: usize = 4_096;
 pub(super) struct DuplicateTable {
     floor: Seq,
     recorded: Ranges,
+    /// Every number below the second had left its caller by the first.
+    mark: (Time, Seq),
 }
 
 impl DuplicateTable {
@@ -41,6 +44,33 @@ impl DuplicateTable {
     pub fn raise_floor(&mut self, floor: Seq) {
         self.floor = self.floor.max(floor);
         self.recorded.insert(0..self.floor.0);
+    }
+
+    /// Records the gaps whose calls must have ended by now. To record more is always safe.
+    pub fn close_old_gaps(&mut self, now: Time) {
+        if now >= self.mark.0 + CALL_LIFETIME {
+            self.close_gaps_below(self.mark.1);
+            self.mark = (now, self.end());
+        }
+    }
+
+    /// The same, once the caller has been silent for as long as a call lives.
+    pub fn close_all_gaps(&mut self) {
+        self.close_gaps_below(self.end());
+    }
+
+    /// The memory that its gaps hold.
+    pub fn bytes(&self) -> usize {
+        self.recorded.heap_bytes()
+    }
+
+    fn close_gaps_below(&mut self, end: Seq) {
+        self.recorded.insert(0..end.0);
+        self.recorded.shrink_to_fit();
+    }
+
+    fn end(&self) -> Seq {
+        Seq(self.recorded.last().map_or(0, |range| range.end))
     }
 }
 

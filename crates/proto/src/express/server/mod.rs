@@ -3,6 +3,7 @@
 //! This file keeps the table of sessions, and brings each packet, answer and timer to its session. `handshake`
 //! opens sessions, and `session` serves the calls of one.
 
+mod calls;
 mod duplicates;
 mod handshake;
 mod served;
@@ -32,7 +33,7 @@ use crate::wire::{Dropped, Sealed, SessionHeader};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
-/// A sweep comes sooner when a handler's time runs out, since a dead caller cannot cancel it (rule D3). Even
+/// A sweep comes sooner when a call's time runs out, since a dead caller cannot cancel it (rule D3). Even
 /// then, sweeps are at least this far apart.
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten after this long (rule S3).
@@ -85,9 +86,9 @@ impl Server {
         let may_reset = packet.len() >= size_of::<Reset>();
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
-        let session =
-            self.sessions.get_mut(&id).filter(|session| shared.keys.find(session.channel.key).is_some());
-        let Some(session) = session else {
+        // Whoever outran the hello chose the session's address. The caller's own packets must bear it out (rule K7).
+        let is_from_peer = |session: &Session| session.is_confirmed || session.channel.peer.ip() == from.ip();
+        let Some(session) = self.sessions.get_mut(&id).filter(|session| is_from_peer(session)) else {
             if may_reset {
                 let reset = Reset::new(packet.header.session);
                 let (path, _) = Path::unpack(packet.header.number.get());
@@ -160,12 +161,13 @@ impl Server {
         if now >= session.heard_at + FORGET_AFTER {
             return self.forget(now, id, shared);
         }
-        session.sweep(now, &mut Turn { now, shared, common: &mut self.common });
+        let mut turn = Turn { now, shared, common: &mut self.common };
         let at = if now < session.heard_at + CALL_LIFETIME {
-            session.first_unfinished_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
+            session.sweep(&mut turn);
+            session.first_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
         } else {
-            // Every deadline has passed, so the sweep has left nothing.
-            session.rest();
+            // Every deadline has passed.
+            session.rest(&mut turn);
             session.heard_at + FORGET_AFTER
         };
         self.timers.set(id, &mut session.due, at);
@@ -174,12 +176,21 @@ impl Server {
     /// The duplicate table goes with the session. That is safe because its name never comes back (rule S2).
     fn forget<T>(&mut self, now: Time, id: SessionId, shared: &mut Shared<T>) {
         let Some(mut session) = self.sessions.remove(&id) else { return };
-        session.sweep(Time::NEVER, &mut Turn { now, shared, common: &mut self.common });
+        session.rest(&mut Turn { now, shared, common: &mut self.common });
         let hello_id = (session.hello_nonce, session.channel.peer);
         if self.hellos.get(&hello_id) == Some(&id) {
             self.hellos.remove(&hello_id);
         }
         shared.counters.sessions_forgotten += 1;
+    }
+
+    /// Forgets the sessions whose key is no longer held, which stops all that they have under way (rule K8).
+    pub fn expel<T>(&mut self, shared: &mut Shared<T>) {
+        let expelled =
+            self.sessions.iter().filter(|(_, session)| shared.keys.find(session.channel.key).is_none());
+        for (id, heard_at) in Vec::from_iter(expelled.map(|(&id, session)| (id, session.heard_at))) {
+            self.forget(heard_at, id, shared);
+        }
     }
 
     pub fn drain(&mut self) {

@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use derive_more::{AddAssign, SubAssign};
 
-use crate::express::channel::Channel;
+use super::calls::ENTRY_BYTES;
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
 use crate::units::{Method, Seq, Time};
 use crate::wire::frame::{Echo, Stamp};
+
+/// Each unfinished call has room for an answer with a head of this length, which the heads of long responses fit. Room for
+/// the longest head would let in only a few thousand slow calls (rule O7).
+pub(super) const SMALL_ANSWER_BYTES: usize = 256;
 
 pub(super) struct Served {
     pub seq: Seq,
@@ -68,39 +72,30 @@ pub(in crate::express) struct Tally {
     pub bytes: usize,
     /// Calls that a draining server must wait for.
     pub unfinished: usize,
-    /// Set aside for those calls. An answer may come long after its request was let in, and must find room.
-    reserved_bytes: usize,
 }
 
 impl Tally {
-    /// What a call counts for until it is finished, beside what it holds: room for any response that is short by
-    /// either end's parameters. A longer one is the driver's to count.
-    pub fn of_being_unfinished(channel: &Channel) -> Self {
-        let heads = [channel.ours.short_bytes, channel.theirs.short_bytes, channel.theirs.prefix_bytes];
-        Self {
-            bytes: 0,
-            unfinished: 1,
-            reserved_bytes: heads.into_iter().max().map_or(0, |bytes| bytes.get().into()),
-        }
-    }
+    /// What a call counts for until it is finished, beside what it holds.
+    pub const UNFINISHED: Self = Self { bytes: 0, unfinished: 1 };
 
+    /// What is held, and what is set aside for small answers.
     pub fn committed(&self) -> usize {
-        self.bytes + self.reserved_bytes
+        self.bytes + self.unfinished * SMALL_ANSWER_BYTES
     }
 }
 
 impl Stage {
-    pub fn tally(&self, channel: &Channel) -> Tally {
+    pub fn tally(&self) -> Tally {
         /// Roughly what the bulk lane keeps for a message that is waiting its turn.
         const IN_BULK_BYTES: usize = 4_096;
         let (bytes, unfinished) = match self {
             Self::Arriving(_, head) => (head.bytes(), true),
             Self::InBulk(_) => (IN_BULK_BYTES, true),
+            // The driver counts a request that is with the application.
             Self::Running { .. } => (0, true),
             Self::Responded { response, sending, .. } => (response.bytes(), *sending),
             Self::Judged(_) => (0, false),
         };
-        let rest = if unfinished { Tally::of_being_unfinished(channel) } else { Tally::default() };
-        Tally { bytes: bytes + size_of::<Served>(), ..rest }
+        Tally { bytes: bytes + ENTRY_BYTES, unfinished: unfinished.into() }
     }
 }

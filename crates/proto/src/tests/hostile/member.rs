@@ -8,7 +8,7 @@ use crate::handoff::{Leg, MessageId};
 use crate::tests::network::{Network, Packet, US, address, key};
 use crate::units::{Priority, Seq, SessionId, Tag};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, MAX_FRAME_BYTES};
 use crate::wire::handshake::{Hello, Preamble, Welcome};
 use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
@@ -93,6 +93,18 @@ impl Member {
                 return;
             }
         }
+    }
+
+    /// Sends frames that have no data, a full packet at a time.
+    pub fn say_all(&mut self, network: &mut Network, frames: impl IntoIterator<Item = Frame>) {
+        let (mut body, mut length) = ([0; 1_400], 0);
+        for frame in frames {
+            if length + MAX_FRAME_BYTES > body.len() {
+                self.say_raw(network, &body[..std::mem::take(&mut length)]);
+            }
+            length += frame.write(&[], &mut body[length..]).0;
+        }
+        self.say_raw(network, &body[..length]);
     }
 
     pub fn say_raw(&mut self, network: &mut Network, body: &[u8]) {

@@ -46,6 +46,8 @@ pub(super) struct Flight {
     into_withdrawn: bool,
     /// When something of it was last sent or heard.
     pub active_at: Time,
+    /// When it was last asked after, by its request or a probe.
+    probed_at: Time,
     /// Probes sent since the server last said anything of it.
     probes: u32,
     /// The most that its timeout need be.
@@ -103,6 +105,7 @@ impl Flight {
             into: call.into,
             into_withdrawn: false,
             active_at: now,
+            probed_at: now,
             timed_out_try_at: now,
             probes: 0,
             ceiling: Duration::MAX,

@@ -75,7 +75,8 @@ impl Flight {
         session: &Session,
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
-        let is_news = |echo| Some(self.sent_at(now, echo)) > self.repaired_at;
+        // A server may echo any stamp, but gets only one repair for each probe.
+        let is_news = |echo| Some(self.sent_at(now, echo).min(self.probed_at)) > self.repaired_at;
         match (says, &self.reply) {
             (Says::Response { failed, piece, .. }, _) => {
                 return self.add_response((piece, data, failed), session, shared);

@@ -1,0 +1,46 @@
+//! How much of its partition's memory a session may hold (rule O7), and the tallies that say how much it does.
+//!
+//! All that grows with what a caller sends is in the tallies: entries, heads, answers, and the tables that hold them.
+
+use super::{Session, Turn};
+use crate::express::server::served::Tally;
+
+/// The memory for the heads and saved answers of all sessions is a partition's part of half the endpoint's,
+/// within these bounds.
+const MIN_HELD_BYTES: usize = 64 << 20;
+const MAX_HELD_BYTES: usize = 1 << 30;
+/// A session keeps nothing more while it holds one part in this many of what is free. Alone it gets a quarter of the whole.
+const PARTS_OF_FREE: usize = 3;
+/// Its new calls are refused sooner, which leaves room for their verdicts and for the answers of those that run.
+const PARTS_OF_FREE_FOR_CALLS: usize = 4;
+
+impl Session {
+    pub(super) fn may_keep_more<T>(&self, turn: &Turn<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE < free_bytes(turn)
+    }
+
+    pub(super) fn may_start_call<T>(&self, turn: &Turn<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE_FOR_CALLS < free_bytes(turn)
+    }
+
+    /// Replaces `old` by `new` in the session's tally and the partition's.
+    pub(super) fn recount<T>(&mut self, old: Tally, new: Tally, turn: &mut Turn<'_, T>) {
+        for tally in [&mut self.tally, &mut turn.common.tally] {
+            *tally += new;
+            *tally -= old;
+        }
+    }
+
+    /// Counts the tables themselves, as they now are.
+    pub(super) fn count_tables<T>(&mut self, turn: &mut Turn<'_, T>) {
+        let new = self.seen.bytes() + self.calls.root_bytes();
+        let old = std::mem::replace(&mut self.table_bytes, new);
+        self.recount(Tally { bytes: old, unfinished: 0 }, Tally { bytes: new, unfinished: 0 }, turn);
+    }
+}
+
+fn free_bytes<T>(turn: &Turn<'_, T>) -> usize {
+    let config = &turn.shared.config;
+    let limit = (config.memory_bytes / 2 / config.partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES);
+    limit.saturating_sub(turn.common.tally.committed())
+}

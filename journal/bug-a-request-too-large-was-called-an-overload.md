@@ -1,0 +1,27 @@
+# A request that was larger than the server's memory was told to try again
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+It ended "overloaded, retry in 50 ms", though no retry could succeed.
+
+## Cause
+
+The dispatcher screens a long request before the bulk lane can call it too large, and knew only one reason for a lack of room.
+
+## Fix
+
+It says *too large* of a request that would not fit in an empty server.
+
+## Test
+
+`crates/lanebreak/tests/api/memory.rs`: `a_request_that_could_never_fit_is_too_large_and_not_an_overload`.
+
+    cargo test -p lanebreak --test api could_never_fit
+
+## Cost
+
+None known.

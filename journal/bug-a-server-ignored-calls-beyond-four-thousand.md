@@ -1,0 +1,30 @@
+# Beyond 4,022 running calls a server ignored its caller
+
+Found as: proto-5, second-10
+
+Status: mended
+
+## How it showed
+
+Of 10,000 calls to a handler that slept for a second, 5,978 ended "unknown". Each idle stream keeps a call running, so streams ended too, well below their limit.
+
+## Cause
+
+Each running call reserved 8 KiB for its answer, out of a session's 32 MiB. A call that found no room got no answer at all.
+
+## Fix
+
+A running call reserves 256 bytes. A larger answer is saved if there is room when it comes, and otherwise sent once. New calls are refused as *overloaded* at a fifth of the
+partition's memory, which leaves room for their verdicts and for answers (rule O7). So that saved answers do not fill the share, a caller acknowledges
+every 256 calls that no floor has covered, even if it has no further request to send.
+
+## Test
+
+`crates/proto/src/tests/bounds.rs`: `twenty_thousand_slow_calls_to_one_server_all_succeed` and `a_call_beyond_its_sessions_share_is_refused_as_overloaded`.
+
+    cargo test -p lanebreak-proto --lib bounds
+
+## Cost
+
+While a session holds its whole share, 32 MiB by default, an answer of over 256 bytes is not saved. If it is then lost, or dropped from a full send queue, its call ends
+"executed: response refused". A call that finds the share full is refused, where it might have got in with a retry.
