@@ -2,16 +2,20 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
 
 use crate::divided::{Divided, Window};
+use crate::error::AttemptError;
+use crate::file_draft::FileDraft;
+use crate::handle::Controls;
 use crate::link::{Link, Pending};
 use crate::message::hash;
 use crate::pages::{allocate, fault_in_to_write};
-use crate::{Draft, folder};
+use crate::place::Place;
+use crate::{Draft, TransferError};
 
 const HAS_DRAFT: &str = "a destination is finished once, and has a draft until then";
 
@@ -21,7 +25,7 @@ pub(crate) trait Destination {
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing>;
 
     /// Called once, after the last `draft` has been filled.
-    fn finish(&mut self, length: u64) -> io::Result<Self::Output>;
+    fn finish(&mut self, length: u64, controls: &Controls) -> Result<Self::Output, AttemptError>;
 }
 
 /// A pull's draft.
@@ -83,7 +87,7 @@ impl Destination for NewMemory {
         Ok(self.0.insert(kept.map_or_else(|| allocate(length).map(InPlace::new), Ok)?))
     }
 
-    fn finish(&mut self, _: u64) -> io::Result<Bytes> {
+    fn finish(&mut self, _: u64, _: &Controls) -> Result<Bytes, AttemptError> {
         Ok(Bytes::from_owner(self.0.take().expect(HAS_DRAFT).buffer.into_inner()))
     }
 }
@@ -110,7 +114,7 @@ impl<B: AsMut<[u8]> + Send + 'static> Destination for GivenMemory<B> {
         Ok(draft)
     }
 
-    fn finish(&mut self, length: u64) -> io::Result<(B, usize)> {
+    fn finish(&mut self, length: u64, _: &Controls) -> Result<(B, usize), AttemptError> {
         Ok((self.0.take().expect(HAS_DRAFT).buffer.into_inner(), length as usize))
     }
 }
@@ -135,30 +139,44 @@ impl Landing for OnDisk {
     }
 }
 
-pub(crate) struct File<'a> {
-    path: &'a Path,
+pub(crate) struct File {
+    path: PathBuf,
+    /// Found at once, since the working directory may change.
+    place: io::Result<Place>,
     draft: Option<OnDisk>,
 }
 
-impl<'a> File<'a> {
-    pub fn new(path: &'a Path) -> Self {
-        Self { path, draft: None }
+impl File {
+    pub fn new(path: PathBuf) -> Self {
+        Self { place: Place::local(&path), path, draft: None }
+    }
+
+    /// Gives up the draft's lock.
+    pub fn close(&mut self) {
+        self.draft = None;
+    }
+
+    fn named(&self, error: &io::Error) -> io::Error {
+        io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
     }
 }
 
-impl Destination for File<'_> {
+impl Destination for File {
     type Output = ();
 
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
-        // The old one holds the lock.
-        self.draft = None;
-        let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", self.path.display()));
-        let draft = folder::draft_at(self.path, length).map_err(named)?;
-        Ok(self.draft.insert(OnDisk(draft)))
+        self.close();
+        let place = self.place.as_ref().map_err(|error| self.named(error))?;
+        let draft = FileDraft::open(place.clone(), length).map_err(|error| self.named(&error))?;
+        Ok(self.draft.insert(OnDisk(Box::new(draft))))
     }
 
-    fn finish(&mut self, _: u64) -> io::Result<()> {
-        self.draft.take().expect(HAS_DRAFT).0.commit()
+    fn finish(&mut self, _: u64, controls: &Controls) -> Result<(), AttemptError> {
+        let decision = controls.decision();
+        decision.commit(self.draft.take().expect(HAS_DRAFT).0).map_err(|error| match decision.published() {
+            Some(_) => TransferError::Unsynced { reason: self.named(&error).to_string() }.into(),
+            None if controls.is_cancelled() => TransferError::Cancelled.into(),
+            None => AttemptError::of_draft(error),
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use lanebreak::{CallError, Status};
 
 /// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
-/// a part.
+/// a part. It holds the whole object only after [`Unsynced`](Self::Unsynced), or if a push's last answer never came.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 #[allow(missing_docs, reason = "each variant's message documents it")]
@@ -25,6 +25,10 @@ pub enum TransferError {
     Changed,
     #[error("another push of the same name has taken over, or the object was replaced after this push began")]
     Superseded,
+    #[error(
+        "the new contents are in place, but may not be on disk: {reason}; check the disk, and send them again"
+    )]
+    Unsynced { reason: String },
     #[error("the transfer was cancelled")]
     Cancelled,
     /// A wrong key or address, a peer that goes on shutting down, or an endpoint that is closed.
@@ -47,6 +51,9 @@ pub(crate) enum ServerError {
     Superseded,
     #[error("busy")]
     Busy,
+    /// The commit failed after the object had been replaced.
+    #[error("{0}")]
+    Unsynced(String),
     #[error("{0}")]
     Other(String),
 }
@@ -59,6 +66,7 @@ impl ServerError {
             Self::Stale => 412,
             Self::Busy => 429,
             Self::Other(_) => 500,
+            Self::Unsynced(_) => 507,
         }
     }
 }
@@ -71,7 +79,7 @@ impl From<ServerError> for Status {
 
 impl From<&Status> for ServerError {
     fn from(status: &Status) -> Self {
-        [Self::NotFound, Self::Superseded, Self::Stale, Self::Busy]
+        [Self::NotFound, Self::Superseded, Self::Stale, Self::Busy, Self::Unsynced(status.message.clone())]
             .into_iter()
             .find(|known| known.code() == status.code)
             .unwrap_or_else(|| Self::Other(status.message.clone()))
@@ -94,6 +102,13 @@ pub(crate) enum AttemptError {
     /// Another attempt, with a new ticket, may succeed.
     Stale,
     Failed(TransferError),
+}
+
+impl AttemptError {
+    /// For an error of a pull's draft, which may only have to be opened anew.
+    pub fn of_draft(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::StaleNetworkFileHandle { Self::Stale } else { error.into() }
+    }
 }
 
 impl From<TransferError> for AttemptError {

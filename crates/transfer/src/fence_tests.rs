@@ -4,7 +4,7 @@ use super::*;
 struct Model {
     fence: Fence,
     claims: Vec<Claim>,
-    latest: Option<Claim>,
+    latest: Option<Admission>,
     /// The push whose draft is open.
     holder: Option<usize>,
     /// With the push that wrote it.
@@ -28,9 +28,9 @@ fn no_order_of_claims_commits_removals_restarts_and_forgetting_lets_a_push_repla
                 5..=8 if !model.claims.is_empty() => {
                     let push = rng.usize(model.claims.len().saturating_sub(4)..model.claims.len());
                     match model.fence.admit(model.claims[push], model.latest.as_ref(), current) {
-                        Some(claim) => {
+                        Some(admission) => {
                             (model.claims[push], model.latest, model.holder) =
-                                (claim, Some(claim), Some(push))
+                                (admission.claim, Some(admission), Some(push))
                         }
                         None => refusals += 1,
                     }
@@ -39,8 +39,11 @@ fn no_order_of_claims_commits_removals_restarts_and_forgetting_lets_a_push_repla
                     let (Some(push), Some(latest)) = (model.holder.take(), &mut model.latest) else {
                         continue;
                     };
-                    assert!(latest.may_replace(current), "seed {seed}: a push with no rival was refused");
-                    latest.replaces = Some(Version(step));
+                    assert!(
+                        latest.claim.may_replace(current),
+                        "seed {seed}: a push with no rival was refused"
+                    );
+                    latest.end(Some(Version(step)));
                     if let Some((_, writer)) = model.object.replace((Version(step), push)) {
                         assert!(writer <= push, "seed {seed}: push {push} replaced push {writer}");
                         replacements += 1;

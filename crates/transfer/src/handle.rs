@@ -13,6 +13,7 @@ use std::task::{Context, Poll};
 use atomic_waker::AtomicWaker;
 use lanebreak::{Endpoint, Peer};
 
+use crate::commit::Decision;
 use crate::link::Link;
 use crate::{TransferError, lock, park};
 
@@ -55,6 +56,10 @@ struct Job<T> {
 pub(crate) struct Controls {
     progress: Mutex<Progress>,
     pub cancelled: AtomicBool,
+    /// Of a pull to a file. Each run has its own.
+    decision: Mutex<Arc<Decision>>,
+    /// Whether this run of a push has asked its peer to commit.
+    pub has_asked_to_commit: AtomicBool,
     /// The transfer's thread.
     pub worker: AtomicWaker,
 }
@@ -62,6 +67,14 @@ pub(crate) struct Controls {
 impl Controls {
     pub fn progress(&self) -> MutexGuard<'_, Progress> {
         lock(&self.progress)
+    }
+
+    pub fn decision(&self) -> Arc<Decision> {
+        lock(&self.decision).clone()
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancelled.load(SeqCst)
     }
 }
 
@@ -91,6 +104,8 @@ impl<T: Send + 'static> Transfer<T> {
     pub fn resume(&mut self) {
         if self.failed.take_if(|failed| *failed).is_some() {
             self.job.controls.cancelled.store(false, SeqCst);
+            self.job.controls.has_asked_to_commit.store(false, SeqCst);
+            *lock(&self.job.controls.decision) = Arc::default();
             self.job.spawn();
         }
     }
@@ -125,9 +140,19 @@ impl<T> Transfer<T> {
     }
 
     /// Asks that the transfer stop. The result still comes. The draft is kept, to resume from.
+    ///
+    /// Once this has returned, a pull replaces no file. A push tells its peer not to. If the destination had been
+    /// replaced already, the transfer ends as if it had not been cancelled.
     pub fn cancel(&self) {
         self.job.controls.cancelled.store(true, SeqCst);
+        self.job.controls.decision().withdraw();
         self.job.controls.worker.wake();
+    }
+
+    /// Whether [`cancel`](Self::cancel) may have come too late to keep the destination as it was. The result will say.
+    pub fn may_have_committed(&self) -> bool {
+        let controls = &self.job.controls;
+        controls.has_asked_to_commit.load(SeqCst) || controls.decision().published().is_some()
     }
 }
 

@@ -22,10 +22,13 @@
 //! `docs/transfers.md` is the guide.
 
 mod buffers;
+mod commit;
 mod destination;
 mod divided;
 mod error;
 mod fence;
+mod file_draft;
+mod file_times;
 mod folder;
 mod handle;
 mod link;
@@ -35,6 +38,7 @@ mod pace;
 mod pages;
 mod park;
 mod pass;
+mod place;
 mod pull;
 mod push;
 mod quota;
@@ -49,6 +53,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use lanebreak::{Builder, Endpoint, ToPeer};
 
+pub use self::commit::publish;
 pub use self::error::TransferError;
 pub use self::folder::Folder;
 pub use self::handle::{Progress, Transfer};
@@ -85,6 +90,7 @@ pub trait EndpointExt {
         B: AsMut<[u8]> + Send + 'static;
 
     /// Fetches an object into a file, which appears, or is replaced, only once it is whole and on disk.
+    /// A device, a pipe or a socket at `path` is refused.
     fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()>;
 }
 
@@ -118,9 +124,11 @@ impl EndpointExt for Endpoint {
     }
 
     fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()> {
-        let path = path.into();
+        let mut file = destination::File::new(path.into());
         Transfer::start(self, peer.to_peer(), name, move |link| {
-            pull::run(link, &mut destination::File::new(&path))
+            let result = pull::run(link, &mut file);
+            file.close();
+            result
         })
     }
 }

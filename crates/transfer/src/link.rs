@@ -136,6 +136,18 @@ impl<'a> Link<'a> {
         }
     }
 
+    /// Asks once, though the transfer has been cancelled. `None` if the peer has not answered by `deadline`.
+    pub fn ask_by(&self, request: Vec<u8>, deadline: Instant) -> Option<Result<Bytes, ServerError>> {
+        let timeout = deadline.checked_duration_since(Instant::now())?;
+        match self.endpoint.with_timeout(timeout).call(self.peer, METHOD, request).wait() {
+            Ok(answer) => Some(Ok(answer)),
+            Err(CallError { failure: Failure::Executed(Fault::Handler(status)), .. }) => {
+                Some(Err((&status).into()))
+            }
+            Err(_) => None,
+        }
+    }
+
     pub fn find(&mut self) -> Result<Offer, AttemptError> {
         let answer = self.ask(&self.header(Verb::Find, Ticket::default(), 0..0))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
@@ -267,6 +279,7 @@ impl<'a> Link<'a> {
                 TransferError::NotFound { peer: self.peer, name: self.name.into() }.into()
             }
             ServerError::Superseded => TransferError::Superseded.into(),
+            ServerError::Unsynced(reason) => TransferError::Unsynced { reason }.into(),
             ServerError::Other(reason) => self.refused(reason),
         })
     }

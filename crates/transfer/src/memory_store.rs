@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 
 use crate::pages::allocate;
-use crate::{Draft, Source, Store, lock};
+use crate::{Draft, Source, Store, Version, lock, publish};
 
 /// What the table and the allocator spend on an object, beside its name and its bytes. An upper bound.
 const BOOKKEEPING_BYTES: u64 = 768;
@@ -41,6 +41,13 @@ struct Stored {
     _charges: [Charge; 2],
 }
 
+impl Stored {
+    fn new(Reservation { stored, resident, bookkeeping }: Reservation, object: Bytes) -> Self {
+        let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
+        Self { object, source, _charges: [stored, bookkeeping] }
+    }
+}
+
 /// What an object or a draft has taken from each account.
 struct Reservation {
     stored: Charge,
@@ -59,7 +66,7 @@ impl MemoryStore {
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
         let object = object.into();
-        self.put(name, self.reserve(name, object.len() as u64), object);
+        self.put(name, Stored::new(self.reserve(name, object.len() as u64), object));
     }
 
     /// An object, if all of it is here.
@@ -72,12 +79,9 @@ impl MemoryStore {
         lock(&self.0.objects).remove(name).map(|stored| stored.object)
     }
 
-    fn put(&self, name: &str, Reservation { stored, resident, bookkeeping }: Reservation, object: Bytes) {
-        let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
-        let new = Stored { object, source, _charges: [stored, bookkeeping] };
-        let old = lock(&self.0.objects).insert(name.into(), new);
-        // Only now, since freeing a large object takes a while.
-        drop(old);
+    /// Returns the old object, to be dropped outside any lock, since freeing a large one takes a while.
+    fn put(&self, name: &str, new: Stored) -> Option<Stored> {
+        lock(&self.0.objects).insert(name.into(), new)
     }
 
     fn reserve(&self, name: &str, length: u64) -> Reservation {
@@ -191,7 +195,11 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for Memory
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        self.store.put(&self.name, self.reservation, Bytes::from_owner(self.memory));
-        Ok(())
+        let new = Stored::new(self.reservation, Bytes::from_owner(self.memory));
+        let (version, mut _old) = (Version(new.source.version.0), None);
+        publish(|| {
+            _old = self.store.put(&self.name, new);
+            Ok(version)
+        })
     }
 }

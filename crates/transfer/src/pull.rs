@@ -25,9 +25,13 @@ pub(crate) fn run<D: Destination>(
                 draft => break draft?,
             }
         };
+        if object.bytes == 0 {
+            // No piece will show whether the object was replaced during the wait for the draft.
+            link.ask(&link.header(Verb::HashObject, object.ticket, 0..0))?;
+        }
         let held = draft.held();
         pass::run(link, Pull { draft, ticket: object.ticket }, object.bytes, held)?;
-        Ok(destination.finish(object.bytes)?)
+        destination.finish(object.bytes, link.controls)
     })
 }
 
@@ -42,7 +46,7 @@ impl Direction for Pull<'_> {
     }
 
     fn own_hash(&mut self, piece: &Range<u64>) -> Result<Bytes, AttemptError> {
-        Ok(self.draft.hash(piece)?)
+        self.draft.hash(piece).map_err(AttemptError::of_draft)
     }
 
     fn start_move(&self, link: &Link<'_>, piece: Range<u64>) -> Result<Pending, AttemptError> {
@@ -53,6 +57,6 @@ impl Direction for Pull<'_> {
         if answer.len() != length_of(piece) {
             return Err(link.garbled());
         }
-        Ok(self.draft.keep(piece, answer)?)
+        self.draft.keep(piece, answer).map_err(AttemptError::of_draft)
     }
 }

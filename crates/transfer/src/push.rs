@@ -2,16 +2,24 @@
 //! restart of the peer, and so the push keeps its place among its rivals.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
 use crate::buffers::Buffers;
-use crate::error::AttemptError;
+use crate::error::{AttemptError, ServerError};
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
 use crate::message::{Offer, Ticket, Verb};
 use crate::pass::{self, Direction};
 use crate::{Source, TransferError};
+
+/// How long a push that is cancelled in its commit tries to tell its peer.
+const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
+/// If that is too late, how long it waits for the rest of the commit. The tests of that must not race a clock.
+const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
 pub(crate) struct Push {
     source: Source,
@@ -36,9 +44,25 @@ impl Push {
             };
             let fill = FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
             pass::run(link, fill, self.source.length, draft.bytes)?;
-            self.has_asked_to_commit = true;
-            link.ask(&link.header(Verb::Commit, draft.ticket, 0..0)).map(drop)
+            if self.source.length == 0 {
+                // No piece has shown whether the file has changed.
+                self.source.hash(&(0..0))?;
+            }
+            self.commit(link, draft.ticket)
         })
+    }
+
+    fn commit(&mut self, link: &mut Link<'_>, ticket: Ticket) -> Result<(), AttemptError> {
+        // In this order, so that whoever cancels and finds it unset knows that no commit will follow.
+        link.controls.has_asked_to_commit.store(true, SeqCst);
+        if link.controls.is_cancelled() {
+            return Err(TransferError::Cancelled.into());
+        }
+        self.has_asked_to_commit = true;
+        match link.ask(&link.header(Verb::Commit, ticket, 0..0)) {
+            Err(AttemptError::Failed(TransferError::Cancelled)) => Ok(withdraw(link, ticket)?),
+            answer => answer.map(drop),
+        }
     }
 
     fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {
@@ -65,8 +89,28 @@ impl Push {
             }
             pass::run(link, CompareObject { source: &self.source, ticket: object.ticket }, length, length)?;
         }
-        self.claim.iter_mut().for_each(|claim| claim.replaces = version);
+        self.claim.iter_mut().for_each(|claim| claim.adopt(version));
         Ok(())
+    }
+}
+
+/// The peer may be in a sync of minutes, and would replace the object after it. If it has already, this gives the
+/// result of the commit.
+fn withdraw(link: &Link<'_>, ticket: Ticket) -> Result<(), TransferError> {
+    let ask = |verb, limit| {
+        let deadline = Instant::now() + limit;
+        loop {
+            match link.ask_by(link.header(verb, ticket, 0..0), deadline) {
+                Some(Err(ServerError::Busy)) => std::thread::sleep(ASK_AGAIN_AFTER),
+                answer => break answer,
+            }
+        }
+    };
+    let is_too_late = matches!(ask(Verb::Withdraw, WITHDRAW_WITHIN), Some(Ok(in_time)) if *in_time == [0]);
+    match is_too_late.then(|| ask(Verb::Commit, RESULT_WITHIN)).flatten() {
+        Some(Ok(_)) => Ok(()),
+        Some(Err(ServerError::Unsynced(reason))) => Err(TransferError::Unsynced { reason }),
+        _ => Err(TransferError::Cancelled),
     }
 }
 

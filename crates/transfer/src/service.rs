@@ -3,14 +3,17 @@
 //!
 //! Each peer has a share of the threads and of the drafts. Beyond its share it is told "busy", and asks again.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
+use crate::commit::Decision;
 use crate::error::ServerError;
-use crate::fence::{Claim, Fence};
+use crate::fence::{Admission, Claim, Fence};
 use crate::message::{Header, Offer, Ticket, Verb};
 use crate::quota::Quota;
 use crate::uploads::{Entry, State, Upload, Uploads};
@@ -59,17 +62,22 @@ impl Service {
             Verb::HashObject => Ok(self.object(&header)?.hash(&header.range)?),
             Verb::Claim => Ok(self.fence.claim(self.store.version(header.name)?).encode().into()),
             Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),
-            Verb::Write => as_holder(&*entry()?, &header, |upload| {
-                draft_for(upload, &header)?.write_at(header.range.start, data)?;
-                Ok(Bytes::new())
+            Verb::Write => on_draft(&*entry()?, &header, |draft| {
+                draft.write_at(header.range.start, data).map(|()| Bytes::new())
             }),
-            Verb::HashDraft => {
-                as_holder(&*entry()?, &header, |upload| Ok(draft_for(upload, &header)?.hash(&header.range)?))
-            }
+            Verb::HashDraft => on_draft(&*entry()?, &header, |draft| draft.hash(&header.range)),
             Verb::Commit => {
                 let entry = entry()?;
                 let _committing = entry.exclude_commits()?;
-                as_holder(&entry, &header, |upload| self.commit(header.name, upload))
+                let decision = lock(&entry.decision).1.clone();
+                as_holder(&entry, &header, |upload| self.commit(header.name, upload, &decision))
+            }
+            Verb::Withdraw => {
+                let (ticket, decision) = lock(&entry()?.decision).clone();
+                if ticket != header.ticket {
+                    return Err(ServerError::Stale);
+                }
+                Ok(vec![decision.withdraw().into()].into())
             }
         }
     }
@@ -94,7 +102,8 @@ impl Service {
             return Err(ServerError::Busy);
         }
         let current = self.store.version(header.name)?;
-        let claim = self.fence.admit(claim, upload.claim.as_ref(), current).ok_or(ServerError::Superseded)?;
+        let admission =
+            self.fence.admit(claim, upload.admission.as_ref(), current).ok_or(ServerError::Superseded)?;
         let held = match &upload.state {
             State::Open { draft, length: old_length, .. } if *old_length == length => draft.held(),
             _ => {
@@ -106,13 +115,25 @@ impl Service {
                 held
             }
         };
-        (upload.claim, upload.ticket) = (Some(claim), Ticket::random());
-        Ok([&claim.encode()[..], &Offer { ticket: upload.ticket, bytes: held }.encode()].concat().into())
+        (upload.admission, upload.ticket) = (Some(admission), Ticket::random());
+        *lock(&entry.decision) = (upload.ticket, Arc::default());
+        Ok([&admission.claim.encode()[..], &Offer { ticket: upload.ticket, bytes: held }.encode()]
+            .concat()
+            .into())
     }
 
-    fn commit(&self, name: &str, upload: &mut Upload) -> Result<Bytes, ServerError> {
-        let result = match (std::mem::take(&mut upload.state), &mut upload.claim) {
-            (State::Open { draft, _permit, .. }, Some(claim)) => self.compare_and_swap(name, draft, claim),
+    fn commit(
+        &self,
+        name: &str,
+        upload: &mut Upload,
+        decision: &Arc<Decision>,
+    ) -> Result<Bytes, ServerError> {
+        let result = match (std::mem::take(&mut upload.state), &mut upload.admission) {
+            (State::Open { draft, _permit, .. }, Some(admission)) => {
+                let result = self.compare_and_swap(name, draft, admission, decision);
+                admission.end(decision.published());
+                result
+            }
             (State::Committed(result), _) => result,
             _ => return Err(ServerError::Stale),
         };
@@ -125,15 +146,18 @@ impl Service {
         &self,
         name: &str,
         draft: Box<dyn Draft>,
-        claim: &mut Claim,
+        admission: &Admission,
+        decision: &Arc<Decision>,
     ) -> Result<(), ServerError> {
-        let failed = |error: std::io::Error| ServerError::Other(error.to_string());
-        if !claim.may_replace(self.store.version(name).map_err(failed)?) {
+        let failed = |error: io::Error| match error.kind() {
+            _ if decision.published().is_some() => ServerError::Unsynced(error.to_string()),
+            io::ErrorKind::StaleNetworkFileHandle => ServerError::Stale,
+            _ => ServerError::Other(error.to_string()),
+        };
+        if !admission.claim.may_replace(self.store.version(name).map_err(failed)?) {
             return Err(ServerError::Superseded);
         }
-        draft.commit().map_err(failed)?;
-        claim.replaces = self.store.version(name).ok().flatten();
-        Ok(())
+        decision.commit(draft).map_err(failed)
     }
 }
 
@@ -148,12 +172,23 @@ fn as_holder(
     if upload.ticket == header.ticket { work(&mut upload) } else { Err(ServerError::Stale) }
 }
 
-fn draft_for<'a>(upload: &'a mut Upload, header: &Header<'_>) -> Result<&'a mut dyn Draft, ServerError> {
-    match &mut upload.state {
-        State::Open { draft, length, .. } if header.range.end <= *length => Ok(&mut **draft),
-        State::Open { .. } => Err(malformed()),
-        _ => Err(ServerError::Stale),
-    }
+/// A draft that can go no further is closed, and the push begins again with a new one.
+fn on_draft(
+    entry: &Entry,
+    header: &Header<'_>,
+    work: impl FnOnce(&mut dyn Draft) -> io::Result<Bytes>,
+) -> Result<Bytes, ServerError> {
+    as_holder(entry, header, |upload| {
+        let State::Open { draft, length, .. } = &mut upload.state else { return Err(ServerError::Stale) };
+        if header.range.end > *length {
+            return Err(malformed());
+        }
+        let result = work(&mut **draft).map_err(ServerError::from);
+        if matches!(result, Err(ServerError::Stale)) {
+            upload.state = State::Closed;
+        }
+        result
+    })
 }
 
 fn malformed() -> ServerError {

@@ -30,7 +30,7 @@ pub trait Store: Send + Sync + 'static {
 }
 
 /// Tells an object from every other that has had its name, even one with the same bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Version(pub u64);
 
 /// An object that is arriving, in any order, and that nobody can see yet.
@@ -44,7 +44,8 @@ pub trait Draft: Send {
     /// Writes within the object's length.
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()>;
 
-    /// Makes the object visible, all at once.
+    /// Makes the object visible, all at once. That step belongs in [`publish`](crate::publish). Without it a push that
+    /// is waiting for this one cannot tell whose object it finds, and fails as superseded.
     fn commit(self: Box<Self>) -> io::Result<()>;
 }
 

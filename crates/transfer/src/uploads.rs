@@ -6,8 +6,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::time::{Duration, Instant};
 
+use crate::commit::Decision;
 use crate::error::ServerError;
-use crate::fence::Claim;
+use crate::fence::Admission;
 use crate::message::Ticket;
 use crate::quota::Permit;
 use crate::{Draft, lock};
@@ -29,13 +30,14 @@ struct Table {
 #[derive(Default)]
 pub(crate) struct Entry {
     pub upload: Mutex<Upload>,
+    /// With the ticket that it is for. It is apart from the upload, which is locked throughout a commit.
+    pub decision: Mutex<(Ticket, Arc<Decision>)>,
     committing: Mutex<()>,
 }
 
 #[derive(Default)]
 pub(crate) struct Upload {
-    /// After the push's commit, this may replace what the push wrote.
-    pub claim: Option<Claim>,
+    pub admission: Option<Admission>,
     pub ticket: Ticket,
     pub state: State,
 }

@@ -1,5 +1,8 @@
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::net::UnixListener;
+use std::process::Command;
 
 use crate::*;
 
@@ -79,4 +82,93 @@ fn two_pulls_to_one_path_take_turns() {
         pull.wait().unwrap();
         assert!(versions.contains(&fs::read(&path).unwrap().into()));
     }
+}
+
+#[test]
+fn a_push_whose_folder_is_moved_away_lands_under_its_own_name_and_writes_no_more_there() {
+    for is_a_new_push in [false, true] {
+        let (outer, gate, client) = (TempDir::new().unwrap(), Gate::new(), bind(builder()));
+        let (served, archive) = (outer.path().join("served"), outer.path().join("archive"));
+        fs::create_dir_all(served.join("latest")).unwrap();
+        fs::write(served.join("latest/weights"), "old").unwrap();
+        let server = serve(gate.before(Folder::open(&served).unwrap()));
+        let start = || client.push(server.address(), "latest/weights", object(40 * MB, 1));
+        let mut push = start();
+        gate.wait_until_reached();
+        fs::rename(served.join("latest"), &archive).unwrap();
+        is_a_new_push.then(|| push = start());
+        gate.open();
+        push.wait().unwrap();
+        assert!(fs::read(archive.join("weights")).unwrap() == b"old");
+        assert!(fs::read(served.join("latest/weights")).unwrap() == object(40 * MB, 1));
+        let bytes_of = |name| fs::metadata(archive.join(name)).unwrap().len();
+        assert!(names_in(&archive).into_iter().map(bytes_of).sum::<u64>() < 40 * MB as u64);
+    }
+}
+
+#[test]
+fn a_transfer_replaces_nothing_but_a_file_or_a_plain_link_to_one() {
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+    let (server, at) = (serve(folder(&there)), |name| there.path().join(name));
+    fs::write(at("source"), "new").unwrap();
+    let (_socket, output) =
+        (UnixListener::bind(at("socket")).unwrap(), fs::File::create(at("output")).unwrap());
+    assert!(Command::new("mkfifo").arg(at("pipe")).status().unwrap().success());
+    symlink("/dev/null", at("null")).unwrap();
+    symlink(format!("/proc/self/fd/{}", output.as_raw_fd()), at("stdout")).unwrap();
+    for name in ["socket", "pipe", "null", "stdout"] {
+        let error = client.pull_to_file(server.address(), "source", at(name)).wait().unwrap_err();
+        assert!(error.to_string().contains("not a regular file"), "{name}: {error}");
+        assert!(!fs::symlink_metadata(at(name)).unwrap().is_file());
+    }
+    for name in ["socket", "pipe"] {
+        let error = client.push(server.address(), name, "new").wait().unwrap_err();
+        assert!(error.to_string().contains("not a regular file"), "{name}: {error}");
+    }
+    symlink("output", at("link")).unwrap();
+    client.pull_to_file(server.address(), "source", at("link")).wait().unwrap();
+    assert_eq!([at("link"), at("output")].map(|path| fs::read_to_string(path).unwrap()), ["new", ""]);
+}
+
+#[test]
+fn a_file_that_is_longer_than_it_says_is_neither_sent_nor_served() {
+    let (server, client) = (serve(Folder::open("/proc").unwrap().read_only()), bind(builder()));
+    let pulled = client.pull(server.address(), "version").wait().unwrap_err();
+    for error in [pulled.to_string(), Source::file("/proc/version").unwrap_err().to_string()] {
+        assert!(error.contains("send a copy"), "{error}");
+    }
+}
+
+#[test]
+fn a_pipe_with_no_writer_is_refused_as_a_source_at_once() {
+    let here = TempDir::new().unwrap();
+    let path = here.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let opening = std::thread::spawn(|| Source::file(path));
+    eventually("the pipe is refused", || opening.is_finished());
+    opening.join().unwrap().unwrap_err();
+}
+
+#[test]
+fn a_file_that_was_empty_and_has_been_written_to_is_not_delivered() {
+    let (store, client, file) = (store(), bind(builder()), tempfile::NamedTempFile::new().unwrap());
+    let (server, source) = (serve(store.clone()), Source::file(&file).unwrap());
+    fs::write(&file, "no longer empty").unwrap();
+    assert!(matches!(client.push(server.address(), "a", source).wait(), Err(TransferError::Changed)));
+    assert_eq!(store.get("a"), None);
+}
+
+#[test]
+fn a_pull_that_found_an_empty_object_and_waited_for_its_draft_brings_the_newer_one() {
+    let (here, store, client) = (TempDir::new().unwrap(), store(), bind(builder()));
+    let (server, path) = (serve(store.clone()), here.path().join("file"));
+    store.insert("a", "");
+    let rival = folder(&here).draft("file", 0).unwrap();
+    let mut pull = client.pull_to_file(server.address(), "a", &path);
+    // Were this too short, the pull would find the newer one at once.
+    std::thread::sleep(Duration::from_millis(200));
+    store.insert("a", "newer");
+    drop(rival);
+    pull.wait().unwrap();
+    assert_eq!(fs::read_to_string(path).unwrap(), "newer");
 }

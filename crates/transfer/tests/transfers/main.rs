@@ -2,6 +2,7 @@
 
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
+mod disks;
 mod folders;
 mod gate;
 mod load;

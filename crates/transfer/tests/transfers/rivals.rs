@@ -207,3 +207,98 @@ fn a_push_goes_on_if_the_old_object_is_removed_and_fails_if_the_server_itself_re
         assert!(store.get("a").unwrap() == if is_replaced { "new".into() } else { object(LENGTH, 1) });
     }
 }
+
+/// A push of an empty object to "a", made call by call, so that each call can go to any server.
+struct ByHand<'a> {
+    client: &'a Endpoint,
+    claim: Bytes,
+    ticket: Bytes,
+}
+
+impl<'a> ByHand<'a> {
+    const BEGIN: u8 = 3;
+    const COMMIT: u8 = 6;
+    const CLAIM: u8 = 7;
+
+    fn claim(client: &'a Endpoint, server: &Endpoint) -> Self {
+        let push = Self { client, claim: Bytes::new(), ticket: vec![0; 8].into() };
+        Self { claim: push.call(server, Self::CLAIM, b"").unwrap(), ..push }
+    }
+
+    /// Returns whether the push may go on.
+    fn begin(&mut self, server: &Endpoint) -> bool {
+        match self.call(server, Self::BEGIN, &self.claim) {
+            Ok(answer) => (self.claim, self.ticket) = (answer.slice(..25), answer.slice(25..33)),
+            Err(error) if error.contains("superseded") => return false,
+            Err(error) => panic!("{error}"),
+        }
+        true
+    }
+
+    fn commit(&self, server: &Endpoint) {
+        self.call(server, Self::COMMIT, b"").unwrap();
+    }
+
+    fn call(&self, server: &Endpoint, verb: u8, data: &[u8]) -> Result<Bytes, String> {
+        let request = [&[verb], &self.ticket[..], &[0; 16], b"\x01\0a", data].concat();
+        self.client
+            .call(server.address(), "lanebreak.transfer", request)
+            .wait()
+            .map_err(|error| error.to_string())
+    }
+}
+
+#[test]
+fn a_push_does_not_replace_a_later_one_that_began_at_another_server_and_resumed_at_its_own() {
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+    let [main, standby] = [(); 2].map(|()| serve(folder(&there)));
+    let (mut earlier, mut later) = (ByHand::claim(&client, &main), ByHand::claim(&client, &standby));
+    assert!(later.begin(&main));
+    later.commit(&main);
+    assert!(!earlier.begin(&main));
+}
+
+#[test]
+fn a_push_from_another_server_and_one_that_begins_after_it_both_go_on() {
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+    let [main, standby] = [(); 2].map(|()| serve(folder(&there)));
+    client.push(main.address(), "a", "over and done with").wait().unwrap();
+    let mut earlier = ByHand::claim(&client, &standby);
+    assert!(earlier.begin(&main));
+    let mut later = ByHand::claim(&client, &main);
+    earlier.commit(&main);
+    assert!(later.begin(&main));
+}
+
+#[test]
+fn a_push_does_not_take_a_later_ones_object_for_that_of_the_push_that_it_waited_for() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::opened(), bind(builder()));
+    let (slow, other) = (serve(gate.before(folder(&there))), serve(folder(&there)));
+    gate.shut_after_commit();
+    let mut first = client.push(slow.address(), "a", "first");
+    gate.wait_until_reached();
+    let mut second = ByHand::claim(&client, &slow);
+    client.push(other.address(), "a", "third").wait().unwrap();
+    gate.open();
+    first.wait().unwrap();
+    assert!(!second.begin(&slow));
+}
+
+#[test]
+fn a_push_that_finds_its_own_bytes_does_not_open_the_way_for_an_earlier_one_than_their_writer() {
+    let there = TempDir::new().unwrap();
+    let mut site = Site::new(move || folder(&there), None);
+    let client = site.client.clone();
+    // The server dies in the first push's commit, and the second has the next place in the same run.
+    site.gate.shut_after_commit();
+    let mut first = site.push("same");
+    site.gate.wait_until_reached();
+    first.cancel();
+    first.wait().unwrap_err();
+    let mut second = ByHand::claim(&client, &site.server);
+    site.restart();
+    site.push("same").wait().unwrap();
+    site.restart();
+    resumed(first).unwrap();
+    assert!(!second.begin(&site.server));
+}

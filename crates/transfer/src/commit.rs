@@ -1,0 +1,78 @@
+//! The one step of a commit that makes a draft the object. A cancellation comes wholly before that step, which then
+//! never happens, or wholly after it, and knows that it is too late.
+//!
+//! The terms of a commit go with its thread, so that they reach a draft through any that are wrapped around it.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use crate::{Draft, Version, lock};
+
+thread_local!(static COMMITTING: RefCell<Option<Arc<Decision>>> = const { RefCell::new(None) });
+
+/// Whether a draft is published or withdrawn. The first to come decides.
+#[derive(Default)]
+pub(crate) struct Decision(Mutex<Verdict>);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Verdict {
+    #[default]
+    Open,
+    Withdrawn,
+    Published(Version),
+}
+
+impl Decision {
+    /// Returns whether that was in time. It waits for a rename at most, and never for a sync.
+    pub fn withdraw(&self) -> bool {
+        let mut verdict = lock(&self.0);
+        if *verdict == Verdict::Open {
+            *verdict = Verdict::Withdrawn;
+        }
+        *verdict == Verdict::Withdrawn
+    }
+
+    pub fn published(&self) -> Option<Version> {
+        match *lock(&self.0) {
+            Verdict::Published(version) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// After an error, [`published`](Self::published) says whether the object is in place all the same.
+    pub fn commit(self: &Arc<Self>, draft: Box<dyn Draft>) -> io::Result<()> {
+        struct Leave;
+        impl Drop for Leave {
+            fn drop(&mut self) {
+                COMMITTING.set(None);
+            }
+        }
+        if *lock(&self.0) == Verdict::Withdrawn {
+            return Err(start_again());
+        }
+        let _leave = Leave;
+        COMMITTING.set(Some(self.clone()));
+        draft.commit()
+    }
+}
+
+/// For [`Draft::commit`] to call, on its own thread, with the quick step that makes the object visible. The step gives
+/// the [version](crate::Store::version) that it has made. If the transfer has been cancelled, it is not run.
+///
+/// A draft that wraps one of a [`Folder`](crate::Folder) or a [`MemoryStore`](crate::MemoryStore) need not call this.
+pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
+    // Taken, so that a step which commits a draft within it does not wait for its own lock.
+    let Some(decision) = COMMITTING.take() else { return step().map(drop) };
+    let mut verdict = lock(&decision.0);
+    if *verdict == Verdict::Withdrawn {
+        return Err(start_again());
+    }
+    *verdict = Verdict::Published(step()?);
+    Ok(())
+}
+
+/// The error of a draft that can go no further, though a new one may. Nothing has been replaced.
+pub(crate) fn start_again() -> io::Error {
+    io::ErrorKind::StaleNetworkFileHandle.into()
+}

@@ -1,0 +1,194 @@
+//! A draft on disk: a hidden file beside its object, locked while it is open, and renamed into place.
+//!
+//! A draft that was left over is trusted only as far as it is ours and on disk. A draft is written and committed only
+//! while its path still leads to it, so that the object gets the name as it is then. Only whoever holds a draft's
+//! lock renames or removes it. A commit succeeds only when the file and every folder on its path are on disk.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::SystemTime;
+
+use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
+use rustix::fs::Advice;
+
+use crate::commit::{publish, start_again};
+use crate::file_times::{is_coarse, wait_out_tick};
+use crate::message::Ticket;
+use crate::place::{Place, version_of};
+use crate::store::if_found;
+use crate::{Draft, Version};
+
+pub(crate) const DRAFT_PREFIX: &str = ".lanebreak-draft-";
+
+pub(crate) struct FileDraft {
+    place: Place,
+    hidden_name: String,
+    file: File,
+    held: u64,
+    /// A write may report the loss of earlier ones, which a sync then does not report again.
+    has_failed: bool,
+}
+
+impl FileDraft {
+    pub fn open(place: Place, length: u64) -> io::Result<Self> {
+        let folder = place.folder()?;
+        place.replaceable_occupant(&folder)?;
+        // A hash, since the name itself may already be as long as a name can be.
+        let hidden_name =
+            format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
+        let file = match left_over(&folder, &hidden_name)? {
+            Some(file) => file,
+            None => locked(&folder, &hidden_name, create(&folder, &hidden_name)?)?,
+        };
+        let held = file.metadata()?.len().min(length);
+        file.set_len(held)?;
+        Ok(Self { place, hidden_name, file, held, has_failed: false })
+    }
+
+    /// The folder to which the path leads now, if this draft is still in it.
+    fn folder(&self) -> io::Result<Dir> {
+        match if_found(self.place.folder())? {
+            Some(folder) if is_named(&folder, &self.hidden_name, &self.file)? => Ok(folder),
+            _ => Err(start_again()),
+        }
+    }
+
+    /// Leaves nothing to resume from.
+    fn discard(&self) {
+        let _ = self.file.set_len(0);
+        let _ = self.folder().and_then(|folder| folder.remove_file(&self.hidden_name));
+    }
+}
+
+impl Draft for FileDraft {
+    fn held(&self) -> u64 {
+        self.held
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(into, offset).map_err(|error| {
+            if offset.saturating_add(into.len() as u64) > self.held {
+                return error;
+            }
+            // What a failed write-back has left may be unreadable, and would then fail every attempt.
+            self.discard();
+            self.has_failed = true;
+            start_again()
+        })
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.folder()?;
+        self.file.write_all_at(piece, offset).inspect_err(|_| self.has_failed = true)?;
+        self.held = self.held.max(offset + piece.len() as u64);
+        Ok(())
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        if self.has_failed {
+            return Err(start_again());
+        }
+        let allowed = version_if_any(&self.place.occupant(&self.folder()?)?)?;
+        // The kernel's own times are coarse. Only the file's owner may set a finer one.
+        let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
+        // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
+        sync(&self.file).inspect_err(|_| self.discard())?;
+        self.place.sync_folders_above(sync)?;
+        let new = self.file.metadata()?;
+        if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
+            wait_out_tick(&self.file, new.mtime(), new.mtime_nsec());
+        }
+
+        // That may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
+        let folder = self.folder()?;
+        let folder_to_sync = folder.open(".")?.into_std();
+        // While it is held, the rename does not have to free its blocks, and so is quick.
+        let old = self.place.replaceable_occupant(&folder)?;
+        if self.place.is_served() && old.is_some() && version_if_any(&old)? != allowed {
+            return Err(start_again());
+        }
+        publish(|| folder.rename(&self.hidden_name, &folder, &self.place.name).map(|()| version_of(&new)))?;
+        sync(&folder_to_sync)
+    }
+}
+
+fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {
+    file.as_ref().map(|file| Ok(version_of(&file.metadata()?))).transpose()
+}
+
+/// The draft that an earlier attempt left, locked. Anything else that has its name is removed, and never written to.
+fn left_over(folder: &Dir, name: &str) -> io::Result<Option<File>> {
+    let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
+    if named.is_file() {
+        let open = |to_write| {
+            let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+            folder.open_with(name, OpenOptions::new().read(true).write(to_write).custom_flags(flags))
+        };
+        let (opened, is_writable) = match open(true) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (open(false), false),
+            opened => (opened, true),
+        };
+        let Some(file) = if_found(opened).map_err(in_the_way(name))? else { return Ok(None) };
+        let file = locked(folder, name, file.into_std())?;
+        if is_writable && is_ours(folder, &file.metadata()?)? && forget_cached_pages(&file).is_ok() {
+            return Ok(Some(file));
+        }
+        return folder.remove_file(name).map(|()| None).map_err(in_the_way(name));
+    }
+    if_found(folder.remove_file(name)).map(|_| None).map_err(in_the_way(name))
+}
+
+fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| match error.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::IsADirectory => {
+            io::Error::new(error.kind(), format!("{name} is in the way of its draft; remove that ({error})"))
+        }
+        _ => error,
+    }
+}
+
+/// Whether a file has no other name, and the owner and permissions that a new one would get. Only making one tells:
+/// they depend on the mount and on the folder too.
+fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
+    let name = format!("{DRAFT_PREFIX}{:016x}", Ticket::random().0);
+    let new = create(folder, &name)?.metadata();
+    if_found(folder.remove_file(&name))?;
+    let rights = |file: &Metadata| (file.uid(), file.gid(), file.mode());
+    Ok(file.nlink() == 1 && rights(file) == rights(&new?))
+}
+
+/// Makes reads come from the disk. A write-back may have failed, and been reported to somebody else.
+fn forget_cached_pages(file: &File) -> io::Result<()> {
+    sync(file)?;
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+fn create(folder: &Dir, name: &str) -> io::Result<File> {
+    match folder.open_with(name, OpenOptions::new().read(true).write(true).create_new(true)) {
+        // A rival was quicker.
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(io::ErrorKind::WouldBlock.into()),
+        file => Ok(file?.into_std()),
+    }
+}
+
+fn locked(folder: &Dir, name: &str, file: File) -> io::Result<File> {
+    file.try_lock()?;
+    // Whoever had the lock until now may have made this file the object.
+    if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
+}
+
+fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
+    let (named, ours) = (if_found(folder.symlink_metadata(name))?, file.metadata()?);
+    Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (ours.dev(), ours.ino())))
+}
+
+fn sync(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    tests::before_sync(file)?;
+    file.sync_all()
+}
+
+#[cfg(test)]
+#[path = "file_draft_tests.rs"]
+mod tests;

@@ -1,0 +1,279 @@
+use std::cell::RefCell;
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use lanebreak::{Endpoint, Key};
+use lanebreak_test_support::skip;
+use tempfile::TempDir;
+
+use super::*;
+use crate::{BuilderExt, EndpointExt, Folder, Store, Transfer, TransferError, lock};
+
+const NOBODY: u32 = 65_534;
+
+type Hook = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
+thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) });
+static HOOKS: Mutex<Vec<(PathBuf, Synced, Hook)>> = Mutex::new(Vec::new());
+
+/// A draft is synced before its rename, and its folder after.
+#[derive(Clone, Copy, PartialEq)]
+enum Synced {
+    Draft,
+    Folder,
+}
+
+pub(crate) fn before_sync(file: &File) -> io::Result<()> {
+    SYNCED_INODES.with_borrow_mut(|inodes| inodes.push(file.metadata().unwrap().ino()));
+    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    let is_for_this = |(folder, synced, _): &mut (PathBuf, Synced, Hook)| match synced {
+        Synced::Draft => path.parent() == Some(folder),
+        Synced::Folder => path == *folder,
+    };
+    let hook = lock(&HOOKS).extract_if(.., is_for_this).next();
+    hook.map_or(Ok(()), |(.., hook)| hook())
+}
+
+fn at_next_sync(folder: &Path, synced: Synced, hook: impl FnOnce() -> io::Result<()> + Send + 'static) {
+    lock(&HOOKS).push((folder.canonicalize().unwrap(), synced, Box::new(hook)));
+}
+
+fn fail() -> io::Result<()> {
+    Err(io::Error::from_raw_os_error(libc::EIO))
+}
+
+/// Says when the sync is reached, and holds it until the sender is dropped.
+fn hold_next_sync(folder: &Path, synced: Synced) -> (Receiver<()>, Sender<()>) {
+    let ((reached, is_reached), (release, is_released)) = (channel(), channel::<()>());
+    at_next_sync(folder, synced, move || {
+        reached.send(()).unwrap();
+        is_released.recv().unwrap_err();
+        Ok(())
+    });
+    (is_reached, release)
+}
+
+fn filled_draft(folder: &Folder) -> Box<dyn Draft> {
+    let mut draft = folder.draft("file", 3).unwrap();
+    draft.write_at(0, b"new").unwrap();
+    draft
+}
+
+fn draft_in(folder: &Path) -> PathBuf {
+    let mut paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.to_str().unwrap().contains(DRAFT_PREFIX)).unwrap()
+}
+
+/// A push or a pull that puts "new" where "old" is, in `inner/file`.
+struct Copy {
+    is_push: bool,
+    served: TempDir,
+    endpoints: [Endpoint; 2],
+}
+
+impl Copy {
+    fn both() -> [Self; 2] {
+        [true, false].map(|is_push| {
+            let (served, builder) =
+                (TempDir::new().unwrap(), || Endpoint::builder().keys(Key::from([7; 32])));
+            fs::create_dir(served.path().join("inner")).unwrap();
+            fs::write(served.path().join("inner/file"), "old").unwrap();
+            fs::write(served.path().join("source"), "new").unwrap();
+            let builders = [builder(), builder().serve(Folder::open(&served).unwrap())];
+            Self { is_push, served, endpoints: builders.map(|each| each.bind("127.0.0.1:0").unwrap()) }
+        })
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.served.path().join("inner")
+    }
+
+    fn start(&self) -> Transfer<()> {
+        let [client, server] = &self.endpoints;
+        if self.is_push {
+            client.push(server.address(), "inner/file", "new")
+        } else {
+            client.pull_to_file(server.address(), "source", self.folder().join("file"))
+        }
+    }
+
+    fn contents(&self) -> String {
+        fs::read_to_string(self.folder().join("file")).unwrap()
+    }
+
+    /// The contents once whoever has the draft has let go.
+    fn final_contents(&self) -> String {
+        let folder = Folder::open(&self.served).unwrap();
+        while folder.draft("inner/file", 3).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            std::thread::yield_now();
+        }
+        self.contents()
+    }
+}
+
+#[test]
+fn a_commit_syncs_the_file_and_every_folder_on_its_path_whichever_push_made_them() {
+    for was_tried_before in [false, true] {
+        let root = TempDir::new().unwrap();
+        let folder = Folder::open(&root).unwrap();
+        was_tried_before.then(|| folder.draft("a/b/c/other", 0).unwrap());
+        SYNCED_INODES.take();
+        folder.draft("a/b/c/file", 0).unwrap().commit().unwrap();
+        let synced = SYNCED_INODES.take();
+        for path in ["a/b/c/file", "a/b/c", "a/b", "a", "."] {
+            let inode = fs::metadata(root.path().join(path)).unwrap().ino();
+            assert!(synced.contains(&inode), "{path} was not synced");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_resumed_from_a_draft_whose_sync_has_failed() {
+    for fails_in_its_commit in [true, false] {
+        let root = TempDir::new().unwrap();
+        let folder = Folder::open(&root).unwrap();
+        let draft = filled_draft(&folder);
+        at_next_sync(root.path(), Synced::Draft, fail);
+        if fails_in_its_commit {
+            drop(draft.commit().unwrap_err())
+        } else {
+            drop(draft)
+        }
+        assert_eq!(folder.draft("file", 3).unwrap().held(), 0);
+    }
+}
+
+#[test]
+fn a_draft_that_has_failed_a_write_must_be_opened_anew_before_it_is_committed() {
+    let root = TempDir::new().unwrap();
+    let mut draft = filled_draft(&Folder::open(&root).unwrap());
+    draft.write_at(u64::MAX - 1, b"x").unwrap_err();
+    assert_eq!(draft.commit().unwrap_err().kind(), start_again().kind());
+}
+
+#[test]
+fn a_left_over_that_is_not_ours_alone_is_replaced_and_not_written_to() {
+    let spoilers: [fn(&Path) -> io::Result<()>; 4] = [
+        |draft| fs::hard_link(draft, draft.with_file_name("another name")),
+        |draft| fs::set_permissions(draft, PermissionsExt::from_mode(0o777)),
+        |draft| chown(draft, Some(NOBODY), None),
+        |draft| {
+            fs::rename(draft, draft.with_file_name("target"))?;
+            std::os::unix::fs::symlink("target", draft)
+        },
+    ];
+    for spoil in spoilers {
+        let root = TempDir::new().unwrap();
+        let folder = Folder::open(&root).unwrap();
+        drop(filled_draft(&folder));
+        let left_over = File::open(draft_in(root.path())).unwrap();
+        if spoil(&draft_in(root.path())).is_err() {
+            skip("it needs root, to give a file away");
+            continue;
+        }
+        let mut draft = folder.draft("file", 1).unwrap();
+        draft.write_at(0, b"x").and_then(|()| draft.commit()).unwrap();
+        assert_eq!(io::read_to_string(left_over).unwrap(), "new");
+        assert_eq!(fs::read(root.path().join("file")).unwrap(), b"x");
+    }
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_folder_that_cannot_be_opened_for_its_sync_keeps_its_old_file() {
+    let root = TempDir::new().unwrap();
+    let (folder, path) = (Folder::open(&root).unwrap(), root.path().join("file"));
+    fs::write(&path, "old").unwrap();
+    fs::set_permissions(&root, PermissionsExt::from_mode(0o333)).unwrap();
+    let commit = move || {
+        // SAFETY: it takes no pointer. Root gives up its rights over files, in this thread alone.
+        unsafe { libc::setfsuid(NOBODY) };
+        filled_draft(&folder).commit()
+    };
+    let result = std::thread::spawn(commit).join().unwrap();
+    fs::set_permissions(&root, PermissionsExt::from_mode(0o700)).unwrap();
+    assert_eq!(result.unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+    assert_eq!(fs::read(path).unwrap(), b"old");
+}
+
+#[test]
+fn a_failure_after_the_rename_says_that_the_new_contents_are_in_place_and_can_be_resumed() {
+    for copy in Copy::both() {
+        at_next_sync(&copy.folder(), Synced::Folder, fail);
+        let mut transfer = copy.start();
+        assert!(matches!(transfer.wait(), Err(TransferError::Unsynced { .. })));
+        assert_eq!(copy.contents(), "new");
+        transfer.resume();
+        transfer.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_transfer_that_is_cancelled_in_its_last_sync_replaces_nothing_and_can_be_resumed() {
+    for copy in Copy::both() {
+        let (is_reached, release) = hold_next_sync(&copy.folder(), Synced::Draft);
+        let mut transfer = copy.start();
+        is_reached.recv().unwrap();
+        transfer.cancel();
+        // A pull's own thread is in the sync.
+        let release = copy.is_push.then_some(release);
+        assert!(matches!(transfer.wait(), Err(TransferError::Cancelled)));
+        drop(release);
+        assert_eq!(copy.final_contents(), "old");
+        transfer.resume();
+        transfer.wait().unwrap();
+        assert_eq!((copy.contents(), transfer.progress().resumed_bytes), ("new".into(), 3));
+    }
+}
+
+#[test]
+fn a_pull_that_is_dropped_in_its_last_sync_replaces_nothing_and_is_not_waited_for() {
+    let [_, copy] = Copy::both();
+    let (is_reached, release) = hold_next_sync(&copy.folder(), Synced::Draft);
+    let pull = copy.start();
+    is_reached.recv().unwrap();
+    drop(pull);
+    drop(release);
+    assert_eq!(copy.final_contents(), "old");
+}
+
+#[test]
+fn a_transfer_that_is_cancelled_just_after_its_rename_succeeds() {
+    for copy in Copy::both() {
+        let (is_reached, release) = hold_next_sync(&copy.folder(), Synced::Folder);
+        let mut transfer = copy.start();
+        is_reached.recv().unwrap();
+        transfer.cancel();
+        assert!(transfer.may_have_committed());
+        drop(release);
+        transfer.wait().unwrap();
+        assert_eq!(copy.contents(), "new");
+    }
+}
+
+#[test]
+fn a_transfer_whose_folder_is_exchanged_in_its_last_sync_lands_under_its_own_name() {
+    for copy in Copy::both() {
+        let (folder, archive) = (copy.folder(), copy.served.path().join("archive"));
+        let moved = archive.clone();
+        at_next_sync(&copy.folder(), Synced::Draft, move || {
+            fs::rename(&folder, moved).and_then(|()| fs::create_dir(folder))
+        });
+        copy.start().wait().unwrap();
+        assert_eq!(fs::read(archive.join("file")).unwrap(), b"old");
+        assert_eq!(copy.contents(), "new");
+    }
+}
+
+#[test]
+fn a_push_does_not_replace_what_the_servers_own_host_wrote_during_its_last_sync() {
+    let [copy, _] = Copy::both();
+    let path = copy.folder().join("file");
+    at_next_sync(&copy.folder(), Synced::Draft, || fs::write(path, "the host's"));
+    assert!(matches!(copy.start().wait(), Err(TransferError::Superseded)));
+    assert_eq!(copy.contents(), "the host's");
+}

@@ -1,0 +1,29 @@
+//! A file's times move in ticks, and inodes are reused, so two versions within one tick can look alike. Whoever
+//! relies on a time therefore holds the file open until its tick is over: any later version has a later time.
+
+use std::os::fd::AsFd;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// The kernel's own clock, at its coarsest.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+/// FAT keeps only even seconds.
+const FAT_MAGIC: u16 = 0x4d44;
+
+/// Whether a time with these nanoseconds may have been rounded by its file system.
+pub(crate) fn is_coarse(nanoseconds: i64) -> bool {
+    nanoseconds % CLOCK_TICK.as_nanos() as i64 == 0
+}
+
+/// Sleeps until nothing that happens on the file system of `file` can be given this time any more.
+pub(crate) fn wait_out_tick(file: impl AsFd, seconds: i64, nanoseconds: i64) {
+    let is_fat = || rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == FAT_MAGIC.into());
+    let tick = match nanoseconds {
+        0 => Duration::from_secs(if is_fat() { 2 } else { 1 }),
+        _ => CLOCK_TICK,
+    };
+    let time = UNIX_EPOCH.checked_add(Duration::new(seconds.max(0) as u64, nanoseconds as u32));
+    if let Some(age) = time.and_then(|time| time.elapsed().ok()) {
+        // A tick begins a little before the clock that we read says so.
+        std::thread::sleep((tick + CLOCK_TICK).saturating_sub(age));
+    }
+}

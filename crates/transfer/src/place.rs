@@ -1,0 +1,121 @@
+//! Where a file is to be put. A place is a path, and not a folder: it is looked up afresh each time, since folders
+//! are renamed and links are switched while a transfer runs.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Buf;
+use cap_std::fs::Dir;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+
+use crate::Version;
+use crate::store::if_found;
+
+const ONLY_TO_LOOK: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+
+#[derive(Clone)]
+pub(crate) struct Place {
+    base: Base,
+    /// From the base to the file's folder.
+    path: PathBuf,
+    pub name: OsString,
+}
+
+#[derive(Clone)]
+enum Base {
+    /// The path cannot lead out of it.
+    Served(Arc<Dir>),
+    /// The path is this end's own. If it is relative, this was the working directory.
+    Local(Option<Arc<Dir>>),
+}
+
+impl Place {
+    pub fn served(root: Arc<Dir>, path: &Path) -> io::Result<Self> {
+        Self::new(Base::Served(root), path)
+    }
+
+    pub fn local(path: &Path) -> io::Result<Self> {
+        let here = path.is_relative().then(|| Dir::open_ambient_dir(".", cap_std::ambient_authority()));
+        Self::new(Base::Local(here.transpose()?.map(Arc::new)), path)
+    }
+
+    fn new(base: Base, path: &Path) -> io::Result<Self> {
+        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let name = path.file_name().ok_or(io::ErrorKind::IsADirectory)?;
+        Ok(Self { base, path: parent.into(), name: name.into() })
+    }
+
+    pub fn is_served(&self) -> bool {
+        matches!(self.base, Base::Served(_))
+    }
+
+    pub fn path_of_folder(&self) -> &Path {
+        &self.path
+    }
+
+    /// The folder to which the path leads now.
+    pub fn folder(&self) -> io::Result<Dir> {
+        let (flags, mode) = (ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty());
+        Ok(match &self.base {
+            Base::Served(root) => root.open_dir(&self.path)?,
+            Base::Local(Some(here)) => rustix::fs::openat(&**here, &self.path, flags, mode)?.into(),
+            Base::Local(None) => rustix::fs::open(&self.path, flags, mode)?.into(),
+        })
+    }
+
+    /// All of them, since whichever push made a folder may not have got as far as its own commit.
+    pub fn sync_folders_above(&self, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
+        let Base::Served(root) = &self.base else { return Ok(()) };
+        let mut above = PathBuf::from(".");
+        for folder in self.path.iter().filter(|folder| *folder != ".") {
+            sync(&root.open(&above)?.into_std())?;
+            above.push(folder);
+        }
+        Ok(())
+    }
+
+    /// What has the name in `folder`, held open though not to be read. A link is not followed.
+    pub fn occupant(&self, folder: &Dir) -> io::Result<Option<File>> {
+        let opened = rustix::fs::openat(folder, &self.name, ONLY_TO_LOOK | OFlags::NOFOLLOW, Mode::empty());
+        if_found(opened.map(File::from).map_err(io::Error::from))
+    }
+
+    /// The [`occupant`](Self::occupant), or an error if a rename would destroy anything but a file or a link to one.
+    pub fn replaceable_occupant(&self, folder: &Dir) -> io::Result<Option<File>> {
+        let Some(occupant) = self.occupant(folder)? else { return Ok(None) };
+        let kind = occupant.metadata()?.file_type();
+        if kind.is_dir() || folder.is_dir(&self.name) {
+            Err(io::ErrorKind::IsADirectory.into())
+        } else if kind.is_file() || kind.is_symlink() && (self.is_served() || self.is_plain_link(folder)) {
+            Ok(Some(occupant))
+        } else {
+            let reason = "it is not a regular file, and a transfer would replace it; give the path of a file";
+            Err(io::Error::new(io::ErrorKind::InvalidInput, reason))
+        }
+    }
+
+    /// Whether a link leads to a file or to nothing, and not by way of a descriptor, as `/dev/stdout` does.
+    fn is_plain_link(&self, folder: &Dir) -> bool {
+        match rustix::fs::openat2(
+            folder,
+            &self.name,
+            ONLY_TO_LOOK,
+            Mode::empty(),
+            ResolveFlags::NO_MAGICLINKS,
+        ) {
+            Ok(target) => File::from(target).metadata().is_ok_and(|target| target.is_file()),
+            Err(error) => error == rustix::io::Errno::NOENT,
+        }
+    }
+}
+
+/// For the fence. Linking to a file or changing its permissions leaves its version alone.
+pub(crate) fn version_of(file: &std::fs::Metadata) -> Version {
+    let facts = [file.ino(), file.len(), file.mtime() as u64, file.mtime_nsec() as u64];
+    let hash = blake3::hash(facts.map(u64::to_le_bytes).as_flattened());
+    Version(hash.as_bytes().as_slice().get_u64_le())
+}

@@ -1,0 +1,116 @@
+//! Real file systems that lose writes, or keep only whole seconds. These need root, and loop devices.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use lanebreak_test_support::{in_own_network, skip};
+
+use crate::*;
+
+/// An ext4 in an image, which lies in a pool of memory.
+struct Disk(TempDir);
+
+impl Disk {
+    /// `make` writes `pool/image`.
+    fn new(make: &str) -> Option<Self> {
+        let disk = Self(TempDir::new().unwrap());
+        let is_made = disk.run(&format!(
+            "mkdir pool disk && mount -t tmpfs -o size=132m pool pool && {make} && mount -o loop pool/image disk"
+        ));
+        if !is_made {
+            skip("it needs mkfs.ext4 and a loop device");
+        }
+        is_made.then_some(disk)
+    }
+
+    fn run(&self, line: &str) -> bool {
+        Command::new("sh").args(["-c", line]).current_dir(&self.0).output().unwrap().status.success()
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.path().join("disk")
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.run("umount -l disk; umount -l pool");
+    }
+}
+
+fn put(folder: &Path, bytes: &[u8]) {
+    let mut draft = Folder::open(folder).unwrap().draft("a", bytes.len() as u64).unwrap();
+    draft.write_at(0, bytes).and_then(|()| draft.commit()).unwrap();
+}
+
+#[test]
+fn a_push_that_resumes_after_a_failed_write_back_is_on_disk_whoever_heard_of_the_failure() {
+    // Only the first 32 MiB, with the metadata and the journal, have room in the pool.
+    const THIN: &str = "truncate -s 128M pool/image \
+        && mkfs.ext4 -q -b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 pool/image \
+        && fallocate -p -o 32M -l 96M pool/image && fallocate -l 32M pool/image \
+        && ! cat /dev/zero > pool/filler";
+    in_own_network(|| {
+        for is_heard_by_the_commit in [true, false] {
+            let Some(disk) = Disk::new(THIN) else { return };
+            let (sent, folder) = (object(60 * MB, 1), Folder::open(disk.path()).unwrap());
+            let mut draft = folder.draft("a", sent.len() as u64).unwrap();
+            draft.write_at(0, &sent).unwrap();
+            if is_heard_by_the_commit {
+                draft.commit().unwrap_err();
+            } else {
+                assert!(!disk.run("sync disk/.lanebreak-draft-*"), "the disk did not fail");
+                drop(draft);
+            }
+            assert!(disk.run("rm pool/filler"));
+            let server = serve(folder);
+            bind(builder()).push(server.address(), "a", sent.clone()).wait().unwrap();
+            assert!(disk.run("dd if=disk/a of=read bs=1M iflag=direct"));
+            assert!(fs::read(disk.0.path().join("read")).unwrap() == sent, "it is not on disk");
+        }
+    });
+}
+
+const WHOLE_SECONDS: &str = "truncate -s 100M pool/image && mkfs.ext4 -q -I 128 pool/image";
+
+fn wait_for_a_new_second() {
+    let into_second = std::time::UNIX_EPOCH.elapsed().unwrap().subsec_nanos();
+    std::thread::sleep(Duration::from_millis(1_020) - Duration::from_nanos(into_second.into()));
+}
+
+#[test]
+fn where_times_are_whole_seconds_a_pull_does_not_mix_two_files_that_had_one_inode() {
+    in_own_network(|| {
+        let Some(disk) = Disk::new(WHOLE_SECONDS) else { return };
+        let (gate, path, versions) =
+            (Gate::new(), disk.path().join("a"), [1, 2].map(|seed| object(30 * MB, seed)));
+        let (server, client) = (serve(gate.before(Folder::open(disk.path()).unwrap())), bind(builder()));
+        wait_for_a_new_second();
+        fs::write(&path, &versions[0]).unwrap();
+        let mut pull = client.pull(server.address(), "a");
+        gate.wait_until_reached();
+        eventually("the pull has some of the first", || pull.progress().done_bytes > 0);
+        fs::remove_file(&path).and_then(|()| fs::write(&path, &versions[1])).unwrap();
+        gate.open();
+        assert!(pull.wait().unwrap() == versions[1], "it is a mix");
+    });
+}
+
+#[test]
+fn where_times_are_whole_seconds_no_version_of_a_file_comes_twice() {
+    in_own_network(|| {
+        let Some(disk) = Disk::new(WHOLE_SECONDS) else { return };
+        let (folder, path) = (Folder::open(disk.path()).unwrap(), disk.path().join("a"));
+        wait_for_a_new_second();
+        fs::write(&path, "0").unwrap();
+        let mut versions = vec![folder.version("a").unwrap()];
+        for bytes in [b"1", b"2"] {
+            fs::remove_file(&path).unwrap();
+            put(&disk.path(), bytes);
+            let version = folder.version("a").unwrap();
+            assert!(!versions.contains(&version), "a version came twice");
+            versions.push(version);
+        }
+    });
+}
