@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tower_service::Service;
 
+use crate::serve::Ready;
 use crate::{Call, CallError, Endpoint, Handler, HandlerError, Method, Payload, Request, Target};
 
 /// What a [`Client`] sends. Whatever converts into [`Bytes`] converts into this.
@@ -58,6 +59,9 @@ impl<P: Target + Clone> Service<Message> for Client<P> {
 impl Handler {
     /// Serves with a clone of `service` for each request, once that is ready. It runs as [`Handler::tokio`] does.
     ///
+    /// Until then the request waits in the [queue](crate::Builder::handler_queue). One that is cancelled meanwhile, or
+    /// whose service fails to become ready, is "not executed".
+    ///
     /// # Panics
     ///
     /// Outside a Tokio runtime.
@@ -66,11 +70,14 @@ impl Handler {
         S: Service<Request, Response: Into<Bytes>, Error: Into<HandlerError>, Future: Send>,
         S: Clone + Send + Sync + 'static,
     {
-        Self::tokio(move |request| {
+        Self::once_ready(move || {
             let mut service = service.clone();
             async move {
                 poll_fn(|context| service.poll_ready(context)).await.map_err(Into::into)?;
-                service.call(request).await.map(Into::into).map_err(Into::into)
+                let ready: Ready = Box::new(move |request| {
+                    Box::pin(async move { service.call(request).await.map(Into::into).map_err(Into::into) })
+                });
+                Ok(ready)
             }
         })
     }

@@ -45,6 +45,15 @@ impl Handler {
         Self::of(Kind::Tokio(Arc::new(TokioHandler::new(handler))))
     }
 
+    /// Like [`Self::tokio`], for a service that each request must first wait for.
+    #[cfg(feature = "tower")]
+    pub(crate) fn once_ready<F>(ready: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<super::Ready, HandlerError>> + Send + 'static,
+    {
+        Self(Kind::Tokio(Arc::new(TokioHandler::once_ready(ready))))
+    }
+
     /// Runs on a worker thread, where it may block.
     pub fn blocking(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
         Self::of(Kind::Blocking(Arc::new(handler)))

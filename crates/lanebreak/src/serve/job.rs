@@ -81,6 +81,13 @@ impl Job {
         Some((request, responder))
     }
 
+    /// Tells the caller of a job that was cancelled while it waited that it was not executed.
+    #[cfg(feature = "tokio")]
+    pub(super) fn cancel(mut self) {
+        let expired = Instant::now() >= self.request.deadline;
+        self.responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
+    }
+
     /// Runs an inline, blocking or deferred handler on this thread.
     pub(super) fn run(self, kind: &Kind) {
         let _span = spans::handler(&self.request).entered();

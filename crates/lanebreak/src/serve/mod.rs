@@ -16,3 +16,5 @@ pub use self::job::Job;
 pub(crate) use self::job::Queue;
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
+#[cfg(feature = "tower")]
+pub(crate) use self::task::Ready;

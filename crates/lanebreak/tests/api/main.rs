@@ -14,6 +14,7 @@ mod operating;
 mod paths;
 mod pieces;
 mod readers;
+mod readiness;
 mod steps;
 mod taking_over;
 
