@@ -89,7 +89,7 @@ impl<T> Arrivals<T> {
                 return Poll::Ready(Some((index, call.take_result())));
             }
             let bell = self.bell.get_or_insert_with(|| {
-                let slot = Slot::new(Time::NEVER);
+                let slot = Slot::until(Time::NEVER);
                 ended.bell = Some(Ending::new(slot.clone()));
                 Call::new(slot, partition.clone(), None, |_, _| ()).detached()
             });

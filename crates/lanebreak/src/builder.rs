@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lanebreak_proto::{Config, Keys, Method, Priority, Rate, partitions_for};
 
+use crate::callbacks::{self, Guarded};
 use crate::diagnosis::Watch;
 use crate::key_file::KeyFile;
 use crate::serve::Routes;
@@ -210,7 +211,8 @@ impl Builder {
 
     /// Runs `hook` first on each of the endpoint's threads, for instance to pin it to a core.
     pub fn on_thread_start(mut self, hook: impl Fn(Role) + Send + Sync + 'static) -> Self {
-        self.settings.on_thread_start = Arc::new(hook);
+        let hook = Guarded::new(hook);
+        self.settings.on_thread_start = Arc::new(move |role| callbacks::contain(|| hook(role)));
         self
     }
 

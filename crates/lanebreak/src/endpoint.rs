@@ -130,7 +130,7 @@ impl Endpoint {
         buffer: B,
     ) -> Call<(B, usize)> {
         let mut call = self.new_call(method.into(), request.into());
-        let slot = Slot::new(call.issued);
+        let slot = Slot::until(call.issued + call.timeout);
         call.into = Some(Box::new(Lent::new(buffer, slot.clone(), self.inner.lanes.workers.clone())));
         self.submit(peer.to_peer(), slot, Some(call), |_, slot| Lent::reclaim(slot))
     }
@@ -159,7 +159,7 @@ impl Endpoint {
                 // The others do not wait for its lookup.
                 return self.submit_to(&target, call);
             };
-            let slot = Slot::new(call.issued);
+            let slot = Slot::until(call.issued + call.timeout);
             let span = spans::call(peer, &call);
             let addressed = lanes.address_call(address, Ending::new(slot.clone()));
             together.extend(addressed.map(|(peer, ending)| (NewCall { peer, ..call }, ending)));
@@ -179,7 +179,7 @@ impl Endpoint {
         message: impl Into<Payload>,
     ) -> Call<()> {
         let call = NewCall { one_way: true, ..self.new_call(method.into(), message.into()) };
-        self.submit(peer.to_peer(), Slot::new(call.issued), Some(call), |_, _| ()).detached()
+        self.submit(peer.to_peer(), Slot::until(call.issued + call.timeout), Some(call), |_, _| ()).detached()
     }
 
     /// Sends `payload` to `peer`, which sends it back. Every endpoint answers this, unless it is draining.
@@ -190,7 +190,8 @@ impl Endpoint {
 
     /// Opens the session with `peer` now, so that the first call does not pay a round trip for it.
     pub fn connect(&self, peer: impl ToPeer) -> Call<()> {
-        self.submit(peer.to_peer(), Slot::new(self.inner.lanes.clock.now()), None, |_, _| ()).detached()
+        let slot = Slot::until(self.inner.lanes.clock.now() + self.timeout);
+        self.submit(peer.to_peer(), slot, None, |_, _| ()).detached()
     }
 
     /// Every address behind a name, such as a Kubernetes headless service. It blocks while it looks them up,
@@ -216,7 +217,7 @@ impl Endpoint {
     /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
     /// begun, in case that answer is lost and asked for again. It does not wait for this endpoint's own calls.
     pub fn drain(&self) -> Step<()> {
-        let (lanes, slot) = (&self.inner.lanes, Slot::new(Time::NEVER));
+        let (lanes, slot) = (&self.inner.lanes, Slot::until(Time::NEVER));
         // Whichever partition finishes last ends it.
         let ending = std::iter::repeat_n(Arc::new(Ending::new(slot.clone())), lanes.servers().count());
         lanes.servers().zip(ending).for_each(|(server, ending)| server.submit(Command::Drain(ending)));
@@ -224,7 +225,7 @@ impl Endpoint {
     }
 
     /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,
-    /// [`drain`](Self::drain) first.
+    /// [`drain`](Self::drain) first. On one of the endpoint's own threads, as in an inline handler, it only begins that.
     pub fn close(&self) {
         self.inner.lanes.close();
     }
@@ -250,6 +251,7 @@ impl Endpoint {
     }
 
     fn call_at(&self, issued: Time, method: Method, body: Payload) -> NewCall {
+        let body = self.inner.lanes.guard_message(body);
         let (method, body) = match &self.metadata {
             metadata if self.is_for_streams => (
                 metadata::STREAM_ENVELOPE,
@@ -276,7 +278,7 @@ impl Endpoint {
 
     /// Starts a call that may be hedged.
     fn submit_to(&self, target: &impl Target, call: NewCall) -> Call {
-        let ((peer, backup), slot) = (target.peers(), Slot::new(call.issued));
+        let ((peer, backup), slot) = (target.peers(), Slot::until(call.issued + call.timeout));
         let Some(backup) = backup else { return self.submit(peer, slot, Some(call), |response, _| response) };
         let (span, partition) = (spans::call(peer, &call), self.inner.lanes.caller());
         let name =

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, OnceLock, Weak};
 
-use lanebreak_proto::{Keys, ToExpress};
+use lanebreak_proto::{Keys, Payload, ToExpress};
+use lanebreak_udp::Inert;
 
 use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
@@ -15,7 +16,7 @@ use crate::serve::{Accounting, Queue, Routes};
 use crate::slot::Ending;
 use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
-use crate::{BindError, Fallback, Handler, Stats};
+use crate::{BindError, Fallback, Handler, Stats, callbacks};
 
 /// How many free ports to try for one that has room around it, and then for one that has at least the next free.
 const BIND_TRIES: usize = 64;
@@ -29,6 +30,8 @@ pub(crate) struct Lanes {
     pub express: ExpressLane,
     pub bulk: BulkLane,
     pub source_ports: Arc<SourcePorts>,
+    /// Takes the place of each socket at the close.
+    pub inert: Inert,
     pub workers: Workers,
     pub queue: Arc<Queue>,
     pub accounting: Arc<Accounting>,
@@ -47,6 +50,7 @@ impl Lanes {
         let (ports, bulk_port) =
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
         let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
+        let inert = Inert::new().map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
         let accounting = Arc::new(Accounting::new(&settings.config));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock);
@@ -68,6 +72,7 @@ impl Lanes {
             express,
             bulk,
             source_ports,
+            inert,
             workers,
             queue: Arc::default(),
             accounting,
@@ -106,6 +111,11 @@ impl Lanes {
         (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
     }
 
+    /// A message of the application's, in the form in which the lanes may have it.
+    pub fn guard_message(&self, message: Payload) -> Payload {
+        callbacks::guard_message(message, self.settings.config.tuning.short_bytes)
+    }
+
     pub fn stats(self: &Arc<Self>) -> Stats {
         let mut sum = self.express_stats();
         sum += &self.bulk.stats();
@@ -124,11 +134,17 @@ impl Lanes {
         self.express.threads.is_stopping()
     }
 
-    /// Returns once every call has ended and the ports are free.
+    /// Returns once every call has ended and the ports are free. A lane's own thread waits for no other, since that
+    /// one may be closing the endpoint too.
     pub fn close(&self) {
-        self.express.threads.stop();
-        self.bulk.close();
-        self.source_ports.close();
+        self.express.threads.ask_to_stop();
+        if self.express.threads.include_this_one() || self.bulk.has_this_thread() {
+            self.bulk.ask_to_stop();
+        } else {
+            self.express.threads.join();
+            self.bulk.close(&self.inert);
+        }
+        self.source_ports.close(&self.inert);
     }
 }
 

@@ -49,6 +49,7 @@ mod arrivals;
 mod builder;
 mod bulk;
 mod call;
+mod callbacks;
 mod clock;
 mod diagnosis;
 mod endpoint;

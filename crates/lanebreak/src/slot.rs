@@ -12,19 +12,20 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{CallHandle, Doubt, Failure, MAX_TIMEOUT, Refusal, Time};
+use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, Time};
 
 use crate::CallError;
+use crate::callbacks::{self, Guarded};
 
-/// A call that the protocol has not ended this long after the latest deadline is ended without it. That leaves the
-/// waiter as long again to wake within the two seconds.
+/// A call that the protocol has not ended this long after its deadline is ended without it. That leaves the
+/// waiter as long again to wake within the promised 100 ms.
 const GRACE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Slot {
     ended: AtomicBool,
     cancelled: AtomicBool,
     contents: Mutex<Contents>,
-    issued: Time,
+    pub deadline: Time,
     /// Set once the peer's name, if any, is resolved.
     pub peer: OnceLock<SocketAddr>,
     /// Set once the protocol has the call.
@@ -36,14 +37,14 @@ struct Contents {
     result: Option<Result<Bytes, Box<Failure>>>,
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
-    waker: Option<Waker>,
+    waker: Option<Guarded<Waker>>,
 }
 
 impl Slot {
-    /// For a call that is made at `issued`, or with [`Time::NEVER`] for something that has no deadline.
-    pub fn new(issued: Time) -> Arc<Self> {
+    /// For a call with this `deadline`, which is [`Time::NEVER`] for something that has none.
+    pub fn until(deadline: Time) -> Arc<Self> {
         let (ended, cancelled, contents, peer, handle) = Default::default();
-        Arc::new(Self { ended, cancelled, contents, issued, peer, handle })
+        Arc::new(Self { ended, cancelled, contents, deadline, peer, handle })
     }
 
     /// Tells this slot from every other that is in use.
@@ -53,9 +54,11 @@ impl Slot {
 
     /// Has `waker` woken when the call ends. Returns whether it has already.
     pub fn watch(&self, waker: &Waker) -> bool {
-        let mut contents = self.contents();
-        if !contents.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
-            contents.waker = Some(waker.clone());
+        if !self.contents().waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
+            // Wakers are cloned and dropped without the lock.
+            let waker = Guarded::new(waker.clone());
+            let replaced = self.contents().waker.replace(waker);
+            drop(replaced);
         }
         self.has_ended()
     }
@@ -70,7 +73,7 @@ impl Slot {
     }
 
     pub fn overdue_at(&self) -> Time {
-        Time(self.issued.0.saturating_add((MAX_TIMEOUT + GRACE).as_nanos() as u64))
+        self.deadline + GRACE
     }
 
     /// Returns whether the call has ended, by this or otherwise.
@@ -112,12 +115,12 @@ impl Slot {
         if self.has_ended() {
             return;
         }
-        contents.buffer.take_if(|_| result.is_err());
+        let unwanted = contents.buffer.take_if(|_| result.is_err());
         contents.result = Some(result.map_err(Box::new));
         self.ended.store(true, Release);
         let waker = contents.waker.take();
-        drop(contents);
-        waker.into_iter().for_each(Waker::wake);
+        drop((contents, unwanted));
+        waker.into_iter().map(Guarded::into_inner).for_each(callbacks::wake);
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {

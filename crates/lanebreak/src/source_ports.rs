@@ -11,7 +11,7 @@ use std::sync::{Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Express, Path, bulk_address};
-use lanebreak_udp::{Options, Socket};
+use lanebreak_udp::{Inert, Options, Socket};
 
 /// How often a port that is taken is tried again. A try costs some ten system calls.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -128,10 +128,10 @@ impl SourcePorts {
     }
 
     /// Frees the ports, and opens no more.
-    pub fn close(&self) {
+    pub fn close(&self, inert: &Inert) {
         for Slot { socket, failed_at } in self.slots.iter().flatten() {
             let _not_opening = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
-            socket.get_or_init(|| None).iter().for_each(Socket::release);
+            socket.get_or_init(|| None).iter().for_each(|socket| socket.release_to(inert));
         }
     }
 }

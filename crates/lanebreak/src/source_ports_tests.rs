@@ -13,11 +13,11 @@ fn a_port_that_was_taken_for_a_moment_is_tried_again_but_not_at_once_nor_after_c
     let stranger = Socket::bind(path.source(address).unwrap(), &Options::default()).unwrap();
     assert_eq!((opens(Traffic::Express, now), ports.lacking.load(Relaxed)), (false, 1 << 3));
 
-    stranger.release();
+    stranger.release_to(&Inert::new().unwrap());
     assert!(!opens(Traffic::Express, now + RETRY_EVERY / 2));
     assert_eq!((opens(Traffic::Express, now + RETRY_EVERY), ports.lacking.load(Relaxed)), (true, 0));
 
-    ports.close();
+    ports.close(&Inert::new().unwrap());
     assert!(!opens(Traffic::Data, now + RETRY_EVERY));
     UdpSocket::bind(stranger.local_addr()).unwrap();
 }

@@ -26,5 +26,5 @@ pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use receive::{Batch, Inbox};
 pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
-pub use socket::{Options, Socket, receive_buffer_limit};
+pub use socket::{Inert, Options, Socket, receive_buffer_limit};
 pub use wait::{Alarm, Doorbell, any_readable, wait, wait_to_read};

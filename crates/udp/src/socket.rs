@@ -58,6 +58,20 @@ pub struct Socket {
     pub(crate) fallbacks: Fallbacks,
 }
 
+/// What a [released](Socket::release_to) socket stands for. Make it beforehand: later there may be no descriptor to spare.
+#[derive(Debug)]
+pub struct Inert(socket2::Socket);
+
+impl Inert {
+    /// One is enough for any number of sockets.
+    pub fn new() -> io::Result<Self> {
+        let unbound = |domain| socket2::Socket::new(domain, Type::DGRAM.nonblocking(), None);
+        // A sandbox may allow only IP sockets.
+        let shut = |socket: socket2::Socket| (socket.shutdown(std::net::Shutdown::Write), socket).1;
+        unbound(Domain::UNIX).or_else(|_| unbound(Domain::IPV4).map(shut)).map(Self)
+    }
+}
+
 impl Socket {
     /// Opens a socket on `address`. Port 0 picks a free one.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
@@ -137,11 +151,9 @@ impl Socket {
 
     /// Frees the socket's port now, though others may still hold the socket. Its descriptor stays valid, and from then on
     /// receives nothing and fails to send.
-    pub fn release(&self) {
-        if let Ok(inert) = socket2::Socket::new(Domain::UNIX, Type::DGRAM.nonblocking(), None) {
-            // SAFETY: both descriptors are open, and ours stays so. It only comes to stand for another socket.
-            unsafe { libc::dup3(inert.as_raw_fd(), self.inner.as_raw_fd(), libc::O_CLOEXEC) };
-        }
+    pub fn release_to(&self, inert: &Inert) {
+        // SAFETY: both descriptors are open, and ours stays so. It only comes to stand for another socket.
+        unsafe { libc::dup3(inert.0.as_raw_fd(), self.inner.as_raw_fd(), libc::O_CLOEXEC) };
     }
 
     /// The address that the socket is bound to.

@@ -163,7 +163,7 @@ fn a_sorted_group_steers_by_the_first_rule_that_matches() {
 #[test]
 fn a_released_socket_leaves_its_port_free() {
     let socket = Socket::bind(address::own_address(), &Options::default()).unwrap();
-    socket.release();
+    socket.release_to(&lanebreak_udp::Inert::new().unwrap());
     Socket::bind(socket.local_addr(), &Options::default()).unwrap();
     assert_eq!(socket.receive(&mut Inbox::new(1)).unwrap(), 0);
 }

@@ -10,11 +10,11 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
-use std::thread::JoinHandle;
+use std::thread::{JoinHandle, ThreadId};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
-use lanebreak_udp::{Fallback, Options, Socket, Sorting};
+use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
 use self::thread::Thread;
@@ -43,6 +43,7 @@ pub(crate) struct BulkPort {
 pub(crate) struct BulkLane {
     shared: Arc<Shared>,
     handles: Mutex<Vec<JoinHandle<()>>>,
+    threads: Vec<ThreadId>,
 }
 
 struct Shared {
@@ -137,8 +138,10 @@ impl BulkLane {
             express_wire_bytes: CachePadded::default(),
             failed_sends: 0.into(),
         });
-        let (mut lane, report) =
-            (Self { shared: shared.clone(), handles: Mutex::default() }, Arc::new(report));
+        let (mut lane, report) = (
+            Self { shared: shared.clone(), handles: Mutex::default(), threads: Vec::new() },
+            Arc::new(report),
+        );
         for (index, sockets) in sockets.into_iter().enumerate() {
             let thread = Thread::new(shared.clone(), report.clone(), index, sockets, control.clone());
             let shared = CloseAfter(shared.clone());
@@ -148,10 +151,9 @@ impl BulkLane {
                 thread.run();
                 drop(shared);
             });
-            lane.handles
-                .get_mut()
-                .unwrap_or_else(PoisonError::into_inner)
-                .push(handle.map_err(BindError::Threads)?);
+            let handle = handle.map_err(BindError::Threads)?;
+            lane.threads.push(handle.thread().id());
+            lane.handles.get_mut().unwrap_or_else(PoisonError::into_inner).push(handle);
         }
         Ok(lane)
     }
@@ -187,21 +189,36 @@ impl BulkLane {
         Stats { held_bytes: scheduler.held_bytes(), credit_cap_bytes: scheduler.cap_bytes(), ..sum }
     }
 
-    /// Returns once the threads have ended and the port is free. A bulk thread that calls this does not wait for itself.
-    pub fn close(&self) {
+    pub fn has_this_thread(&self) -> bool {
+        self.threads.contains(&std::thread::current().id())
+    }
+
+    pub fn ask_to_stop(&self) {
         self.shared.close();
-        let handles = std::mem::take(&mut *self.handles.lock().unwrap_or_else(PoisonError::into_inner));
-        for handle in handles.into_iter().filter(|handle| handle.thread().id() != std::thread::current().id())
-        {
-            // A thread that panicked has said so already.
-            let _ = handle.join();
-        }
+    }
+
+    /// Returns once the threads have ended and the port is free. None of them may call this.
+    pub fn close(&self, inert: &Inert) {
+        self.stop();
+        // A thread that reads the lane's figures holds its sockets for a moment.
+        let held = self.shared.shards.iter().filter_map(|shard| shard.sockets.upgrade());
+        held.for_each(|sockets| sockets.iter().for_each(|socket| socket.release_to(inert)));
+    }
+
+    fn stop(&self) {
+        self.ask_to_stop();
+        // Held meanwhile, so that a second caller waits too. A thread that panicked has said so already.
+        self.handles
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .drain(..)
+            .for_each(|handle| _ = handle.join());
     }
 }
 
 impl Drop for BulkLane {
     fn drop(&mut self) {
-        self.close();
+        if self.has_this_thread() { self.ask_to_stop() } else { self.stop() }
     }
 }
 

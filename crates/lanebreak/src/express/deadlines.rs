@@ -6,11 +6,12 @@
 //! [watchdog](super::watchdog).
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::Time;
 
+use crate::callbacks::Deferral;
 use crate::slot::Slot;
 
 #[derive(Default)]
@@ -28,18 +29,39 @@ impl Deadlines {
 
     /// Ends the calls that are overdue, and forgets those that have ended. Returns when to sweep again at the latest.
     pub fn sweep(&self, now: Time) -> Time {
-        let still_open = |slot: &Weak<Slot>| slot.upgrade().filter(|slot| !slot.end_if_overdue(now));
-        let mut old = self.old.lock().unwrap_or_else(PoisonError::into_inner);
+        loop {
+            // Ending a call wakes the application, which must not hold up another sweep.
+            match self.pop_overdue(now) {
+                Ok(slot) => _ = slot.end_if_overdue(now),
+                Err(next) => return next,
+            }
+        }
+    }
+
+    /// A call that is overdue, or else when the next will be.
+    fn pop_overdue(&self, now: Time) -> Result<Arc<Slot>, Time> {
+        // The last reference to a slot may be dropped here, with its waker.
+        let (_deferral, mut old) =
+            (Deferral::begin(), self.old.lock().unwrap_or_else(PoisonError::into_inner));
+        let still_open = |slot: &Weak<Slot>| slot.upgrade().filter(|slot| !slot.has_ended());
         let new = std::iter::from_fn(|| self.new.pop()).take(self.new.len());
         old.extend(
             new.filter_map(|weak| still_open(&weak).map(|slot| ((slot.overdue_at(), slot.key()), weak))),
         );
         while let Some(first) = old.first_entry() {
-            match still_open(first.get()) {
-                Some(slot) => return slot.overdue_at(),
-                None => first.remove(),
-            };
+            let slot = still_open(first.get());
+            if let Some(slot) = slot.as_ref().filter(|slot| now < slot.overdue_at()) {
+                return Err(slot.overdue_at());
+            }
+            first.remove();
+            if let Some(slot) = slot {
+                return Ok(slot);
+            }
         }
-        Time::NEVER
+        Err(Time::NEVER)
     }
 }
+
+#[cfg(test)]
+#[path = "deadlines_tests.rs"]
+mod tests;

@@ -8,7 +8,7 @@ fn ms(count: u64) -> Time {
 #[test]
 fn a_drain_lingers_in_full_after_a_handler_that_answers_between_two_checks() {
     let mut drain = Drain::default();
-    drain.add_waiter(ms(0), Ending::new(Slot::new(Time::NEVER)).into());
+    drain.add_waiter(ms(0), Ending::new(Slot::until(Time::NEVER)).into());
     for (at, unfinished_requests) in [(0, 1), (49, 0), (98, 0)] {
         assert_eq!(drain.check(ms(at), unfinished_requests).count(), 0);
     }

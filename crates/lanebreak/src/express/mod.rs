@@ -193,7 +193,8 @@ impl Lanes {
 
     fn close_express(self: &Arc<Self>) {
         self.partitions().for_each(|partition| partition.close());
-        self.express.hellos.socket.release();
+        self.express.hellos.socket.release_to(&self.inert);
+        self.express.threads.watchdog.stop();
     }
 }
 
@@ -201,7 +202,7 @@ impl Partition {
     /// Has the endpoint's own thread see to it that this call ends in time.
     pub fn watch_deadline(&self, slot: &Arc<Slot>) {
         self.shared().deadlines.watch(Arc::downgrade(slot));
-        self.lanes().express.threads.watchdog.on_deadline();
+        self.lanes().express.threads.watchdog.on_deadline(slot.overdue_at());
         self.leave_signs(presence::VISITED);
     }
 }

@@ -78,7 +78,7 @@ impl State {
             Command::Step(calls) => self.step(now, calls),
             Command::Connect(peer, ending) => {
                 let slot = ending.slot().clone();
-                let handle = self.express.connect(now, peer, ending.started());
+                let handle = self.express.connect_until(now, peer, slot.deadline, ending.started());
                 self.started(now, &slot, handle);
             }
             Command::Cancel(slot) => {

@@ -82,17 +82,17 @@ impl Threads {
 
     pub fn ask_to_stop(&self) {
         self.stopping.store(true, SeqCst);
-        self.watchdog.wake();
         self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
     }
 
-    /// Returns once the threads have ended, unless it is one of them that calls this.
-    pub fn stop(&self) {
-        self.ask_to_stop();
-        if BELONGS_TO.get() != self {
-            // A thread that panicked has said so already.
-            self.handles().drain(..).for_each(|handle| _ = handle.join());
-        }
+    pub fn include_this_one(&self) -> bool {
+        BELONGS_TO.get() == self
+    }
+
+    /// Returns once the threads have ended. None of them may call this.
+    pub fn join(&self) {
+        // A thread that panicked has said so already.
+        self.handles().drain(..).for_each(|handle| _ = handle.join());
     }
 
     fn handles(&self) -> MutexGuard<'_, Vec<JoinHandle<()>>> {

@@ -1,12 +1,18 @@
 //! A caller's own buffer as the place for a response.
+//!
+//! The buffer's methods are [callbacks]. So a short response, which arrives under a partition's lock, is kept aside and
+//! copied in by its waiter. And if the buffer panics in the bulk lane, the panic is kept for the waiter too.
 
+use std::any::Any;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanebreak_proto::Buffer;
 
 use super::ReceiveBuffer;
+use crate::callbacks;
 use crate::slot::Slot;
 use crate::workers::Workers;
 
@@ -14,6 +20,10 @@ use crate::workers::Workers;
 pub(crate) struct Lent<B: ReceiveBuffer> {
     buffer: Option<B>,
     capacity: usize,
+    is_quick_to_drop: bool,
+    /// What has arrived but could not be written to the buffer.
+    aside: Vec<u8>,
+    panic: Option<Box<dyn Any + Send>>,
     /// Where the buffer goes when the response is whole. `None` once it has.
     slot: Option<Arc<Slot>>,
     length: usize,
@@ -22,14 +32,30 @@ pub(crate) struct Lent<B: ReceiveBuffer> {
 
 impl<B: ReceiveBuffer> Lent<B> {
     pub fn new(mut buffer: B, slot: Arc<Slot>, workers: Workers) -> Self {
-        Self { capacity: buffer.capacity_bytes(), buffer: Some(buffer), slot: Some(slot), length: 0, workers }
+        Self {
+            capacity: buffer.capacity_bytes(),
+            is_quick_to_drop: buffer.is_quick_to_drop(),
+            buffer: Some(buffer),
+            aside: Vec::new(),
+            panic: None,
+            slot: Some(slot),
+            length: 0,
+            workers,
+        }
     }
 
     /// The buffer and the length of the response in it, from the slot of a call that succeeded.
     pub fn reclaim(slot: &Slot) -> (B, usize) {
         let lent = slot.take_buffer().and_then(|lent| lent.downcast::<Self>().ok());
-        let filled = lent.and_then(|mut lent| Some((lent.buffer.take()?, lent.length)));
-        filled.expect("a call into a buffer succeeds only once that buffer is back")
+        let mut lent = lent.expect("a call into a buffer succeeds only once that buffer is back");
+        if lent.panic.is_none() {
+            let aside = std::mem::take(&mut lent.aside);
+            lent.write(0, &aside);
+        }
+        if let Some(panic) = lent.panic.take() {
+            resume_unwind(panic);
+        }
+        (lent.buffer.take().expect("it is reclaimed only once"), lent.length)
     }
 }
 
@@ -39,9 +65,21 @@ impl<B: ReceiveBuffer> Buffer for Lent<B> {
     }
 
     fn window(&mut self, range: Range<usize>) -> &mut [u8] {
-        let run = self.buffer.as_mut().map_or(&mut [][..], |buffer| buffer.run_at(range.start));
-        let bytes = range.len().min(run.len());
-        &mut run[..bytes]
+        let Self { buffer, aside, panic, .. } = self;
+        if callbacks::are_deferred() {
+            aside.resize(aside.len().max(range.end), 0);
+            return &mut aside[range];
+        }
+        if let Some(buffer) = buffer.as_mut().filter(|_| panic.is_none()) {
+            let wanted = (buffer, range.clone());
+            match catch_unwind(AssertUnwindSafe(|| first_run(wanted))) {
+                Ok(run) => return run,
+                Err(payload) => *panic = Some(payload),
+            }
+        }
+        // The rest of the response goes nowhere.
+        aside.resize(range.len(), 0);
+        aside
     }
 
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {
@@ -55,8 +93,17 @@ impl<B: ReceiveBuffer> Buffer for Lent<B> {
 
 impl<B: ReceiveBuffer> Drop for Lent<B> {
     fn drop(&mut self) {
-        if let Some(buffer) = self.buffer.take().filter(|buffer| !buffer.is_quick_to_drop()) {
-            self.workers.run(move || drop(buffer));
+        match self.buffer.take() {
+            Some(buffer) if self.is_quick_to_drop => callbacks::run(move || drop(buffer)),
+            Some(buffer) => self.workers.run(move || drop(buffer)),
+            None => {}
         }
     }
+}
+
+fn first_run((buffer, range): (&mut impl ReceiveBuffer, Range<usize>)) -> &mut [u8] {
+    let run = buffer.run_at(range.start);
+    assert!(!run.is_empty() || range.is_empty(), "`run_at` must give at least one byte below the capacity");
+    let bytes = range.len().min(run.len());
+    &mut run[..bytes]
 }

@@ -8,6 +8,7 @@ pub trait ReceiveBuffer: Send + 'static {
     fn capacity_bytes(&mut self) -> usize;
 
     /// The memory from `offset`, which is below the capacity, as far as it is contiguous: at least one byte.
+    /// If it panics, so does whoever takes the call's result.
     fn run_at(&mut self, offset: usize) -> &mut [u8];
 
     /// Whether dropping it is quick and never blocks. After a call has failed, a lane then drops it at once. Otherwise

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::task::TokioHandler;
 use super::{Job, Request, Responder};
 use crate::HandlerError;
+use crate::callbacks::Guarded;
 
 pub(super) type Reply = Result<Bytes, HandlerError>;
 
@@ -51,30 +52,34 @@ impl Handler {
     where
         F: Future<Output = Result<super::Ready, HandlerError>> + Send + 'static,
     {
-        Self(Kind::Tokio(Arc::new(TokioHandler::once_ready(ready))))
+        Self::of(Kind::Tokio(Arc::new(TokioHandler::once_ready(ready))))
     }
 
     /// Runs on a worker thread, where it may block.
     pub fn blocking(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
-        Self::of(Kind::Blocking(Arc::new(handler)))
+        let handler = Guarded::new(handler);
+        Self::of(Kind::Blocking(Arc::new(move |request| handler.get()(request))))
     }
 
     /// Runs on the thread that read the request: the fastest, for work of a few microseconds that never blocks.
     /// Other short calls wait for it. A long request goes to a worker instead.
     pub fn inline(handler: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Self {
-        Self::of(Kind::Inline(Arc::new(handler)))
+        let handler = Guarded::new(handler);
+        Self::of(Kind::Inline(Arc::new(move |request| handler.get()(request))))
     }
 
     /// Starts where [`inline`](Self::inline) runs, and answers from any thread at any time: for work that is
     /// begun at once and finished elsewhere.
     pub fn deferred(handler: impl Fn(Request, Responder) + Send + Sync + 'static) -> Self {
-        Self::of(Kind::Deferred(Arc::new(handler)))
+        let handler = Guarded::new(handler);
+        Self::of(Kind::Deferred(Arc::new(move |request, responder| handler.get()(request, responder))))
     }
 
     /// Gives each request, from the thread that read it, to a queue, event loop or executor of your own, which
     /// [starts](Job::start) it when it has room. `enqueue` must never block.
     pub fn queued(enqueue: impl Fn(Job) + Send + Sync + 'static) -> Self {
-        Self::of(Kind::Queued(Arc::new(enqueue)))
+        let enqueue = Guarded::new(enqueue);
+        Self::of(Kind::Queued(Arc::new(move |job| enqueue.get()(job))))
     }
 
     fn of(kind: Kind) -> Self {

@@ -14,6 +14,7 @@ use lanebreak_proto::{Answer, Method, Payload, RequestId, Verdict};
 
 use super::accounting::Charge;
 use super::handler::Reply;
+use crate::callbacks::{self, Guarded};
 use crate::express::{Command, Partition};
 
 /// Set when the caller no longer wants the answer.
@@ -26,7 +27,7 @@ pub(crate) struct Cancellation {
 impl Cancellation {
     pub fn set(&self) {
         self.cancelled.store(true, Release);
-        self.waker.wake();
+        self.waker.take().into_iter().for_each(callbacks::wake);
     }
 
     pub fn is_set(&self) -> bool {
@@ -102,17 +103,15 @@ pub struct Responder {
 impl Responder {
     /// Gives the response, or the handler's error.
     pub fn respond(mut self, reply: Reply) {
-        self.answer(
-            reply.map_or_else(
-                |error| Answer::Error(error.into()),
-                |response| Answer::Response(response.into()),
-            ),
-        );
+        match reply {
+            Ok(response) => self.respond_gathered(response.into()),
+            Err(error) => self.answer(Answer::Error(error.into())),
+        }
     }
 
     /// Gives a response that may lie in many buffers. The lanes drop them once they have finished with them.
     pub fn respond_gathered(mut self, response: Payload) {
-        self.answer(Answer::Response(response));
+        self.answer(Answer::Response(self.partition.lanes().guard_message(response)));
     }
 
     /// Whether the caller has cancelled or given up.
@@ -135,7 +134,7 @@ impl Responder {
 
 impl Drop for Responder {
     fn drop(&mut self) {
-        self.cancellation.waker.take();
+        drop(self.cancellation.waker.take().map(Guarded::new));
         if let Some(verdict) = self.unanswered {
             // A handler that lets go of a cancelled call has stopped as it was asked to, and has not failed.
             let stopped = verdict == Verdict::Panicked && self.is_cancelled() && !std::thread::panicking();

@@ -108,3 +108,35 @@ fn an_error_that_ends_a_program_says_how_to_mend_it() {
     let error = endpoint.call(endpoint.address(), "absent", "").wait().unwrap_err();
     assert_eq!(format!("{error:?}"), error.to_string());
 }
+
+#[test]
+fn close_frees_the_ports_though_two_threads_call_it() {
+    for _ in 0..50 {
+        let (endpoint, together) = (builder().bind(own_address()).unwrap(), std::sync::Barrier::new(2));
+        let bulk = SocketAddr::new(endpoint.address().ip(), endpoint.address().port() + 1);
+        let one_at_a_time = std::sync::Mutex::new(());
+        let frees = || {
+            together.wait();
+            endpoint.close();
+            let _probing = one_at_a_time.lock().unwrap();
+            [bulk, endpoint.address()].iter().all(|address| UdpSocket::bind(address).is_ok())
+        };
+        std::thread::scope(|scope| {
+            let other = scope.spawn(frees);
+            assert!(frees() & other.join().unwrap(), "`close` returned while a port was still bound");
+        });
+    }
+}
+
+#[test]
+fn close_frees_the_ports_though_there_are_no_descriptors_left() {
+    use rustix::process::{Resource, Rlimit, setrlimit};
+    lanebreak_test_support::in_own_process(|| {
+        let endpoint = builder().bind(own_address()).unwrap();
+        setrlimit(Resource::Nofile, Rlimit { current: Some(256), maximum: Some(256) }).unwrap();
+        let files = Vec::from_iter(std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()));
+        endpoint.close();
+        drop(files);
+        builder().bind(endpoint.address()).expect("the ports are free");
+    });
+}

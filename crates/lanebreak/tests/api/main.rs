@@ -3,6 +3,7 @@
 #[path = "../common/address.rs"]
 mod address;
 mod addresses;
+mod callbacks;
 mod calls;
 mod failover;
 mod handlers;
@@ -18,6 +19,7 @@ mod readiness;
 mod steps;
 mod taking_over;
 
+use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
@@ -32,6 +34,13 @@ fn echo_builder() -> Builder {
 
 fn bind(builder: Builder) -> Endpoint {
     builder.bind("127.0.0.1:0").unwrap()
+}
+
+/// An address where nobody answers, which stays ours for as long as the socket is kept.
+fn silent_peer() -> (UdpSocket, SocketAddr) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket, address)
 }
 
 fn payload(length: usize) -> Bytes {

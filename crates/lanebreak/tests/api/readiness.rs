@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
 
-use tower::Service;
 use atomic_waker::AtomicWaker;
 use lanebreak::{Call, HandlerError, Outcome, Request};
 use tokio::runtime::Runtime;
+use tower::Service;
 
 use crate::*;
 

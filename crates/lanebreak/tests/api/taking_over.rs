@@ -6,12 +6,10 @@ use std::sync::mpsc;
 use std::task::{Context, Waker};
 use std::thread;
 
-use lanebreak::{Doubt, Failure, Outcome, Request};
+use lanebreak::Request;
 use tokio::runtime::{self, Runtime};
 
 use super::*;
-
-const PROMISED: Duration = Duration::from_secs(2);
 
 fn runtime(workers: usize) -> Runtime {
     runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build().unwrap()
@@ -117,82 +115,6 @@ fn closing_frees_the_ports_though_the_runtime_that_reads_them_is_blocked() {
     let _blocked = block_worker(&runtime);
     server.close();
     start(server.address()).unwrap();
-}
-
-/// A request that stops whichever thread drops it, as the scheduler might. It says which thread that is.
-struct Trap(mpsc::Sender<thread::ThreadId>, mpsc::Receiver<()>);
-
-impl AsRef<[u8]> for Trap {
-    fn as_ref(&self) -> &[u8] {
-        b"trap"
-    }
-}
-
-impl Drop for Trap {
-    fn drop(&mut self) {
-        let _ = (self.0.send(thread::current().id()), self.1.recv());
-    }
-}
-
-#[test]
-fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
-    let (server, client) = (bind(echo_builder()), bind(builder()));
-    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
-    let trapped =
-        client.call(silent.local_addr().unwrap(), "echo", Bytes::from_owner(Trap(spring, released)));
-    let holder = thread::spawn(move || {
-        trapped.cancel();
-        trapped.wait()
-    });
-    let stopped = sprung.recv().unwrap();
-
-    let runtime = runtime(1);
-    let timed_step = || {
-        let (began, step) = (Instant::now(), client.step([(server.address(), "echo", ""); 300]));
-        async move { (step.await, began.elapsed()) }
-    };
-    let (blocking, task) = (timed_step(), runtime.spawn(timed_step()));
-    let blocking = lanebreak::internal::block_for(pin!(blocking), Duration::MAX).unwrap();
-    let task = runtime.block_on(task).unwrap();
-    assert!(blocking.1.max(task.1) < PROMISED, "{:?} and {:?}", blocking.1, task.1);
-    for result in blocking.0.into_iter().chain(task.0) {
-        assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
-    }
-
-    if stopped == holder.thread().id() {
-        drop(release);
-        assert_eq!(holder.join().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
-    } else {
-        // The endpoint's own thread had the lock, and took the cancellation. So the holder is a waiter like the others.
-        assert_eq!(holder.join().unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
-        drop(release);
-    }
-    assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
-}
-
-#[test]
-fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
-    const HUNG_AFTER: Duration = Duration::from_secs(30);
-    let (server, client) = (bind(echo_builder()), bind(builder()));
-    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
-    // Nobody waits for this call, so the endpoint's own thread fires its timer and drops its request.
-    let (hasty, peer) = (client.with_timeout(Duration::from_millis(100)), silent.local_addr().unwrap());
-    let starter = thread::spawn(move || hasty.call(peer, "echo", Bytes::from_owner(Trap(spring, released))));
-    sprung.recv().unwrap();
-
-    let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
-    let call = client.call(server.address(), "echo", "");
-    runtime.spawn(async move { tell.send(call.await) });
-    let blocking =
-        lanebreak::internal::block_for(pin!(client.call(server.address(), "echo", "")), HUNG_AFTER);
-    let task = told.recv_timeout(HUNG_AFTER).ok();
-    drop(release);
-    for result in [blocking, task] {
-        assert_eq!(result.expect("the call hung").unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
-    }
-    starter.join().unwrap().wait().unwrap_err();
 }
 
 #[test]

@@ -34,6 +34,7 @@ use crate::wire::{Dropped, Transmit, kind};
 
 pub use self::caller::CallHandle;
 pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
+pub use self::pool::Pool;
 pub use self::turn::{Read, Sends, Sink};
 
 /// The express lane of one endpoint.
@@ -80,7 +81,13 @@ impl<T> Express<T> {
 
     /// Opens or checks the session with `peer` ahead of need. It ends like a call with an empty response.
     pub fn connect(&mut self, now: Time, peer: SocketAddr, token: T) -> CallHandle {
-        let handle = self.caller.connect(now, peer, token, &mut self.shared);
+        self.connect_until(now, peer, Time::NEVER, token)
+    }
+
+    /// Like [`Self::connect`], with a deadline that may be earlier.
+    pub fn connect_until(&mut self, now: Time, peer: SocketAddr, deadline: Time, token: T) -> CallHandle {
+        let timeout = (deadline - now).min(crate::MAX_TIMEOUT);
+        let handle = self.caller.connect(now, peer, timeout, token, &mut self.shared);
         self.caller.settle_hedges(now, &mut self.shared);
         handle
     }

@@ -19,8 +19,9 @@ const TRIES: usize = 8;
 const KEPT_BYTES: usize = 256 << 10;
 const SHRINK_EVERY: u8 = 251;
 
+/// Lends buffers of up to 64 KiB.
 #[derive(Default)]
-pub(super) struct Pool {
+pub struct Pool {
     /// For each size, oldest first.
     lent: [VecDeque<BytesMut>; CLASSES],
     loans_since_shrinking: u8,
@@ -69,6 +70,7 @@ impl Pool {
         }
     }
 
+    /// `data`, in a buffer of the pool's.
     pub fn copy(&mut self, data: &[u8]) -> Bytes {
         if data.is_empty() {
             return Bytes::new();

@@ -1,0 +1,148 @@
+use std::net::{SocketAddr, UdpSocket};
+use std::pin::pin;
+use std::sync::mpsc;
+use std::task::{Context, Wake, Waker};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Runtime;
+
+use super::*;
+use crate::wait::block_for;
+use crate::{Doubt, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal};
+
+const PROMISED: Duration = Duration::from_secs(2);
+/// What the promise allows beyond a call's timeout.
+const SLACK: Duration = Duration::from_millis(100);
+const HUNG_AFTER: Duration = Duration::from_secs(30);
+
+fn endpoint() -> Endpoint {
+    let echo = Handler::inline(|request| Ok(request.into_body()));
+    Endpoint::builder().without_keys().handle("echo", echo).bind("127.0.0.1:0").unwrap()
+}
+
+fn runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+fn silent_peer() -> (UdpSocket, SocketAddr) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket, address)
+}
+
+/// Stops a thread that has the lock of each calling partition, as the scheduler might, until the result is dropped.
+fn hold_locks(endpoint: &Endpoint) -> Vec<mpsc::Sender<()>> {
+    let hold = |partition: crate::express::Partition| {
+        let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || partition.inspect(|_| (spring.send(()), released.recv())));
+        sprung.recv().map(|()| release).unwrap()
+    };
+    endpoint.lanes().callers().map(hold).collect()
+}
+
+/// Stops the endpoint's own thread until the result is dropped.
+fn stop_own_thread(endpoint: &Endpoint) -> mpsc::Sender<()> {
+    struct Trap(mpsc::Sender<bool>, Mutex<mpsc::Receiver<()>>);
+    impl Wake for Trap {
+        fn wake(self: Arc<Self>) {
+            let is_own = thread::current().name() == Some("lb-express");
+            let _ = (self.0.send(is_own), is_own.then(|| self.1.lock().unwrap().recv()));
+        }
+    }
+    let (_socket, dead) = silent_peer();
+    let try_once = || {
+        let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
+        let waker = Waker::from(Arc::new(Trap(spring, released.into())));
+        // Nobody waits for this call, so the endpoint's own thread fires its timer.
+        let call = pin!(endpoint.with_timeout(Duration::from_millis(10)).call(dead, "echo", ""));
+        (call.poll(&mut Context::from_waker(&waker)).is_pending() && sprung.recv().unwrap())
+            .then_some(release)
+    };
+    std::iter::repeat_with(try_once).flatten().next().unwrap()
+}
+
+/// Asserts that `wait` ends within the slack after `timeout`, and as much more as a plain timer was late.
+fn assert_in_time(timeout: Duration, wait: impl FnOnce()) {
+    let (began, span) = (Instant::now(), timeout + SLACK / 2);
+    let control =
+        thread::spawn(move || (thread::sleep(span.saturating_sub(began.elapsed())), began.elapsed()).1);
+    wait();
+    let (took, control) = (began.elapsed(), control.join().unwrap());
+    assert!(took < control + SLACK / 2, "it took {took:?}, and a plain timer {control:?}");
+}
+
+#[test]
+fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
+    let (server, client, (_socket, dead)) = (endpoint(), endpoint(), silent_peer());
+    let cancelled = client.call(dead, "echo", "");
+    cancelled.cancel();
+    assert_eq!(cancelled.wait().unwrap_err().outcome(), Outcome::NotExecuted);
+    let (held, runtime) = (hold_locks(&client), runtime());
+    let timed_step = || {
+        let (began, step) = (Instant::now(), client.step([(server.address(), "echo", ""); 300]));
+        async move { (step.await, began.elapsed()) }
+    };
+    let (blocking, task) = (timed_step(), runtime.spawn(timed_step()));
+    let blocking = block_for(pin!(blocking), Duration::MAX).unwrap();
+    let task = runtime.block_on(task).unwrap();
+    assert!(blocking.1.max(task.1) < PROMISED, "{:?} and {:?}", blocking.1, task.1);
+    for result in blocking.0.into_iter().chain(task.0) {
+        assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    }
+    drop(held);
+    assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
+}
+
+#[test]
+fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
+    let (server, client) = (endpoint(), endpoint());
+    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    let (runtime, (tell, told)) = (runtime(), mpsc::channel());
+    let call = client.call(server.address(), "echo", "");
+    runtime.spawn(async move { tell.send(call.await) });
+    let blocking = block_for(pin!(client.call(server.address(), "echo", "")), HUNG_AFTER);
+    for result in [blocking, told.recv_timeout(HUNG_AFTER).ok()] {
+        assert_eq!(result.expect("the call hung").unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    }
+}
+
+#[test]
+fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_shorter_timeout() {
+    let (client, (_socket, dead), timeout) = (endpoint(), silent_peer(), Duration::from_millis(100));
+    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    let mut longer = pin!(client.call(dead, "echo", ""));
+    assert!(longer.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    assert_in_time(timeout, || _ = client.with_timeout(timeout).call(dead, "echo", "").wait());
+}
+
+#[test]
+fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_call_that_is_awaited_late() {
+    let (client, runtime, (_socket, dead)) = (endpoint(), runtime(), silent_peer());
+    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    assert_in_time(MAX_TIMEOUT, || {
+        let call = client.call(dead, "echo", "");
+        thread::sleep(MAX_TIMEOUT - SLACK);
+        runtime.spawn(client.call(dead, "echo", ""));
+        thread::sleep(SLACK / 2);
+        runtime.block_on(call).unwrap_err();
+    });
+}
+
+#[test]
+fn calls_end_while_a_close_waits_for_a_thread_that_has_stopped_in_a_turn() {
+    let (client, (_socket, dead)) = (endpoint(), silent_peer());
+    let mut call = pin!(client.with_timeout(Duration::from_millis(200)).call(dead, "echo", ""));
+    let (_held, closer) = (hold_locks(&client), client.clone());
+    thread::spawn(move || closer.close());
+    block_for(call.as_mut(), HUNG_AFTER / 3).expect("the call hung").unwrap_err();
+}
+
+#[test]
+fn a_call_on_a_closed_endpoint_ends_while_its_stats_are_read() {
+    let (client, (_socket, dead)) = (endpoint(), silent_peer());
+    client.close();
+    let _held = hold_locks(&client);
+    let result = client.call(dead, "echo", "").try_result().expect("the call is left to hang");
+    assert_eq!(result.unwrap_err().failure, Failure::NotExecuted(Refusal::Closed));
+}
