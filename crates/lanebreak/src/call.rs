@@ -21,8 +21,6 @@ use crate::{CallError, spans, wait};
 pub struct Call<T = Bytes> {
     slot: Arc<Slot>,
     partition: Partition,
-    /// The peer's name, if it was called by one. It is told of a failure, so that it is looked up again.
-    name: Option<Arc<Name>>,
     /// Makes the result from the response, or from the caller's own buffer in the slot.
     output: fn(Bytes, &Slot) -> T,
     span: Span,
@@ -41,10 +39,10 @@ impl<T> Call<T> {
         name: Option<Arc<Name>>,
         output: fn(Bytes, &Slot) -> T,
     ) -> Self {
+        name.into_iter().for_each(|name| slot.report_to(&name));
         Self {
             slot,
             partition,
-            name,
             output,
             span: Span::none(),
             polls: Polls::default(),
@@ -110,9 +108,6 @@ impl<T> Call<T> {
         let result = self.slot.take_result().expect("a call gives its result only once");
         (self.result_taken, self.summons) = (true, None);
         spans::end_call(&mut self.span, &result);
-        if let (Err(error), Some(name)) = (&result, &self.name) {
-            name.report(error);
-        }
         result.map(|response| (self.output)(response, &self.slot))
     }
 

@@ -301,7 +301,7 @@ impl Endpoint {
                 partition.call(address, call, ending);
                 None
             }
-            Peer::Name(name) => Some(self.inner.names.submit(name, &partition, call, ending)),
+            Peer::Name(name) => self.inner.names.submit(name, &partition, call, ending),
         };
         Call::new(slot, partition, name, output).within(span)
     }

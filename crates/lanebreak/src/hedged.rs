@@ -75,9 +75,7 @@ pub(crate) fn submit(
             waiting.resume(nth, Ok(address));
             None
         }
-        Peer::Name(text) => {
-            Some(names.find(text, until, slot.clone(), move |found| waiting.resume(nth, found)))
-        }
+        Peer::Name(text) => names.find(text, until, slot.clone(), move |found| waiting.resume(nth, found)),
     };
     find(1, waiting.clone());
     find(0, waiting)

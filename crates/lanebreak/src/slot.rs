@@ -7,7 +7,7 @@ use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, Time};
 
 use crate::CallError;
 use crate::callbacks::{self, Guarded};
+use crate::names::Name;
 
 /// A call that the protocol has not ended this long after its deadline is ended without it. That leaves the
 /// waiter as long again to wake within the promised 100 ms.
@@ -38,6 +39,8 @@ struct Contents {
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
     waker: Option<Guarded<Waker>>,
+    /// The peer's name, if it was called by one.
+    name: Weak<Name>,
 }
 
 impl Slot {
@@ -66,6 +69,19 @@ impl Slot {
     pub fn unwatch(&self) {
         let waker = self.contents().waker.take();
         drop(waker);
+    }
+
+    /// Has `name` told if the call fails, whether or not anybody takes the result.
+    pub fn report_to(&self, name: &Arc<Name>) {
+        let mut contents = self.contents();
+        contents.name = Arc::downgrade(name);
+        self.report(&contents);
+    }
+
+    fn report(&self, contents: &Contents) {
+        if let (Some(Err(failure)), Some(&peer)) = (&contents.result, self.peer.get()) {
+            contents.name.upgrade().inspect(|name| name.report(peer, failure));
+        }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -117,6 +133,7 @@ impl Slot {
         }
         let unwanted = contents.buffer.take_if(|_| result.is_err());
         contents.result = Some(result.map_err(Box::new));
+        self.report(&contents);
         self.ended.store(true, Release);
         let waker = contents.waker.take();
         drop((contents, unwanted));

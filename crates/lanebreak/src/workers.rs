@@ -1,4 +1,4 @@
-//! Threads for whatever must not run in a lane: blocking handlers, name lookups, large buffers.
+//! Threads for whatever must not run in a lane: blocking handlers and large buffers.
 //!
 //! One worker is always idle, up to a limit, so a slow job delays no other. A worker that takes a job first starts
 //! others if more will be needed, so a lane never waits for a thread to be made.

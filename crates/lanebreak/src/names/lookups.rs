@@ -1,22 +1,23 @@
 //! Runs the lookups of names, and holds the calls that wait for them to their deadlines.
 //!
-//! The system's resolver cannot be given a deadline. So each lookup takes a worker for as long as it needs,
-//! and one more worker watches the clock for all of them. These workers are not the endpoint's usual ones,
-//! which blocking handlers may all be holding, perhaps because they wait for a call by name.
+//! The system's resolver cannot be given a deadline. So each lookup has a thread for as long as it needs, and a *watcher*
+//! starts those threads and watches the clock for all of them. What must stay true: the watcher runs while any name is
+//! being looked up, and waits for no lookup. A thread that cannot be started is tried again at the next check.
 
 use std::io;
-use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
-use lanebreak_proto::{Failure, MAX_TIMEOUT};
-
-use super::{Name, look_up, too_slow, unresolved};
+use super::name::Name;
+use super::resolver::{self, Miss};
+use crate::Role;
 use crate::lanes::Lanes;
-use crate::workers::Workers;
 
 /// How often calls that wait for a lookup are checked for their deadlines.
 const CHECK_EVERY: Duration = Duration::from_millis(5);
+/// A name has one lookup at a time, so this lets those of all the hosts of a large cluster hang at once.
+const MAX_LOOKUPS: usize = 4_096;
 
 pub(super) struct Lookups {
     lanes: Arc<Lanes>,
@@ -25,10 +26,12 @@ pub(super) struct Lookups {
 
 #[derive(Default)]
 struct State {
-    /// Started for the first lookup, so an endpoint that calls only by address has none.
-    workers: Option<Workers>,
-    /// The names being looked up. Only the watcher removes them, and it runs for as long as there are any.
-    names: Vec<Arc<Name>>,
+    watcher: Option<Thread>,
+    /// The names being looked up, and those of them that have no thread yet. The newest goes first, since the calls
+    /// of the oldest have least time left.
+    watched: Vec<Arc<Name>>,
+    queued: Vec<Arc<Name>>,
+    threads: usize,
 }
 
 impl Lookups {
@@ -38,62 +41,98 @@ impl Lookups {
 
     /// Looks `name` up in the background, and settles it. Its lock must not be held.
     pub fn start(self: &Arc<Self>, name: &Arc<Name>) {
-        if let Err(error) = self.try_start(name.clone()) {
-            name.settle(Err(no_worker(&name.text, &error)), &self.lanes);
+        if let Err(error) = self.try_start(name) {
+            let why = format!("no thread could be started for the lookup: {error}");
+            name.settle(Err(Miss::for_now(&name.text, &why)), &self.lanes);
         }
     }
 
-    fn try_start(self: &Arc<Self>, name: Arc<Name>) -> io::Result<()> {
-        let State { workers, names } = &mut *self.state();
-        let workers = self.started(workers)?;
-        if names.is_empty() {
-            // Jobs start in order, so the watcher has its worker before the lookups can take them all.
-            let lookups = self.clone();
-            workers.run(move || lookups.watch());
+    fn try_start(self: &Arc<Self>, name: &Arc<Name>) -> io::Result<()> {
+        let mut state = self.state();
+        match &state.watcher {
+            Some(watcher) => watcher.unpark(),
+            None => state.watcher = Some(self.spawn("lb-lookups", Self::watch)?),
         }
-        names.push(name.clone());
-        let lanes = self.lanes.clone();
-        workers.run(move || name.settle(look_up(&name.text, &lanes), &lanes));
+        state.watched.push(name.clone());
+        state.queued.push(name.clone());
         Ok(())
     }
 
-    /// Looks a name up, and waits for that no longer than a call would.
-    pub fn wait_for(&self, text: &str) -> Result<Vec<SocketAddr>, Failure> {
-        let (found, result) = mpsc::channel();
-        let (owned, lanes) = (text.to_owned(), self.lanes.clone());
-        self.started(&mut self.state().workers)
-            .map_err(|error| no_worker(text, &error))?
-            .run(move || _ = found.send(look_up(&owned, &lanes)));
-        result.recv_timeout(MAX_TIMEOUT).unwrap_or_else(|_| Err(too_slow(text)))
+    fn spawn(
+        self: &Arc<Self>,
+        title: &str,
+        work: impl FnOnce(Arc<Self>) + Send + 'static,
+    ) -> io::Result<Thread> {
+        let lookups = self.clone();
+        let spawned = thread::Builder::new().name(title.into()).spawn(move || {
+            // As for a worker: hundreds may be starting at once.
+            lanebreak_udp::shorten_time_slice();
+            (lookups.lanes.settings.on_thread_start)(Role::Worker);
+            work(lookups);
+        });
+        Ok(spawned?.thread().clone())
     }
 
-    fn started<'a>(&self, workers: &'a mut Option<Workers>) -> io::Result<&'a Workers> {
-        Ok(match workers {
-            Some(workers) => workers,
-            None => workers.insert(Workers::start(self.lanes.settings.on_thread_start.clone())?),
-        })
-    }
-
-    fn watch(&self) {
+    fn watch(self: Arc<Self>) {
+        let clock = self.lanes.clock;
         loop {
-            std::thread::sleep(CHECK_EVERY);
+            let check_at = clock.now() + CHECK_EVERY;
+            let mut is_stuck = false;
+            while clock.now() < check_at {
+                match if is_stuck { Ok(false) } else { self.start_next() } {
+                    Ok(true) => {}
+                    Ok(false) => thread::park_timeout(check_at - clock.now()),
+                    Err(_) => is_stuck = true,
+                }
+            }
             let mut state = self.state();
-            state.names.retain(|name| name.state().looking);
-            if state.names.is_empty() {
+            if is_stuck {
+                state.queued.retain(|name| !name.give_up_unless_awaited());
+            }
+            // A name whose lookups follow each other closely is listed for each.
+            state.watched.sort_by_key(Arc::as_ptr);
+            state.watched.dedup_by_key(|name| Arc::as_ptr(name));
+            state.watched.retain(|name| name.is_looking());
+            if state.watched.is_empty() {
+                state.watcher = None;
                 return;
             }
             // Ending a call wakes the application, which must be free to start another lookup.
-            let names = state.names.clone();
+            let names = state.watched.clone();
             drop(state);
             names.iter().for_each(|name| name.expire(&self.lanes));
+        }
+    }
+
+    /// Gives a queued name its thread. Returns whether there was one, and fails if no thread is to be had.
+    fn start_next(self: &Arc<Self>) -> io::Result<bool> {
+        let mut state = self.state();
+        if state.threads == MAX_LOOKUPS {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let Some(name) = state.queued.pop() else { return Ok(false) };
+        state.threads += 1;
+        drop(state);
+        let first = name.clone();
+        self.spawn("lb-lookup", |lookups| lookups.look_up(first)).map(|_| true).inspect_err(|_| {
+            let mut state = self.state();
+            state.threads -= 1;
+            state.queued.push(name);
+        })
+    }
+
+    /// Looks up `first`, and then any that are queued.
+    fn look_up(&self, first: Arc<Name>) {
+        let mut next = Some(first);
+        while let Some(name) = next {
+            name.settle(resolver::look_up(&name.text, &self.lanes), &self.lanes);
+            let mut state = self.state();
+            next = state.queued.pop();
+            state.threads -= usize::from(next.is_none());
         }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn no_worker(text: &str, error: &io::Error) -> Failure {
-    unresolved(text, &format!("no thread could be started for the lookup: {error}"))
 }

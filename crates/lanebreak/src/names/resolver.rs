@@ -1,0 +1,65 @@
+//! Asks the system's resolver, and words what can go wrong with a peer's address.
+
+use std::collections::HashSet;
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use lanebreak_proto::{Failure, Refusal};
+
+use crate::lanes::Lanes;
+
+/// How glibc and musl say `EAI_NONAME` and `EAI_NODATA`. The standard library passes on only the text.
+const DENIALS: [&str; 4] = [
+    "Name or service not known",
+    "No address associated with hostname",
+    "Name does not resolve",
+    "Name has no usable address",
+];
+
+/// A lookup that gave no address.
+pub(super) struct Miss {
+    pub failure: Failure,
+    /// The resolver has answered, so an earlier answer is out of date.
+    pub is_denial: bool,
+}
+
+impl Miss {
+    pub fn for_now(text: &str, why: &str) -> Self {
+        Self { failure: unresolved(text, why), is_denial: false }
+    }
+}
+
+/// The addresses of a name that this endpoint can reach, IPv4 first: at least one, and each once.
+pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss> {
+    let found = text.to_socket_addrs().map_err(|error| {
+        let why = format!("{error}; give HOST:PORT");
+        Miss { is_denial: DENIALS.iter().any(|denial| why.contains(denial)), ..Miss::for_now(text, &why) }
+    })?;
+    let mut seen = HashSet::new();
+    let (mut addresses, others): (Vec<_>, Vec<_>) =
+        found.filter(|&address| seen.insert(address)).partition(|&address| lanes.can_reach(address));
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    let failure = match (addresses.is_empty(), others.first()) {
+        (false, _) => return Ok(addresses),
+        (true, Some(&other)) => out_of_reach(text, other, lanes.address),
+        (true, None) => unresolved(text, "it has no address"),
+    };
+    Err(Miss { failure, is_denial: true })
+}
+
+/// For a `peer` at an address that an endpoint bound to `ours` cannot call.
+pub(crate) fn out_of_reach(peer: &str, theirs: SocketAddr, ours: SocketAddr) -> Failure {
+    let advice = match (theirs.is_ipv6(), ours.is_ipv6()) {
+        (true, false) => "bind [::] to call IPv6 peers",
+        (false, true) => "bind [::] or an IPv4 address to call IPv4 peers",
+        _ => "give HOST:PORT",
+    };
+    unresolved(peer, &format!("it cannot be called from {ours}; {advice}"))
+}
+
+pub(super) fn too_slow(text: &str) -> Failure {
+    unresolved(text, "the lookup took too long")
+}
+
+pub(super) fn unresolved(peer: &str, why: &str) -> Failure {
+    Failure::NotExecuted(Refusal::Unresolved(format!("{peer}: {why}")))
+}
