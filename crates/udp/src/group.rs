@@ -116,7 +116,7 @@ impl Socket {
             group[0].inner.set_reuse_port(true)?;
             let (address, shared) = (group[0].local_addr(), Options { share_port: true, ..options.clone() });
             for _ in 1..n {
-                group.push(Self::claim_port(address, &shared)?);
+                group.push(Self::join_port(address, &shared)?);
             }
             program.push(op(BPF_RET | libc::BPF_A, 0));
             steer(&group[0].inner, &mut program)?;

@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod ancillary;
+mod borrowers;
 mod ecn;
 mod fallback;
 mod group;

@@ -280,3 +280,49 @@ fn a_port_borrowed_on_a_wildcard_sends_from_the_address_that_any_other_socket_wo
     borrower.send(&envelope(peer.local_addr()), &[0]).unwrap();
     assert_eq!(receive(&peer, 1)[0].from.ip(), ip);
 }
+
+#[test]
+fn a_port_that_another_program_holds_is_neither_claimed_nor_borrowed_though_it_allows_reuse() {
+    let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
+    let mut cases = vec![("127.0.0.1", "127.0.0.1"), ("0.0.0.0", "127.0.0.1"), ("127.0.0.1", "0.0.0.0")];
+    if has_ipv6() {
+        cases.extend([("[::]", "[::]"), ("[::]", "127.0.0.1"), ("0.0.0.0", "[::]"), ("[::1]", "[::]")]);
+    }
+    for ((theirs, ours), was_borrowed) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        let at = |ip, port| format!("{ip}:{port}").parse::<SocketAddr>().unwrap();
+        let borrower = Socket::borrow_port(at(ours, 0), &Options::default()).unwrap();
+        let port = borrower.local_addr().port();
+        let _borrower = was_borrowed.then_some(borrower);
+        let domain = socket2::Domain::for_address(at(theirs, port));
+        let holder = socket2::Socket::new(domain, socket2::Type::DGRAM, None).unwrap();
+        holder.set_reuse_address(true).and_then(|()| holder.bind(&at(theirs, port).into())).unwrap();
+        let claimed = Socket::bind_sorted(at(ours, port), &Options::default(), &rules).map(drop);
+        let borrowed = Socket::borrow_port(at(ours, port), &Options::default()).map(drop);
+        for taken in [claimed, borrowed] {
+            assert_eq!(
+                taken.map_err(|error| error.kind()),
+                Err(ErrorKind::AddrInUse),
+                "{ours} after {theirs}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_port_is_claimed_though_its_borrowers_come_and_go() {
+    let rules = [Sorting { first_byte: None, offset: 0, shift: 0, sockets: 0..2 }];
+    let (address, is_over) = (address::own_address(), std::sync::atomic::AtomicBool::new(false));
+    let failures = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(std::sync::atomic::Ordering::SeqCst) {
+                drop(Socket::borrow_port(address, &Options::default()));
+                std::thread::sleep(Duration::from_micros(50));
+            }
+        });
+        let claim = |_| Socket::bind_sorted(address, &Options::default(), &rules).err();
+        let failures = Vec::from_iter((0..200).filter_map(claim));
+        is_over.store(true, std::sync::atomic::Ordering::SeqCst);
+        failures
+    });
+    assert!(failures.is_empty(), "{failures:?}");
+}
