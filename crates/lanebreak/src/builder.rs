@@ -65,6 +65,7 @@ pub(crate) struct Settings {
     pub bulk_threads: usize,
     pub offloads: bool,
     pub handler_queue: usize,
+    pub tokio_has_io: bool,
     pub on_thread_start: Hook<Role>,
     pub watch: Arc<Watch>,
 }
@@ -97,6 +98,7 @@ impl Builder {
             bulk_threads: partitions_for(cores),
             offloads: true,
             handler_queue: 65_536,
+            tokio_has_io: false,
             on_thread_start: Arc::new(|_| ()),
             watch: Arc::default(),
         };
@@ -206,6 +208,16 @@ impl Builder {
     /// Does without the kernel's segmentation and receive offloads, for a driver on which they are broken.
     pub fn without_offloads(mut self) -> Self {
         self.settings.offloads = false;
+        self
+    }
+
+    /// Says that every Tokio runtime that uses the endpoint has I/O enabled, as that of `#[tokio::main]` has.
+    ///
+    /// Only a program with `panic = "abort"` needs this, since there it cannot be found out. Until it says so its tasks
+    /// read no sockets, which is slower. If it is untrue, Tokio panics.
+    #[cfg(feature = "tokio")]
+    pub fn tokio_has_io(mut self) -> Self {
+        self.settings.tokio_has_io = true;
         self
     }
 

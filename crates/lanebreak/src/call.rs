@@ -129,6 +129,10 @@ impl<T> Call<T> {
         } else {
             self.partition.has_event_loop_on_this_thread()
         };
+        #[cfg(feature = "tokio")]
+        if !polls_again && !self.slot.has_ended() {
+            self.slot.wake_by(self.relay());
+        }
         if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());
         }
@@ -153,6 +157,13 @@ impl<T> Call<T> {
         self.slot.unwatch();
         let goes_on = self.partition.poll_socket(polls);
         Some((goes_on, goes_on || self.partition.read_on(&runtime)))
+    }
+
+    /// How to wake this waiter, if it is a Tokio task.
+    #[cfg(feature = "tokio")]
+    fn relay(&self) -> Option<Arc<crate::express::Relay>> {
+        tokio::task::try_id().filter(|_| wait::blocking_thread_has_time().is_none())?;
+        self.partition.relay_on(&tokio::runtime::Handle::try_current().ok()?)
     }
 
     #[cfg(not(feature = "tokio"))]

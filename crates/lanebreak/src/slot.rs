@@ -39,6 +39,9 @@ struct Contents {
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
     waker: Option<Guarded<Waker>>,
+    /// The way to the waker's runtime, if it is a task's.
+    #[cfg(feature = "tokio")]
+    relay: Option<Arc<crate::express::Relay>>,
     /// The peer's name, if it was called by one.
     name: Weak<Name>,
 }
@@ -64,6 +67,12 @@ impl Slot {
             drop(replaced);
         }
         self.has_ended()
+    }
+
+    /// Has the waker called by way of `relay`.
+    #[cfg(feature = "tokio")]
+    pub fn wake_by(&self, relay: Option<Arc<crate::express::Relay>>) {
+        self.contents().relay = relay;
     }
 
     pub fn unwatch(&self) {
@@ -136,7 +145,13 @@ impl Slot {
         self.report(&contents);
         self.ended.store(true, Release);
         let waker = contents.waker.take();
+        #[cfg(feature = "tokio")]
+        let relay = contents.relay.take();
         drop((contents, unwanted));
+        #[cfg(feature = "tokio")]
+        if let Some(relay) = relay {
+            return waker.into_iter().for_each(|waker| relay.wake(waker));
+        }
         waker.into_iter().map(Guarded::into_inner).for_each(callbacks::wake);
     }
 

@@ -11,6 +11,8 @@ mod cork;
 mod deadlines;
 mod drain;
 mod event_loops;
+#[cfg(feature = "tokio")]
+mod io_driver;
 mod looks;
 mod own_thread;
 mod partition;
@@ -18,6 +20,8 @@ mod polls;
 mod port;
 mod presence;
 mod readers;
+#[cfg(feature = "tokio")]
+mod relay;
 #[cfg(feature = "tokio")]
 mod runtimes;
 mod scaling;
@@ -47,6 +51,8 @@ pub(crate) use self::partition::Partition;
 pub(crate) use self::polls::Polls;
 pub(crate) use self::port::Port;
 pub(crate) use self::readers::Summons;
+#[cfg(feature = "tokio")]
+pub(crate) use self::relay::Relay;
 pub(crate) use self::state::Command;
 use self::{looks::Looks, partition::Shared, state::State, threads::Threads};
 use crate::builder::Settings;
@@ -68,9 +74,8 @@ pub(crate) struct ExpressLane {
     looks: Looks,
     /// Until when a runtime counts as full, since it has lately had to [cork](cork) its sends.
     full_until: AtomicU64,
-    /// The hashes of the Tokio runtimes that turned out unable to wait for sockets.
     #[cfg(feature = "tokio")]
-    unfit_runtimes: std::sync::Mutex<Vec<u64>>,
+    relays: relay::Relays,
     cores: usize,
     polls: bool,
 }
@@ -120,7 +125,7 @@ impl ExpressLane {
             looks: Looks::new(),
             full_until: 0.into(),
             #[cfg(feature = "tokio")]
-            unfit_runtimes: std::sync::Mutex::default(),
+            relays: relay::Relays::default(),
             cores: settings.cores,
             polls,
         }
@@ -194,6 +199,8 @@ impl Lanes {
     fn close_express(self: &Arc<Self>) {
         self.partitions().for_each(|partition| partition.close());
         self.express.hellos.socket.release_to(&self.inert);
+        #[cfg(feature = "tokio")]
+        self.express.relays.dismiss();
         self.express.threads.watchdog.stop();
     }
 }

@@ -15,12 +15,10 @@ use tokio::runtime::Handle;
 
 use super::own_thread::LEASE;
 use super::presence::{ATTENDED, VISITED};
-use super::{Partition, cork};
+use super::{Partition, cork, io_driver};
 
 /// In place of the hash of a runtime, which is odd.
 const NO_RUNTIME: u64 = 0;
-/// So many runtimes that cannot wait for sockets are remembered.
-const MAX_UNFIT_RUNTIMES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct RuntimeReader {
@@ -65,26 +63,28 @@ fn has_idle_worker(runtime: &Handle) -> bool {
 impl Partition {
     /// Has `runtime` read the socket from now on, unless another does. Returns whether `runtime` is the one.
     pub fn read_on(&self, runtime: &Handle) -> bool {
-        let (current, unfit) = (&self.shared().readers.runtime.hash, &self.lanes().express.unfit_runtimes);
-        let unfit = || unfit.lock().unwrap_or_else(PoisonError::into_inner);
-        let id = hash_of(runtime);
+        let (current, id) = (&self.shared().readers.runtime.hash, hash_of(runtime));
         if current.load(Relaxed) == NO_RUNTIME
-            && !unfit().contains(&id)
+            && self.can_wait_on(runtime)
             && current.compare_exchange(NO_RUNTIME, id, SeqCst, SeqCst).is_ok()
         {
             let task = ReadingTask(self.clone());
             if task.register(runtime) {
                 runtime.spawn(task.run());
-            } else {
-                tracing::warn!(
-                    "a Tokio runtime cannot wait for sockets, so calls will be slower: use `enable_io`"
-                );
-                let mut unfit = unfit();
-                unfit.truncate(MAX_UNFIT_RUNTIMES - 1);
-                unfit.insert(0, id);
             }
         }
         current.load(Relaxed) == id
+    }
+
+    /// Whether `runtime` is known to have an I/O driver.
+    pub(super) fn can_wait_on(&self, runtime: &Handle) -> bool {
+        // A socket of its own, since one of the endpoint's would stay bound while it was held.
+        let register = || {
+            let socket = std::os::unix::net::UnixDatagram::unbound();
+            let socket = socket.and_then(|socket| socket.set_nonblocking(true).map(|()| socket));
+            socket.and_then(tokio::net::UnixDatagram::from_std).is_ok()
+        };
+        self.lanes().settings.tokio_has_io || io_driver::is_enabled(runtime, register)
     }
 
     /// Whether this thread should leave its sends to the runtime's task here.
@@ -150,13 +150,12 @@ impl ReadingTask {
         }
     }
 
-    /// Returns `false` if the runtime has no I/O driver, which it only tells by a panic.
+    /// Returns `false` if the runtime is shutting down, or there is no descriptor to spare.
     fn register(&self, runtime: &Handle) -> bool {
         let (shared, _entered) = (self.0.shared(), runtime.enter());
         let mut readiness = shared.readers.runtime.readiness();
-        let watch = std::panic::AssertUnwindSafe(|| shared.port.socket.watch_with_tokio());
         self.0.lanes().is_closed() || {
-            *readiness = std::panic::catch_unwind(watch).ok().and_then(Result::ok);
+            *readiness = shared.port.socket.watch_with_tokio().ok();
             readiness.is_some()
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanebreak_proto::{
     Answer, CallHandle, Event, Express, Failure, Keys, Method, NewCall, Read, RequestId, Sends, Sink, Time,
-    ToBulk, ToExpress,
+    ToBulk, ToExpress, Verdict,
 };
 
 use super::Partition;
@@ -19,6 +19,9 @@ use crate::meter::Meter;
 use crate::serve::{Cancellation, Dispatcher};
 use crate::slot::{Ending, Slot};
 use crate::{Handler, Stats};
+
+/// Bounds a turn. What is left stays due.
+const REFUSALS_PER_TURN: usize = 1_024;
 
 /// Work for a partition. Whoever has it carries it out, or else leaves it as mail for whoever holds the lock.
 pub(crate) enum Command {
@@ -131,6 +134,10 @@ impl State {
 
     /// Ends a turn. Returns whether there is more to send.
     pub fn finish_turn(&mut self, now: Time, read: Read, partition: &Partition, output: &mut Output) -> bool {
+        for _ in 0..REFUSALS_PER_TURN {
+            let Some(id) = self.dispatcher.worker_waits.pop_expired(now) else { break };
+            self.obey(now, Command::Answer(id, Answer::Verdict(Verdict::Expired)));
+        }
         let Self { express, dispatcher, meter, drain, .. } = self;
         let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;
         *other_paths_seem_closed = partition.lanes().source_ports.confer(express);
@@ -146,7 +153,8 @@ impl State {
     }
 
     pub fn next_timer(&mut self) -> Time {
-        self.express.poll_timeout().into_iter().chain(self.drain.due()).min().unwrap_or(Time::NEVER)
+        let timers = [self.express.poll_timeout(), self.drain.due(), self.dispatcher.worker_waits.due()];
+        timers.into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
 
     pub fn has_open_calls(&self) -> bool {

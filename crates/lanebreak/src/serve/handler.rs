@@ -88,7 +88,7 @@ impl Handler {
 
     #[cfg(feature = "tokio")]
     pub(crate) fn runtime(&self) -> Option<&tokio::runtime::Handle> {
-        if let Kind::Tokio(handler) = &self.kind { Some(&handler.runtime) } else { None }
+        if let Kind::Tokio(handler) = &self.kind { Some(handler.runtime()) } else { None }
     }
 }
 

@@ -65,6 +65,11 @@ impl Job {
     pub fn start(self) -> Option<(Request, Responder)> {
         let Self { request, mut responder, one_way, place } = self;
         drop(place);
+        if !responder.cancellation.claim() {
+            // It has been refused already.
+            responder.unanswered = None;
+            return None;
+        }
         let expired = Instant::now() >= request.deadline;
         if expired || responder.is_cancelled() {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));

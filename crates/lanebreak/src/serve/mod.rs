@@ -6,7 +6,10 @@ mod handler;
 mod job;
 mod request;
 #[cfg(feature = "tokio")]
+mod spawner;
+#[cfg(feature = "tokio")]
 mod task;
+mod worker_waits;
 
 pub(crate) use self::accounting::Accounting;
 

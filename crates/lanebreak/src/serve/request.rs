@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -21,6 +21,8 @@ use crate::express::{Command, Partition};
 #[derive(Debug, Default)]
 pub(crate) struct Cancellation {
     cancelled: AtomicBool,
+    /// The request has been started, or refused while it waited.
+    claimed: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -28,6 +30,11 @@ impl Cancellation {
     pub fn set(&self) {
         self.cancelled.store(true, Release);
         self.waker.take().into_iter().for_each(callbacks::wake);
+    }
+
+    /// Returns `true` to the first who asks, who alone may start or refuse the request.
+    pub fn claim(&self) -> bool {
+        !self.claimed.swap(true, AcqRel)
     }
 
     pub fn is_set(&self) -> bool {

@@ -5,6 +5,7 @@ mod address;
 mod addresses;
 mod callbacks;
 mod calls;
+mod deadlines;
 mod failover;
 mod handlers;
 mod lifecycle;

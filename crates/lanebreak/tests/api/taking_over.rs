@@ -141,3 +141,13 @@ fn many_threads_and_tasks_share_one_endpoint() {
     });
     tasks.into_iter().for_each(|task| runtime.block_on(task).unwrap());
 }
+
+#[test]
+fn a_runtime_that_cannot_wait_for_sockets_is_harmless_where_a_panic_ends_the_process() {
+    lanebreak_test_support::in_own_process(|| {
+        std::panic::set_hook(Box::new(|_| std::process::exit(1)));
+        let runtime = runtime::Builder::new_current_thread().build().unwrap();
+        let endpoint = runtime.block_on(async { bind(builder().handle("async", Handler::tokio(echo))) });
+        runtime.block_on(endpoint.call(endpoint.address(), "async", payload(1_000_000))).unwrap();
+    });
+}

@@ -1,0 +1,162 @@
+//! Wakes tasks by way of their runtime's I/O driver, while that runtime has a backlog.
+//!
+//! A waking from another thread puts a task at the end of Tokio's global queue. One from the driver, as a timer's is,
+//! goes to a worker's own queue. So the wakers are left here, and a task that waits only for a socket calls them.
+//! What must stay true: a waker that is left here is called, by that task, by the endpoint's own thread after
+//! [`MAX_DELAY`], or when the runtime or the endpoint goes.
+
+use std::io::{self, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
+use std::task::Waker;
+use std::time::Duration;
+
+use lanebreak_proto::Time;
+use tokio::runtime::Handle;
+
+use super::Partition;
+use super::presence::VISITED;
+use crate::callbacks::{self, Guarded};
+use crate::lanes::Lanes;
+
+/// A busy worker looks for I/O about as often as it takes two tasks from the global queue, so a short one is no slower.
+const BACKLOG_TASKS: usize = 4;
+/// After this long the runtime is blocked, and the waiter may be another executor inside it. It is shorter than the
+/// own thread's [lease](super::own_thread::LEASE), so that thread is still looking.
+const MAX_DELAY: Duration = Duration::from_millis(80);
+/// An endpoint has relays on so many runtimes at once, each with two descriptors.
+const MAX_RELAYS: usize = 16;
+
+/// An endpoint's relays: one for each runtime on which a task has slept on a call.
+#[derive(Default)]
+pub(super) struct Relays(RwLock<Vec<Arc<Relay>>>);
+
+pub(crate) struct Relay {
+    runtime: Handle,
+    lanes: Weak<Lanes>,
+    /// `None` once the relay has been dismissed.
+    pending: Mutex<Option<Pending>>,
+}
+
+struct Pending {
+    /// Dropping it ends the task.
+    bell: UnixStream,
+    wakers: Vec<Guarded<Waker>>,
+    /// When the first of them was left.
+    since: Time,
+}
+
+impl Relays {
+    /// Calls the wakers that a runtime has left lying.
+    pub fn flush_neglected(&self, now: Time) {
+        let relays = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let wakers = Vec::from_iter(relays.iter().flat_map(|relay| relay.take_left_before(now - MAX_DELAY)));
+        drop(relays);
+        wake_all(wakers);
+    }
+
+    pub fn dismiss(&self) {
+        let relays = std::mem::take(&mut *self.0.write().unwrap_or_else(PoisonError::into_inner));
+        relays.iter().for_each(|relay| relay.dismiss());
+    }
+}
+
+impl Partition {
+    /// The relay on `runtime`, which is started if need be.
+    pub fn relay_on(&self, runtime: &Handle) -> Option<Arc<Relay>> {
+        let (lanes, relays) = (self.lanes(), &self.lanes().express.relays.0);
+        let find =
+            |relays: &[Arc<Relay>]| relays.iter().find(|relay| relay.runtime.id() == runtime.id()).cloned();
+        let known = relays.read().unwrap_or_else(PoisonError::into_inner);
+        let (found, is_full) = (find(&known), known.len() >= MAX_RELAYS);
+        drop(known);
+        if found.is_some() || is_full || !self.can_wait_on(runtime) {
+            return found;
+        }
+        let mut relays = relays.write().unwrap_or_else(PoisonError::into_inner);
+        if lanes.is_closed() || find(&relays).is_some() {
+            return find(&relays);
+        }
+        let (relay, task) = Relay::new(lanes, runtime).ok()?;
+        relays.push(relay.clone());
+        drop(relays);
+        runtime.spawn(task.run());
+        Some(relay)
+    }
+}
+
+impl Relay {
+    fn new(lanes: &Arc<Lanes>, runtime: &Handle) -> io::Result<(Arc<Self>, RelayTask)> {
+        let ((bell, ear), _entered) = (UnixStream::pair()?, runtime.enter());
+        [&bell, &ear].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
+        let ear = tokio::net::UnixStream::from_std(ear)?;
+        let pending = Some(Pending { bell, wakers: Vec::new(), since: Time(0) }).into();
+        let relay = Arc::new(Self { runtime: runtime.clone(), lanes: Arc::downgrade(lanes), pending });
+        Ok((relay.clone(), RelayTask { relay, ear }))
+    }
+
+    /// Wakes a task of the relay's runtime.
+    pub fn wake(&self, waker: Guarded<Waker>) {
+        let is_on_it = || Handle::try_current().is_ok_and(|current| current.id() == self.runtime.id());
+        let would_wait = !is_on_it() && self.runtime.metrics().global_queue_depth() > BACKLOG_TASKS;
+        let Some(lanes) = would_wait.then(|| self.lanes.upgrade()).flatten() else {
+            return wake_all([waker]);
+        };
+        let mut guard = self.pending();
+        let Some(pending) = &mut *guard else {
+            drop(guard);
+            return wake_all([waker]);
+        };
+        if pending.wakers.is_empty() {
+            pending.since = lanes.clock.now();
+            // If the socket is full, the bell is ringing already.
+            let _ = pending.bell.write(&[0]);
+        }
+        pending.wakers.push(waker);
+        drop(guard);
+        lanes.partition(0).leave_signs(VISITED);
+    }
+
+    fn take_left_before(&self, time: Time) -> Vec<Guarded<Waker>> {
+        let mut pending = self.pending();
+        let due = pending.as_mut().filter(|pending| pending.since <= time);
+        due.map(|pending| std::mem::take(&mut pending.wakers)).unwrap_or_default()
+    }
+
+    fn dismiss(&self) {
+        let pending = self.pending().take();
+        wake_all(pending.into_iter().flat_map(|pending| pending.wakers));
+    }
+
+    fn pending(&self) -> MutexGuard<'_, Option<Pending>> {
+        self.pending.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn wake_all(wakers: impl IntoIterator<Item = Guarded<Waker>>) {
+    wakers.into_iter().map(Guarded::into_inner).for_each(callbacks::wake);
+}
+
+/// It is dropped when its runtime shuts down.
+struct RelayTask {
+    relay: Arc<Relay>,
+    ear: tokio::net::UnixStream,
+}
+
+impl RelayTask {
+    async fn run(self) {
+        while self.ear.readable().await.is_ok() && !matches!(self.ear.try_read(&mut [0; 64]), Ok(0)) {
+            wake_all(self.relay.take_left_before(Time::NEVER));
+        }
+    }
+}
+
+impl Drop for RelayTask {
+    fn drop(&mut self) {
+        self.relay.dismiss();
+        if let Some(lanes) = self.relay.lanes.upgrade() {
+            let mut relays = lanes.express.relays.0.write().unwrap_or_else(PoisonError::into_inner);
+            relays.retain(|relay| !Arc::ptr_eq(relay, &self.relay));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A deadline waits behind no other work. Wherever they can, these tests count work instead of measuring time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::thread;
+
+use lanebreak::{MAX_TIMEOUT, Outcome};
+use tokio::runtime::{self, Runtime};
+
+use crate::*;
+
+fn one_thread() -> Runtime {
+    runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+fn compute(cost: Duration) {
+    let began = Instant::now();
+    while began.elapsed() < cost {}
+}
+
+/// A server of any method on `runtime`, each with a handler of its own, and the count of the requests that have run.
+fn counting_server(runtime: &Runtime, methods: u64, cost: Duration) -> (Endpoint, Arc<AtomicUsize>) {
+    let (served, _entered) = (Arc::new(AtomicUsize::new(0)), runtime.enter());
+    let handler = || {
+        let served = served.clone();
+        Handler::tokio(move |_| {
+            std::future::ready((compute(cost), served.fetch_add(1, SeqCst), Ok(Bytes::new())).2)
+        })
+    };
+    let with_method = |builder: Builder, nth| builder.handle(lanebreak::Method(1_000 + nth), handler());
+    (bind((0..methods).fold(builder(), with_method)), served)
+}
+
+#[test]
+fn a_task_that_is_woken_does_not_wait_behind_a_burst_of_requests_for_many_methods() {
+    const BURST: usize = 2_000;
+    const METHODS: u64 = 500;
+    let (runtime, client) = (one_thread(), bind(builder()));
+    let (server, served) = counting_server(&runtime, METHODS, Duration::ZERO);
+    let method = |nth| lanebreak::Method(1_000 + nth as u64 % METHODS);
+    let burst = client.step((0..BURST).map(|nth| (server.address(), method(nth), "")));
+    eventually("the burst has arrived", || server.stats().counters.requests_dispatched == BURST as u64);
+    let before_the_task = runtime.block_on(runtime.spawn(async move { served.load(SeqCst) })).unwrap();
+    assert!(before_the_task < 200, "{before_the_task} requests went first");
+    assert_eq!(runtime.block_on(burst).iter().flatten().count(), BURST);
+}
+
+#[test]
+fn requests_that_wait_for_a_runtime_are_not_executed_if_it_shuts_down() {
+    const BURST: usize = 200;
+    let (runtime, client) = (one_thread(), bind(builder()));
+    let (server, _) = counting_server(&runtime, 1, Duration::ZERO);
+    let burst = || client.step([(server.address(), lanebreak::Method(1_000), ""); BURST]);
+    let earlier = burst();
+    eventually("the burst has arrived", || server.stats().counters.requests_dispatched == BURST as u64);
+    drop(runtime);
+    for result in earlier.wait().into_iter().chain(burst().wait()) {
+        assert_eq!(result.unwrap_err().outcome(), Outcome::NotExecuted);
+    }
+}
+
+#[test]
+fn a_reader_yields_to_other_tasks_in_a_burst_of_quick_requests() {
+    const EACH: usize = 1_000;
+    let (runtime, callers) = (one_thread(), [(); 4].map(|()| bind(builder())));
+    let (server, served) = counting_server(&runtime, 1, Duration::from_micros(30));
+    let request = (server.address(), lanebreak::Method(1_000), "");
+    let most_at_once = runtime.block_on(async {
+        for caller in callers.iter().cycle().take(400) {
+            caller.call(request.0, request.1, "").await.unwrap();
+        }
+        let steps = callers.map(|caller| thread::spawn(move || caller.step([request; EACH]).wait()));
+        let ticker = tokio::spawn(async move {
+            let (mut most, mut last) = (0, served.load(SeqCst));
+            while !steps.iter().all(thread::JoinHandle::is_finished) {
+                tokio::task::yield_now().await;
+                let now = served.load(SeqCst);
+                most = most.max(now - std::mem::replace(&mut last, now));
+            }
+            most
+        });
+        ticker.await.unwrap()
+    });
+    assert!(most_at_once < 400, "{most_at_once} requests ran between two turns of another task");
+}
+
+#[test]
+fn a_call_that_ends_does_not_wait_behind_all_of_the_applications_tasks() {
+    const TASKS: usize = 6_000;
+    let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
+    let done = Arc::new(AtomicUsize::new(0));
+    let (hasty, seen) = (client.with_timeout(Duration::from_millis(100)), done.clone());
+    let waiter = runtime.spawn(async move { (hasty.call(dead, "echo", "").await, seen.load(SeqCst)).1 });
+    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(30)).await });
+    for done in std::iter::repeat_n(done, TASKS) {
+        runtime.spawn(async move { (compute(Duration::from_micros(50)), done.fetch_add(1, SeqCst)) });
+    }
+    assert!(runtime.block_on(waiter).unwrap() < TASKS, "every task went first");
+}
+
+#[test]
+fn a_call_ends_on_another_executor_inside_a_runtime_with_a_backlog() {
+    let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
+    let (handle, (done, is_done)) = (runtime.handle().clone(), std::sync::mpsc::channel());
+    struct Tell(std::sync::mpsc::Sender<()>);
+    impl std::task::Wake for Tell {
+        fn wake(self: Arc<Self>) {
+            let _ = self.0.send(());
+        }
+    }
+    let waiter = runtime.spawn(async move {
+        thread::spawn(move || (0..100).for_each(|_| drop(handle.spawn(async {})))).join().unwrap();
+        let mut call = std::pin::pin!(client.with_timeout(Duration::from_millis(50)).call(dead, "echo", ""));
+        let waker = Arc::new(Tell(done)).into();
+        while call.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending() {
+            is_done.recv_timeout(Duration::from_secs(20)).expect("it was never woken");
+        }
+    });
+    runtime.block_on(waiter).unwrap();
+}
+
+/// A call that the protocol ends over 50 ms late has been ended "unknown" by then, so the outcomes tell the time.
+#[test]
+fn a_wide_step_ends_at_its_timeout_while_a_runtime_reads_the_socket() {
+    const CALLS: usize = 4_800;
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let nap = Handler::blocking(|_| (thread::sleep(Duration::from_millis(3)), Ok(Bytes::new())).1);
+    let (server, client, (_socket, dead)) =
+        (bind(builder().handle("nap", nap)), bind(builder()), silent_peer());
+    let (live, other) = (server.address(), client.clone());
+    runtime.spawn(async move {
+        loop {
+            let _ = other.call(live, "nap", "").await;
+        }
+    });
+    let timeout = Duration::from_millis(200);
+    let step = runtime.spawn(async move {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let (began, control) = (Instant::now(), plain_timer(timeout + SLACK / 4));
+        let results = client.with_timeout(timeout).step([(dead, "vote", ""); CALLS]).await;
+        (results, began.elapsed(), control)
+    });
+    let (results, took, control) = runtime.block_on(step).unwrap();
+    if control.join().unwrap() > timeout + SLACK / 2 {
+        return lanebreak_test_support::skip("a plain timer was late");
+    }
+    let unknown =
+        results.into_iter().filter(|result| result.as_ref().unwrap_err().outcome() == Outcome::Unknown);
+    assert!(unknown.count() < CALLS / 2 && took < timeout + 2 * SLACK, "{took:?}");
+}
+
+#[test]
+fn connecting_keeps_to_a_shorter_timeout() {
+    let (client, (_socket, dead)) = (bind(builder()), silent_peer());
+    for peer in [dead.to_string(), format!("localhost:{}", dead.port())] {
+        let began = Instant::now();
+        let error = client.with_timeout(Duration::from_millis(100)).connect(peer).wait().unwrap_err();
+        assert!(began.elapsed() < MAX_TIMEOUT / 2, "{:?}", began.elapsed());
+        assert_eq!(error.outcome(), Outcome::NotExecuted, "{error}");
+    }
+}
+
+#[test]
+fn a_request_that_runs_out_of_time_waiting_for_a_worker_is_not_executed() {
+    const WORKERS: usize = 512;
+    let (started, (release, released)) =
+        (Arc::new(AtomicUsize::new(0)), crossbeam_channel::unbounded::<()>());
+    let counted = started.clone();
+    let block = Handler::blocking(move |_| {
+        counted.fetch_add(1, SeqCst);
+        let _ = released.recv();
+        Ok(Bytes::new())
+    });
+    let quick = Handler::blocking(|_| Ok(Bytes::new()));
+    let (server, client) = (bind(builder().handle("block", block).handle("quick", quick)), bind(builder()));
+    eventually("every worker is taken", || {
+        let free = WORKERS.saturating_sub(started.load(SeqCst));
+        Vec::from_iter((0..free).map(|_| client.send(server.address(), "block", "")))
+            .into_iter()
+            .for_each(|message| _ = message.wait());
+        free == 0
+    });
+    let before = started.load(SeqCst);
+    let error = client
+        .with_timeout(Duration::from_millis(500))
+        .call(server.address(), "block", "")
+        .wait()
+        .unwrap_err();
+    drop(release);
+    client.call(server.address(), "quick", "").wait().unwrap();
+    assert_eq!((error.outcome(), started.load(SeqCst)), (Outcome::NotExecuted, before), "{error}");
+}
+
+/// What the promise allows beyond a call's timeout.
+const SLACK: Duration = Duration::from_millis(100);
+
+/// A plain thread that sleeps for `span`, and tells how long that took.
+fn plain_timer(span: Duration) -> thread::JoinHandle<Duration> {
+    let began = Instant::now();
+    thread::spawn(move || (thread::sleep(span.saturating_sub(began.elapsed())), began.elapsed()).1)
+}

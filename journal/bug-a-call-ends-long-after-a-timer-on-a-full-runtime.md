@@ -1,0 +1,27 @@
+# On a runtime full of the application's tasks, a call ends 0.5 s after a timer does
+
+Found as: runtime-2
+
+Status: mended
+
+## How it showed
+
+Beside 8,000 tasks of 150 us on two workers, a call ended after 2.39 to 2.66 s, and a Tokio timer after 1.92 s.
+
+## Cause
+
+A waking from the endpoint's own thread goes to the end of Tokio's global queue. A timer's goes to a worker's own queue.
+
+## Fix
+
+While the global queue is deep, wakers are handed to a task that the runtime's I/O driver wakes (`express/relay.rs`). If that has not run after 80 ms, the own thread calls them.
+
+## Test
+
+`crates/lanebreak/tests/api/deadlines.rs`: `a_call_that_ends_does_not_wait_behind_all_of_the_applications_tasks`.
+
+    cargo test -p lanebreak --test api deadlines::
+
+## Cost
+
+Two descriptors and a task for each runtime that calls, and a lookup for each call that a task sleeps on. Not measured. It needs a runtime that is known to have I/O, and does nothing for the future of `block_on`, which is in no queue.

@@ -1,0 +1,29 @@
+# With `panic = "abort"`, awaiting a call on a Tokio runtime without I/O aborts the process
+
+Found as: second-9
+
+Status: mended
+
+## How it showed
+
+The process aborted at the first call that had to wait. A panic hook that exits did the same.
+
+## Cause
+
+Whether a runtime has I/O was found out by catching the panic with which Tokio refuses a socket.
+
+## Fix
+
+Tokio has no other way to tell. So where a panic would abort, no runtime is asked, and none reads a socket unless the program says `Builder::tokio_has_io`. Elsewhere each runtime is asked once, and for that instant the panic hook passes on only other threads' panics (`express/io_driver.rs`).
+
+Never asking would have taken the sockets from every Tokio program.
+
+## Test
+
+`crates/lanebreak/tests/api/taking_over.rs`: `a_runtime_that_cannot_wait_for_sockets_is_harmless_where_a_panic_ends_the_process`, and `express/io_driver_tests.rs`.
+
+    cargo test -p lanebreak --test api where_a_panic_ends
+
+## Cost
+
+A program with `panic = "abort"` wakes one more thread for each call, and has no relay for a full runtime, until it says `tokio_has_io`. Not measured. The hook cannot be swapped atomically: another thread that panics or sets a hook in that very instant can meet the default one.
