@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::{Destination, Route, Time};
 use lanebreak_udp::{Inbox, Options, Socket, Sorting};
@@ -17,11 +17,16 @@ use super::state::Arrival;
 use crate::Lane;
 use crate::lanes::Lanes;
 
+/// The wall clock counts as stepped once it has lost this much against the monotonic one.
+const MIN_STEP: Duration = Duration::from_millis(1);
+
 /// One of the sockets.
 pub(crate) struct Port {
     pub socket: Socket,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
+    /// How far the wall clock was ahead of ours then, at least, in nanoseconds.
+    wall_ahead: AtomicU64,
     read_at: AtomicU64,
 }
 
@@ -33,6 +38,8 @@ pub(super) struct Arrivals<'a> {
     /// Between these two times.
     since: Time,
     now: Time,
+    /// [`Port::wall_ahead`] at the first of them.
+    wall_was_ahead: Duration,
 }
 
 impl Port {
@@ -55,7 +62,7 @@ impl Port {
         let open = |socket: Socket| {
             // A refusal is among the socket's fallbacks.
             let _ = socket.stamp_arrivals();
-            Self { socket, emptied_at: 0.into(), read_at: 0.into() }
+            Self { socket, emptied_at: 0.into(), wall_ahead: 0.into(), read_at: 0.into() }
         };
         Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
     }
@@ -68,13 +75,17 @@ impl Port {
     /// Reads once. `now` is a time just before.
     pub(super) fn read<'a>(&'a self, lanes: &'a Lanes, inbox: &'a mut Inbox, now: Time) -> Arrivals<'a> {
         let since = Time(self.emptied_at.load(Relaxed));
+        let wall_was_ahead = Duration::from_nanos(self.wall_ahead.load(Relaxed));
+        // In this order, a pause between the two readings cannot pass for a step back.
+        let ahead = wall_ahead(SystemTime::now(), lanes.clock.now());
         self.read_at.store(now.0, Relaxed);
         // An error leaves the inbox empty.
         let _ = self.socket.receive(inbox);
         if inbox.emptied_socket() {
             self.emptied_at.store(now.0, Relaxed);
+            self.wall_ahead.store(ahead.as_nanos() as u64, Relaxed);
         }
-        Arrivals { lanes, socket: &self.socket, inbox, since, now }
+        Arrivals { lanes, socket: &self.socket, inbox, since, now, wall_was_ahead }
     }
 }
 
@@ -92,15 +103,45 @@ impl Arrivals<'_> {
         if self.inbox.is_empty() {
             return;
         }
+        let before = self.lanes.clock.now();
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
+        let step_back = self.wall_was_ahead.saturating_sub(wall_ahead(wall_clock, before));
         for batch in self.inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
-            let at = arrival_time(batch.arrived, wall_clock, self.since..=now);
+            let Some(at) = arrival_across(step_back, batch.arrived, wall_clock, self.since..=now) else {
+                continue;
+            };
             let arrival = Arrival { from: batch.from, to: self.socket.destination_of(&batch), at };
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 take(Destination::of(packet).partition(self.lanes.express.each), arrival, packet);
             }
         }
+    }
+}
+
+fn wall_ahead(wall_clock: SystemTime, now: Time) -> Duration {
+    wall_clock.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().saturating_sub(now - Time(0))
+}
+
+/// Like [`arrival_time`], where the wall clock may have taken a `step_back` within that time. If the stamp could be
+/// from before the step or after, the packet is best lost: a caller that still waits will send it again.
+fn arrival_across(
+    step_back: Duration,
+    stamp: Option<SystemTime>,
+    wall_clock: SystemTime,
+    within: RangeInclusive<Time>,
+) -> Option<Time> {
+    let Some(stamp) = stamp.filter(|_| step_back >= MIN_STEP) else {
+        return Some(arrival_time(stamp, wall_clock, within));
+    };
+    let (unstepped, span) = (wall_clock + step_back, *within.end() - *within.start());
+    let may_be_before = stamp + span + MIN_STEP >= unstepped;
+    match (may_be_before, stamp <= wall_clock) {
+        (true, true) => None,
+        (true, false) => Some(arrival_time(Some(stamp), unstepped, within)),
+        (false, true) => Some(arrival_time(Some(stamp), wall_clock, within)),
+        // There has been more than one step.
+        (false, false) => None,
     }
 }
 

@@ -15,6 +15,20 @@ fn a_packet_has_waited_since_its_stamp_but_not_since_before_its_socket_was_empty
 }
 
 #[test]
+fn a_step_back_of_the_wall_clock_shortens_no_wait() {
+    let (wall_clock, now) = (SystemTime::UNIX_EPOCH + 9_000_000 * MS, Time(0) + 5_000 * MS);
+    let waited = |step_back, stamp| {
+        Some(now - arrival_across(step_back, Some(stamp), wall_clock, now - 4_000 * MS..=now)?)
+    };
+    let (hour, three_seconds) = (3_600_000 * MS, 3_000 * MS);
+    assert_eq!(waited(hour, wall_clock + hour - 3_900 * MS), Some(3_900 * MS));
+    assert_eq!(waited(hour, wall_clock - 5 * MS), Some(5 * MS));
+    // Either 3.9 s ago and before the step, or 0.9 s ago and after it.
+    assert_eq!(waited(three_seconds, wall_clock - 900 * MS), None);
+    assert_eq!(waited(Duration::ZERO, wall_clock - 900 * MS), Some(900 * MS));
+}
+
+#[test]
 fn hellos_wait_in_a_socket_of_their_own_and_hold_up_no_call() {
     let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
     let (peer, mut inbox) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::eager(1));
