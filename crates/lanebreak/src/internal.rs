@@ -11,7 +11,7 @@ pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
 pub use crate::wait::block_for;
-use crate::{BindError, Builder, CallError, Endpoint, Handler, Request};
+use crate::{BindError, Builder, Bytes, CallError, Endpoint, Handler, HandlerError, Request};
 
 /// The settings that experiments vary.
 pub trait BuilderExt {
@@ -41,16 +41,36 @@ impl RequestExt for Request {
     }
 }
 
+/// The longest body of a [heartbeat](HandlerExt::with_heartbeats).
+pub const HEARTBEAT_BYTES: usize = 16;
+
 /// The hooks of a handler.
 pub trait HandlerExt {
     /// The same handler, which takes the calls of [`EndpointExt::for_streams`] instead of plain ones.
     #[must_use]
     fn for_streams(self) -> Self;
+
+    /// Gives each call of a stream that has at most [`HEARTBEAT_BYTES`] to `answer` instead, which runs
+    /// [inline](Handler::inline). Such a call is never refused for want of memory or of a place in the queue, so `answer`
+    /// must keep nothing.
+    #[must_use]
+    fn with_heartbeats(
+        self,
+        answer: impl Fn(Request) -> Result<Bytes, HandlerError> + Send + Sync + 'static,
+    ) -> Self;
 }
 
 impl HandlerExt for Handler {
     fn for_streams(mut self) -> Self {
         self.serves_streams = true;
+        self
+    }
+
+    fn with_heartbeats(
+        mut self,
+        answer: impl Fn(Request) -> Result<Bytes, HandlerError> + Send + Sync + 'static,
+    ) -> Self {
+        self.heartbeats = Some(Handler::inline(answer).kind);
         self
     }
 }

@@ -104,6 +104,11 @@ pub enum Doubt {
     SessionLost,
     #[error("this endpoint was closed")]
     Closed,
+    #[error(
+        "the peer answers, but no data has got through for a minute; check that the path carries full packets, to the \
+         peer's port and the next, and that the peer's runtime is not blocked"
+    )]
+    Stalled,
 }
 
 /// A server's last word on a call that gets no response.

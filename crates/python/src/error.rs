@@ -107,7 +107,7 @@ fn class_of(failure: &Failure) -> &'static str {
             _ => "Executed",
         },
         Failure::Unknown(doubt) => match doubt {
-            Doubt::TimedOut => "TimedOut",
+            Doubt::TimedOut | Doubt::Stalled => "TimedOut",
             Doubt::SessionLost => "SessionLost",
             Doubt::Closed => "ClosedInFlight",
             _ => "OutcomeUnknown",

@@ -11,6 +11,7 @@
 
 mod client;
 mod ends;
+mod parts;
 mod pipe;
 mod server;
 mod task;

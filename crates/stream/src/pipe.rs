@@ -12,7 +12,7 @@ use bytes::Bytes;
 use lanebreak::CallError;
 use tokio::sync::Notify;
 
-use crate::wire::{CHUNK_BYTES, Chunk, End, Malformed, PIECE_BYTES, Piece};
+use crate::wire::{CHUNK_BYTES, Chunk, End, FIRST_BYTES, Malformed, PIECE_BYTES, Piece, WHOLE_FIRST_BYTES};
 
 /// Two chunks: one to travel while the other is made or read.
 const WINDOW_BYTES: usize = 2 * CHUNK_BYTES;
@@ -47,14 +47,19 @@ impl Contents {
         self.end.is_some() || self.is_abandoned
     }
 
-    /// The next piece, if it costs no more than `most`.
-    fn pop(&mut self, most: usize) -> Option<Piece> {
-        self.cost -= self.pieces.front().map(Piece::cost).filter(|&cost| cost <= most)?;
+    /// The next piece, if it `fits`.
+    fn pop(&mut self, fits: impl FnOnce(&Piece) -> bool) -> Option<Piece> {
+        self.cost -= self.pieces.front().filter(|piece| fits(piece))?.cost();
         // Not as soon as there is room, or a fast writer would be woken for each piece.
         if self.cost <= WINDOW_BYTES - CHUNK_BYTES / 2 {
             wake(&mut self.writer);
         }
         self.pieces.pop_front()
+    }
+
+    fn take_while(&mut self, mut fits: impl FnMut(&Piece) -> bool) -> Chunk {
+        let pieces = std::iter::from_fn(|| self.pop(&mut fits)).collect();
+        Chunk { pieces, end: self.pieces.is_empty().then(|| self.end.clone()).flatten() }
     }
 }
 
@@ -149,18 +154,31 @@ impl Pipe {
         }
     }
 
-    /// What there is, up to a cost of `most`.
-    pub fn take(&self, mut most: usize) -> Chunk {
+    /// What goes in an `Open`, or in its answer.
+    pub fn take_first(&self) -> Chunk {
         let mut contents = self.contents();
-        let pieces =
-            std::iter::from_fn(|| contents.pop(most).inspect(|piece| most -= piece.cost())).collect();
-        Chunk { pieces, end: contents.pieces.is_empty().then(|| contents.end.clone()).flatten() }
+        let is_whole = contents.end.is_some() && contents.cost <= WHOLE_FIRST_BYTES;
+        let mut cost = 0;
+        contents.take_while(|piece| {
+            cost += piece.cost();
+            is_whole || cost <= FIRST_BYTES
+        })
+    }
+
+    /// What there is, as far as it fits in a chunk and in `most_bytes` on the wire. The first piece always fits.
+    pub fn take(&self, most_bytes: usize) -> Chunk {
+        let (mut cost, mut bytes) = (0, 0);
+        self.contents().take_while(|piece| {
+            let is_first = cost == 0;
+            (cost, bytes) = (cost + piece.cost(), bytes + piece.encoded_bytes());
+            is_first || (cost <= CHUNK_BYTES && bytes <= most_bytes)
+        })
     }
 
     /// The next piece, or after the last the end.
     pub fn poll_piece(&self, context: &Context) -> Poll<Result<Piece, End>> {
         let mut contents = self.contents();
-        match contents.pop(usize::MAX).ok_or_else(|| contents.end.clone()) {
+        match contents.pop(|_| true).ok_or_else(|| contents.end.clone()) {
             Ok(piece) => Poll::Ready(Ok(piece)),
             Err(Some(end)) => Poll::Ready(Err(end)),
             Err(None) => {

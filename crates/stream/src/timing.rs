@@ -2,7 +2,8 @@
 //!
 //! While a stream lives its client is never quiet for longer than [`HOLD`] plus [`PING_AFTER`], so neither end
 //! mistakes an idle stream for a dead one. Both count [`SILENCE`] from when they last knew that both ways worked.
-//! The server learns that from the deadline of each call, which is [`SILENCE`] after the client's last answer.
+//! For the client that is when it made the last call that was answered: an answer may have been on its way for any time.
+//! The server learns it from the deadline of each call, which is [`SILENCE`] after the client's last answer.
 
 use std::future::pending;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -15,8 +16,9 @@ use tokio::time::{Instant, sleep_until};
 pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
 /// How long a server keeps a `Push` waiting for room, or a `Pull` waiting for bytes.
 pub const HOLD: Duration = Duration::from_millis(300);
-/// The longest that it keeps an `Open` waiting, unless the stream's deadline is near: half of a call's time.
-pub const FIRST_HOLD: Duration = Duration::from_millis(950);
+/// The longest that it keeps an `Open` waiting, unless the stream's deadline is near. The client's silence counts from when
+/// it sent the `Open`, so this leaves time for a pause and then for a ping.
+pub const FIRST_HOLD: Duration = HOLD.saturating_add(PING_AFTER);
 /// A client sends a `Ping` when what either end knows of the other is this old.
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 
@@ -36,12 +38,6 @@ impl Heard {
     pub fn renew(&self, heard_at: Instant) {
         let mut last = self.last();
         *last = heard_at.max(*last);
-    }
-
-    /// Counts an answer that has just come, to a call made at `asked_at`. The server may have kept the call for as
-    /// long as `hold`, and been cut off from us meanwhile. So it shows only that the server could hear us before that.
-    pub fn renew_by_answer(&self, asked_at: Instant, hold: Duration) {
-        self.renew(Instant::now() - asked_at.elapsed().min(hold));
     }
 
     /// Returns once nothing has been heard for `length`.

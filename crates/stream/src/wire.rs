@@ -1,8 +1,9 @@
 //! What travels in the Lanebreak calls of a stream. Integers are big-endian.
 //!
 //! ```text
-//! request  = kind:u8 stream:u64 ( Open: timeout_us:u64 chunk | Push: turn:u64 chunk | Pull: turn:u64 | Ping | Close )
-//! response = to Open and Pull: chunk | to Push: room:u8 | to Ping and Close: nothing
+//! request  = kind:u8 stream:u64 ( Open: timeout_us:u64 chunk | Push: offset:u64 part | Pull: offset:u64 most:u32 | Ping | Close )
+//! response = to Open: chunk | to Pull: part | to Push: room:u8 | to Ping and Close: nothing
+//! part     = some bytes of one of ( length:u32 chunk )*
 //! chunk    = ending:u8 detail:piece piece*
 //! piece    = continues:1 length:31 bytes
 //! ```
@@ -14,7 +15,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
-use lanebreak::{CallError, Doubt, Failure, Fault, Refusal, Status};
+use lanebreak::{CallError, Doubt, Failure, Fault, Payload, Refusal, Status};
 
 const OPEN: u8 = 0;
 const PUSH: u8 = 1;
@@ -33,8 +34,12 @@ const TOO_LARGE: u8 = 8;
 
 const CONTINUES: u32 = 1 << 31;
 
-/// The most that the pieces of one Lanebreak call may [cost](Piece::cost).
+/// The most that the pieces of one chunk may [cost](Piece::cost).
 pub const CHUNK_BYTES: usize = 1 << 20;
+/// What the pieces of an `Open`, or of its answer, may cost if they are the last of their direction.
+pub const WHOLE_FIRST_BYTES: usize = 64 << 10;
+/// What they may cost otherwise. Neither is ever sent again, so they keep to the express lane unless that saves all other calls.
+pub const FIRST_BYTES: usize = 4 << 10;
 /// What a piece costs beside its bytes, so that a flood of tiny ones fills a window too.
 const PIECE_OVERHEAD_BYTES: usize = 128;
 /// A longer item travels in pieces, and is copied once more to join them.
@@ -42,7 +47,9 @@ pub const PIECE_BYTES: usize = (64 << 10) - PIECE_OVERHEAD_BYTES;
 /// The longest trailer.
 pub const TRAILER_BYTES: usize = 2 << 20;
 /// The fixed fields of the longest request.
-const HEADER_BYTES: usize = 22;
+const HEADER_BYTES: usize = 21;
+/// Those of a chunk.
+pub const CHUNK_HEADER_BYTES: usize = 5;
 
 /// A server has as many streams as it takes.
 pub const NO_PLACE: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
@@ -69,14 +76,26 @@ impl StreamId {
     }
 }
 
-/// Counts a stream's `Push`es, or its `Pull`s, so that one that is sent again is recognised.
+/// A place in one direction's [run of chunks](crate::parts), by which a part that is sent again is recognised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Turn(u64);
+pub struct Offset(u64);
 
-impl Turn {
-    pub fn next(self) -> Self {
-        Self(self.0.wrapping_add(1))
+impl Offset {
+    pub fn plus(self, bytes: usize) -> Self {
+        Self(self.0.saturating_add(bytes as u64))
     }
+
+    /// `None` if `earlier` is later.
+    pub fn since(self, earlier: Self) -> Option<usize> {
+        self.0.checked_sub(earlier.0)?.try_into().ok()
+    }
+}
+
+/// The part that a `Pull` asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wanted {
+    pub offset: Offset,
+    pub most_bytes: u32,
 }
 
 /// An item, or a part of one.
@@ -102,6 +121,23 @@ impl Piece {
         self.bytes.len() + PIECE_OVERHEAD_BYTES
     }
 
+    pub fn encoded_bytes(&self) -> usize {
+        size_of::<u32>() + self.bytes.len()
+    }
+
+    /// Takes `before` bytes and the encoded piece that follows them, if all are there.
+    pub fn split_off<'a>(bytes: &mut &'a [u8], before: usize) -> Option<&'a [u8]> {
+        let length = bytes.get(before..)?.try_get_u32().ok()? & !CONTINUES;
+        bytes.split_off(..before + size_of::<u32>() + length as usize)
+    }
+
+    /// Reads one of a chunk's pieces, and takes its cost from the chunk's `room`.
+    pub fn read_within(bytes: &mut &[u8], room: &mut usize) -> Result<Self, Malformed> {
+        let piece = Self::read(bytes, PIECE_BYTES)?;
+        *room = room.checked_sub(piece.cost()).ok_or(Malformed)?;
+        Ok(piece)
+    }
+
     fn read(bytes: &mut &[u8], longest: usize) -> Result<Self, Malformed> {
         let header = bytes.try_get_u32()?;
         let length = Some((header & !CONTINUES) as usize).filter(|&length| length <= longest);
@@ -118,7 +154,7 @@ fn put_piece(out: &mut Vec<u8>, bytes: &[u8], continues: bool) {
 /// How one direction ends: whole, with its trailer, or cut short.
 pub type End = Result<Bytes, CallError>;
 
-/// The next part of one direction of a stream. It may be empty.
+/// The next pieces of one direction of a stream. It may be empty.
 #[derive(Debug, Default, PartialEq)]
 pub struct Chunk {
     pub pieces: Vec<Piece>,
@@ -131,9 +167,9 @@ pub enum Ask {
     /// Start the handler for so long at most, with the first requests. Answered with the first responses.
     Open(Option<Duration>, Chunk),
     /// Take more requests. Answered with whether there is room for yet more.
-    Push(Turn, Chunk),
-    /// Give more responses. It also says that the chunk before has arrived.
-    Pull(Turn),
+    Push(Offset, Bytes),
+    /// Give more responses. It also says that everything before them has arrived.
+    Pull(Wanted),
     /// The client is still there.
     Ping,
     /// Forget the stream, and cancel its handler if that still runs.
@@ -141,23 +177,33 @@ pub enum Ask {
 }
 
 impl Ask {
-    pub fn encode(&self, stream: StreamId) -> Bytes {
+    pub fn encode(&self, stream: StreamId) -> Payload {
         let micros = |timeout: Duration| timeout.as_nanos().div_ceil(1_000).try_into().ok();
-        let (kind, number, chunk) = match self {
-            Self::Open(timeout, chunk) => {
-                (OPEN, Some(timeout.and_then(micros).unwrap_or(u64::MAX)), Some(chunk))
-            }
-            Self::Push(turn, chunk) => (PUSH, Some(turn.0), Some(chunk)),
-            Self::Pull(turn) => (PULL, Some(turn.0), None),
-            Self::Ping => (PING, None, None),
-            Self::Close => (CLOSE, None, None),
+        let start = |kind, number: Option<u64>, more_bytes| {
+            let mut out = Vec::with_capacity(HEADER_BYTES + more_bytes);
+            out.put_u8(kind);
+            out.put_u64(stream.0);
+            number.into_iter().for_each(|number| out.put_u64(number));
+            out
         };
-        let mut out = Vec::with_capacity(HEADER_BYTES + chunk.map_or(0, Chunk::body_bytes));
-        out.put_u8(kind);
-        out.put_u64(stream.0);
-        number.into_iter().for_each(|number| out.put_u64(number));
-        chunk.into_iter().for_each(|chunk| chunk.write(&mut out));
-        out.into()
+        match self {
+            Self::Open(timeout, chunk) => {
+                let mut out =
+                    start(OPEN, Some(timeout.and_then(micros).unwrap_or(u64::MAX)), chunk.usual_bytes());
+                chunk.write(&mut out);
+                Bytes::from(out).into()
+            }
+            Self::Push(offset, part) => {
+                [start(PUSH, Some(offset.0), 0).into(), part.clone()].into_iter().collect()
+            }
+            Self::Pull(Wanted { offset, most_bytes }) => {
+                let mut out = start(PULL, Some(offset.0), 0);
+                out.put_u32(*most_bytes);
+                Bytes::from(out).into()
+            }
+            Self::Ping => Bytes::from(start(PING, None, 0)).into(),
+            Self::Close => Bytes::from(start(CLOSE, None, 0)).into(),
+        }
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<(StreamId, Self), Malformed> {
@@ -167,8 +213,10 @@ impl Ask {
                 let micros = Some(bytes.try_get_u64()?).filter(|&micros| micros != u64::MAX);
                 Self::Open(micros.map(Duration::from_micros), Chunk::decode(&bytes)?)
             }
-            PUSH => Self::Push(Turn(bytes.try_get_u64()?), Chunk::decode(&bytes)?),
-            PULL => Self::Pull(Turn(bytes.try_get_u64()?)),
+            PUSH => Self::Push(Offset(bytes.try_get_u64()?), bytes),
+            PULL => {
+                Self::Pull(Wanted { offset: Offset(bytes.try_get_u64()?), most_bytes: bytes.try_get_u32()? })
+            }
             PING => Self::Ping,
             CLOSE => Self::Close,
             _ => return Err(Malformed),
@@ -184,17 +232,18 @@ impl Chunk {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(HEADER_BYTES + self.body_bytes());
+        let mut out = Vec::with_capacity(self.usual_bytes());
         self.write(&mut out);
         out.into()
     }
 
-    fn body_bytes(&self) -> usize {
+    /// Its encoded length, but for any handler's status.
+    pub fn usual_bytes(&self) -> usize {
         let trailer = self.end.iter().flatten().map(Bytes::len);
-        self.pieces.iter().map(|piece| size_of::<u32>() + piece.bytes.len()).chain(trailer).sum()
+        CHUNK_HEADER_BYTES + self.pieces.iter().map(Piece::encoded_bytes).chain(trailer).sum::<usize>()
     }
 
-    fn write(&self, out: &mut Vec<u8>) {
+    pub fn write(&self, out: &mut Vec<u8>) {
         let (ending, detail) = match self.end.as_ref().map(|end| end.as_ref().map_err(|error| &error.failure))
         {
             None => (GOES_ON, Bytes::new()),
@@ -226,9 +275,7 @@ impl Chunk {
         };
         let mut room = CHUNK_BYTES;
         while !bytes.is_empty() {
-            let piece = Piece::read(&mut bytes, PIECE_BYTES)?;
-            room = room.checked_sub(piece.cost()).ok_or(Malformed)?;
-            chunk.pieces.push(piece);
+            chunk.pieces.push(Piece::read_within(&mut bytes, &mut room)?);
         }
         Ok(chunk)
     }

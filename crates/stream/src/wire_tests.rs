@@ -5,12 +5,18 @@ fn open() -> Ask {
     Ask::Open(Some(Duration::from_secs(60)), Chunk { pieces, end: Some(Ok("trailer".into())) })
 }
 
+fn encoded(ask: &Ask) -> Bytes {
+    ask.encode(StreamId(7)).pieces().concat().into()
+}
+
 #[test]
 fn every_ask_is_read_as_it_was_written() {
-    let (turn, long) = (Turn::default().next(), Piece::all_of(vec![7; 3 * PIECE_BYTES].into()).collect());
-    let push = Ask::Push(turn, Chunk { pieces: long, end: None });
-    for ask in [open(), Ask::Open(None, Chunk::default()), push, Ask::Pull(turn), Ask::Ping, Ask::Close] {
-        assert_eq!(Ask::decode(ask.encode(StreamId(7))).unwrap(), (StreamId(7), ask));
+    let (offset, long) =
+        (Offset::default().plus(9), Piece::all_of(vec![7; 3 * PIECE_BYTES].into()).collect());
+    let (push, pull) = (Ask::Push(offset, "a part".into()), Ask::Pull(Wanted { offset, most_bytes: 5 }));
+    let long = Ask::Open(None, Chunk { pieces: long, end: None });
+    for ask in [open(), Ask::Open(None, Chunk::default()), long, push, pull, Ask::Ping, Ask::Close] {
+        assert_eq!(Ask::decode(encoded(&ask)).unwrap(), (StreamId(7), ask));
     }
 }
 
@@ -31,7 +37,7 @@ fn a_failure_keeps_what_is_known_of_its_handler() {
 
 #[test]
 fn a_message_that_is_cut_anywhere_but_between_pieces_is_malformed() {
-    let whole = open().encode(StreamId(7));
+    let whole = encoded(&open());
     let readable = (0..whole.len()).filter(|&length| Ask::decode(whole.slice(..length)).is_ok());
     assert!(readable.eq([whole.len() - 12, whole.len() - 8]));
 }
@@ -46,7 +52,7 @@ fn a_chunk_of_more_pieces_than_a_client_would_send_is_malformed() {
 
 #[test]
 fn no_wrong_byte_makes_the_reader_panic() {
-    let whole = open().encode(StreamId(7));
+    let whole = encoded(&open());
     for (place, byte) in (0..whole.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
         let mut spoilt = whole.to_vec();
         spoilt[place] = byte;

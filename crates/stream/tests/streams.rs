@@ -8,8 +8,12 @@ mod endings;
 mod forks;
 #[path = "streams/lateness.rs"]
 mod lateness;
+#[path = "streams/links.rs"]
+mod links;
 #[path = "streams/memory.rs"]
 mod memory;
+#[path = "streams/overloads.rs"]
+mod overloads;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -16,9 +16,11 @@ pub(super) type Reply = Result<Bytes, HandlerError>;
 /// Code that serves a method. If it panics, only its own call fails.
 #[derive(Clone)]
 pub struct Handler {
-    pub(super) kind: Kind,
+    pub(crate) kind: Kind,
     /// It takes the calls that move streams, and no plain ones.
     pub(crate) serves_streams: bool,
+    /// It is given the shortest of those calls instead, however full the endpoint is.
+    pub(crate) heartbeats: Option<Kind>,
 }
 
 #[derive(Clone)]
@@ -83,7 +85,7 @@ impl Handler {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { kind, serves_streams: false }
+        Self { kind, serves_streams: false, heartbeats: None }
     }
 
     #[cfg(feature = "tokio")]

@@ -56,6 +56,8 @@ pub struct Job {
     pub(super) request: Request,
     pub(super) responder: Responder,
     pub(super) one_way: bool,
+    /// It is answered at once and keeps nothing, so it needs no room.
+    pub(super) is_heartbeat: bool,
     /// `None` for a job that starts at once, on the thread that read it.
     pub(super) place: Option<Place>,
 }
@@ -63,7 +65,7 @@ pub struct Job {
 impl Job {
     /// What to run the handler with, unless it is too late to (rule D2) or its caller has no memory left.
     pub fn start(self) -> Option<(Request, Responder)> {
-        let Self { request, mut responder, one_way, place } = self;
+        let Self { request, mut responder, one_way, is_heartbeat, place } = self;
         drop(place);
         if !responder.cancellation.claim() {
             // It has been refused already.
@@ -75,7 +77,7 @@ impl Job {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
         }
-        if !responder.charge.may_start() {
+        if !is_heartbeat && !responder.charge.may_start() {
             responder.answer(Answer::Verdict(OVERLOADED));
             return None;
         }

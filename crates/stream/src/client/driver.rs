@@ -1,35 +1,37 @@
 //! The task that moves a stream after its first call.
 //!
-//! One `Push` and one `Pull` are out at a time, which is what keeps the order. Each is sent again until it is
-//! answered, and the server knows a repeat by its turn. The handler has started by now, so no failure here is
-//! "not executed", whatever became of the single call that met it.
+//! One `Push` and one `Pull` are out at a time, which is what keeps the order. One that fails is sent again, as long or
+//! as short as its [`Pace`] says, and the server knows a repeat by its offset. The handler has started by now, so no
+//! failure here is "not executed", whatever became of the single call that met it.
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::select_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use lanebreak::internal::EndpointExt;
 use lanebreak::{Doubt, Failure, Fault, Refusal};
 use tokio::time::{Instant, sleep};
 
+use super::pace::Pace;
 use super::{Client, Opened};
 use crate::Receiver;
+use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, FIRST_HOLD, HOLD, Heard, PING_AFTER, SILENCE};
-use crate::wire::{self, Ask, CHUNK_BYTES, Chunk, Turn};
+use crate::timing::{Deadline, Heard, PING_AFTER, SILENCE};
+use crate::wire::{self, Ask, Chunk, Wanted};
 
 /// Before a failed call is sent again, unless the peer has said when.
 const PAUSE: Duration = Duration::from_millis(20);
-/// Between pings while none is answered, and how many of those fit before the stream is given up.
+/// Between pings while none is answered.
 const PING_AGAIN: Duration = Duration::from_millis(150);
-const MAX_PINGS: u32 = (SILENCE.saturating_sub(PING_AFTER).as_millis() / PING_AGAIN.as_millis()) as u32;
 
 pub struct Driver {
     stream: Opened,
     deadline: Deadline,
-    /// When the server is last known to have heard us.
+    /// When the server is last known to have heard us: when we made the last call that it has answered.
     heard: Heard,
     /// When its last answer came.
     answered: Heard,
@@ -49,13 +51,12 @@ impl Drop for Ender {
 impl Driver {
     /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
     pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
-        let heard = Heard::at(opened_at);
-        heard.renew_by_answer(opened_at, FIRST_HOLD);
-        Self { stream, deadline, heard, answered: Heard::at(Instant::now()), told: Heard::at(Instant::now()) }
+        let (heard, now) = (Heard::at(opened_at), Instant::now());
+        Self { stream, deadline, heard, answered: Heard::at(now), told: Heard::at(now) }
     }
 
     /// Runs until the responses have ended, or their reader has gone.
-    pub fn spawn(self, unsent: Option<Receiver>, responses: Pipe) {
+    pub fn spawn(mut self, unsent: Option<Receiver>, responses: Pipe) {
         let responses = Ender(responses);
         tokio::spawn(async move {
             let (responses, unsent) = (&{ responses }.0, unsent.as_ref().map(|requests| &requests.pipe));
@@ -69,101 +70,147 @@ impl Driver {
                 Err(failure) = self.ping_when_idle() => failure,
                 () = self.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
             };
+            if self.heard.when().elapsed() >= SILENCE {
+                // A server that still hears us must learn of the end, though unanswered calls have filled the window.
+                self.stream.client.endpoint = self.stream.client.endpoint.urgent();
+            }
             responses.add([], Some(Err(self.stream.error(failure))));
         });
     }
 
     async fn push_all(&self, unsent: Option<&Pipe>) -> Result<(), Failure> {
         let Some(requests) = unsent else { return Ok(()) };
-        let (mut turn, mut room) = (Turn::default(), true);
+        let (mut outgoing, mut pace, mut room) = (Outgoing::default(), self.pace(), true);
         loop {
-            // While the server has no room, an empty chunk asks again.
+            // While the server has no room, an empty part asks again.
             let mut chunk = Chunk::default();
             if room {
                 requests.readable().await;
-                chunk = requests.take(CHUNK_BYTES);
+                chunk = requests.take(Outgoing::room_in(pace.part_bytes()));
             }
-            let last = chunk.end.is_some();
-            room = wire::decode_room(self.insist(Ask::Push(turn, chunk)).await?)?;
+            let (mut offset, last) = (outgoing.end(), chunk.end.is_some());
+            outgoing.replace(&{ chunk });
+            room = loop {
+                let part = outgoing.part(offset, pace.part_bytes()).expect("it lies within the chunk");
+                let (bytes, push) = (part.len(), Ask::Push(offset, part));
+                let Some(answer) = self.carry(push, &mut pace).await? else { continue };
+                offset = offset.plus(bytes);
+                if offset == outgoing.end() {
+                    break wire::decode_room(answer)?;
+                }
+            };
             if last {
                 return Ok(());
             }
-            turn = turn.next();
+            outgoing.replace(&Chunk::default());
         }
     }
 
     async fn pull_all(&self, responses: &Pipe) -> Result<(), Failure> {
-        let mut turn = Turn::default();
+        let (mut incoming, mut pace) = (Incoming::default(), self.pace());
         while !responses.is_closed() {
             responses.room().await;
-            let chunk = self.stream.decode(self.insist(Ask::Pull(turn)).await?)?;
+            let pull = Ask::Pull(Wanted { offset: incoming.end(), most_bytes: pace.part_bytes() as u32 });
+            let Some(part) = self.carry(pull, &mut pace).await? else { continue };
+            let chunk = self.stream.with_peer(incoming.add(&part)?);
             if chunk.end.as_ref().is_some_and(Result::is_err) && self.deadline.time_left().is_zero() {
                 // The deadline is the reason, whichever end noticed first.
                 responses.add(chunk.pieces, None);
                 return Err(Failure::Unknown(Doubt::TimedOut));
             }
             responses.write(chunk);
-            turn = turn.next();
         }
         Ok(())
     }
 
-    /// For when the application is not reading, or the other calls are waiting their turn.
-    ///
-    /// In an overload a lost call's retry waits too. So a ping that is not answered is followed by others, and the first
-    /// answer to any of them will do.
-    async fn ping_when_idle(&self) -> Result<Infallible, Failure> {
-        loop {
-            tokio::select! {
-                () = self.heard.not_for(PING_AFTER) => {}
-                () = self.told.not_for(PING_AFTER) => {}
+    fn pace(&self) -> Pace {
+        Pace::new(self.stream.client.stall_limit)
+    }
+
+    /// Makes one `Push` or `Pull`, and tells its direction's `pace` how that went. `None` if it is worth another try.
+    async fn carry(&self, ask: Ask, pace: &mut Pace) -> Result<Option<Bytes>, Failure> {
+        let (began, pushed_bytes) =
+            (Instant::now(), if let Ask::Push(_, part) = &ask { Some(part.len()) } else { None });
+        match self.ask(ask).await {
+            Ok(answer) => {
+                pace.handle_answer(pushed_bytes.unwrap_or(answer.len()), began.elapsed(), Instant::now());
+                Ok(Some(answer))
             }
-            let ping = |nth| {
-                Box::pin(async move {
-                    if nth > 0 {
-                        sleep(PING_AGAIN * nth).await;
-                    }
-                    self.insist(Ask::Ping).await
-                })
-            };
-            select_all((0..MAX_PINGS).map(ping)).await.0?;
+            Err(failure) => {
+                pause_after(&failure).await?;
+                let bytes = pushed_bytes.unwrap_or(pace.part_bytes());
+                pace.handle_failure(&failure, bytes, began.elapsed(), Instant::now()).map(|()| None)
+            }
         }
     }
 
-    /// Asks until there is an answer, or it is clear that there will be none.
+    /// For when the application is not reading, or the other calls are waiting their turn.
+    ///
+    /// In an overload a lost call's retry waits too. So a ping that is not answered is followed by others. Each is left to
+    /// end by itself, since behind a long queue the answers to the later ones are what keeps the stream alive.
+    async fn ping_when_idle(&self) -> Result<Infallible, Failure> {
+        let (mut pings, mut has_just_pinged) = (FuturesUnordered::new(), false);
+        loop {
+            let is_due = async {
+                if has_just_pinged {
+                    sleep(PING_AGAIN).await;
+                }
+                tokio::select! {
+                    () = self.heard.not_for(PING_AFTER) => {}
+                    () = self.told.not_for(PING_AFTER) => {}
+                }
+            };
+            has_just_pinged = tokio::select! {
+                            biased;
+                            Some(ended) = pings.next() => {
+             ended?;
+             false
+            }
+                            () = is_due => {
+                                pings.push(self.ping());
+                                true
+                            }
+                        };
+        }
+    }
+
+    async fn ping(&self) -> Result<(), Failure> {
+        let Err(failure) = self.ask(Ask::Ping).await else { return Ok(()) };
+        pause_after(&failure).await
+    }
+
+    /// Makes one call.
     ///
     /// The server keeps the stream until the latest deadline of these calls. That moves only with an answer, so a
     /// client that cannot hear does not keep its handler alive by asking.
-    async fn insist(&self, ask: Ask) -> Result<Bytes, Failure> {
+    async fn ask(&self, ask: Ask) -> Result<Bytes, Failure> {
         let Client { endpoint, peer, method, .. } = &self.stream.client;
         // In an overload at this caller the items wait, or are shed and sent again. The stream's life must not.
         let endpoint = if ask == Ask::Ping { &endpoint.urgent() } else { endpoint };
-        let request = { ask }.encode(self.stream.id);
-        loop {
-            let (asked_at, answered_at) = (Instant::now(), self.answered.when());
-            self.told.renew(answered_at);
-            let time_left = answered_at + SILENCE - asked_at;
-            let failure = match endpoint.with_timeout(time_left).call(peer, *method, request.clone()).await {
-                Ok(answer) => {
-                    self.answered.renew(Instant::now());
-                    self.heard.renew_by_answer(asked_at, HOLD);
-                    return Ok(answer);
-                }
-                Err(error) => error.failure,
-            };
-            match failure {
-                Failure::NotExecuted(Refusal::Closed) => return Err(Failure::Unknown(Doubt::Closed)),
-                Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining | Refusal::TooLarge)
-                | Failure::Executed(Fault::Handler(_) | Fault::ResponseTooLarge) => {
-                    return Err(Failure::Unknown(Doubt::SessionLost));
-                }
-                Failure::NotExecuted(Refusal::Overloaded { retry_after }) => {
-                    sleep(retry_after.min(PING_AFTER)).await
-                }
-                _ => sleep(PAUSE).await,
-            }
-        }
+        let (asked_at, answered_at) = (Instant::now(), self.answered.when());
+        self.told.renew(answered_at);
+        let endpoint = endpoint.with_timeout(answered_at + SILENCE - asked_at);
+        let answer =
+            endpoint.call(peer, *method, ask.encode(self.stream.id)).await.map_err(|error| error.failure)?;
+        self.answered.renew(Instant::now());
+        self.heard.renew(asked_at);
+        Ok(answer)
     }
+}
+
+/// Waits until a call that has failed may be made again. If it is clear that none will be answered, the error ends the stream.
+async fn pause_after(failure: &Failure) -> Result<(), Failure> {
+    let pause = match failure {
+        Failure::NotExecuted(Refusal::Closed) => return Err(Failure::Unknown(Doubt::Closed)),
+        Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining | Refusal::TooLarge)
+        | Failure::Executed(Fault::Handler(_) | Fault::ResponseTooLarge) => {
+            return Err(Failure::Unknown(Doubt::SessionLost));
+        }
+        Failure::NotExecuted(Refusal::Overloaded { retry_after }) => PING_AFTER.min(*retry_after),
+        _ => PAUSE,
+    };
+    sleep(pause).await;
+    Ok(())
 }
 
 /// Returns if the requests' sender is dropped before it has finished, however many of them are still to be sent.
@@ -176,3 +223,7 @@ async fn cut_short(unsent: Option<&Pipe>) {
     }
     pending().await
 }
+
+#[cfg(test)]
+#[path = "driver_tests.rs"]
+mod tests;

@@ -1,6 +1,9 @@
 //! The client's end: the first call of a stream, which is the only one whose outcome is that of the stream.
 
 mod driver;
+mod pace;
+#[cfg(test)]
+mod stall_tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -14,10 +17,11 @@ use lanebreak::{
 use tokio::time::Instant;
 
 use self::driver::Driver;
+use self::pace::STALL_LIMIT;
 use crate::pipe::Pipe;
 use crate::task::Task;
 use crate::timing::Deadline;
-use crate::wire::{Ask, CHUNK_BYTES, Chunk, Malformed, StreamId};
+use crate::wire::{Ask, Chunk, Malformed, StreamId};
 use crate::{Receiver, channel};
 
 /// The way to one [`Server`](crate::Server). Clones are cheap.
@@ -29,6 +33,7 @@ pub struct Client {
     peer: Target,
     method: Method,
     timeout: Option<Duration>,
+    stall_limit: Duration,
 }
 
 /// A [`Peer`] that can be kept.
@@ -55,7 +60,13 @@ impl Client {
             Peer::Address(address) => Target::Address(address),
             Peer::Name(name) => Target::Name(name.into()),
         };
-        Self { endpoint: endpoint.for_streams(), peer, method: method.into(), timeout: None }
+        Self {
+            endpoint: endpoint.for_streams(),
+            peer,
+            method: method.into(),
+            timeout: None,
+            stall_limit: STALL_LIMIT,
+        }
     }
 
     /// Ends each stream this long after it was opened. By default one lasts for as long as both ends live.
@@ -86,12 +97,12 @@ impl Client {
         self.open(requests).await
     }
 
-    /// Items both ways. `requests` come from [`channel`], or from another stream. Those that it has already go with the
-    /// first call.
+    /// Items both ways. `requests` come from [`channel`], or from another stream. If they have ended
+    /// already, and come to 64 KiB at most, they all go with the first call.
     ///
     /// Only an error from here can be "not executed".
     pub async fn open(&self, mut requests: Receiver) -> Result<Receiver, CallError> {
-        let first = requests.rewind().then(|| requests.pipe.take(CHUNK_BYTES));
+        let first = requests.rewind().then(|| requests.pipe.take_first());
         let Some(first) = first.filter(|first| first.end.as_ref().is_none_or(Result::is_ok)) else {
             return Err(CallError { peer: None, failure: Failure::NotExecuted(Refusal::Cancelled) });
         };
@@ -123,7 +134,7 @@ struct Opened {
 impl Opened {
     /// Makes the first call, once.
     fn open(&mut self, first: Chunk) -> Call {
-        let Client { endpoint, peer, method, timeout } = &mut self.client;
+        let Client { endpoint, peer, method, timeout, .. } = &mut self.client;
         let request = Ask::Open(*timeout, first).encode(self.id);
         let call = endpoint.with_timeout(timeout.unwrap_or(Duration::MAX)).call(&*peer, *method, request);
         *endpoint = endpoint.with_metadata("");
@@ -137,7 +148,7 @@ impl Opened {
             self.client.peer = Target::Address(address);
         }
         let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted)?;
-        let chunk = self.decode(answer).map_err(|failure| self.error(failure))?;
+        let chunk = self.with_peer(Chunk::decode(&answer).map_err(|malformed| self.error(malformed.into()))?);
         self.ended = chunk.end.is_some();
         match chunk.end {
             Some(Err(error)) if error.outcome() == Outcome::NotExecuted => Err(error),
@@ -145,9 +156,8 @@ impl Opened {
         }
     }
 
-    fn decode(&self, answer: Bytes) -> Result<Chunk, Failure> {
-        let Chunk { pieces, end } = Chunk::decode(&answer)?;
-        Ok(Chunk { pieces, end: end.map(|end| end.map_err(|error| self.error(error.failure))) })
+    fn with_peer(&self, Chunk { pieces, end }: Chunk) -> Chunk {
+        Chunk { pieces, end: end.map(|end| end.map_err(|error| self.error(error.failure))) }
     }
 
     fn error(&self, failure: Failure) -> CallError {

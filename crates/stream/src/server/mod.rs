@@ -25,13 +25,10 @@ use tokio::time::{Instant, timeout};
 use self::run::{Handling, Run};
 use self::table::{Key, Stream, Table};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, SILENCE};
+use crate::timing::{Deadline, FIRST_HOLD, SILENCE};
 use crate::wire::{Ask, Chunk, NO_PLACE};
 use crate::{Receiver, Sender};
 
-/// The most in the answer to an `Open`. That answer is not kept to be sent again, so it must be small enough
-/// not to be refused under load.
-const FIRST_ANSWER_BYTES: usize = 64 << 10;
 /// A stream keeps its metadata for as long as it lasts, where the endpoint no longer counts it.
 const METADATA_BYTES: usize = 1 << 20;
 const DEFAULT_MAX_STREAMS: u32 = 16_384;
@@ -97,13 +94,13 @@ impl Server {
     /// Outside a Tokio runtime.
     pub fn handler(&self) -> Handler {
         let server = Arc::new(self.clone());
-        Handler::tokio(move |call| server.clone().answer(call)).for_streams()
+        self.for_streams(Handler::tokio(move |call| server.clone().answer(call)))
     }
 
     /// Like [`handler`](Self::handler), on a runtime that should not read the endpoint's other requests.
     pub fn handler_on(&self, runtime: Handle) -> Handler {
         let server = Arc::new(self.clone());
-        Handler::queued(move |job| {
+        self.for_streams(Handler::queued(move |job| {
             let server = server.clone();
             runtime.spawn(async move {
                 let Some((call, mut responder)) = job.start() else { return };
@@ -113,8 +110,17 @@ impl Server {
                     () = poll_fn(|context| responder.poll_cancelled(context)) => {}
                 }
             });
+        }))
+    }
+
+    /// A `Ping` or a `Close` is answered where it is read, so that neither an overload nor a busy runtime ends a stream.
+    fn for_streams(&self, handler: Handler) -> Handler {
+        let table = self.table.clone();
+        handler.for_streams().with_heartbeats(move |call| {
+            let (id, ask) = Ask::decode(call.body().clone())?;
+            let stream = table.find(Key { client: call.peer(), id }, call.deadline().into())?;
+            Ok(answer_heartbeat(&stream, &ask))
         })
-        .for_streams()
     }
 
     /// Refuses new streams for good, and returns when those in progress have ended. It comes before
@@ -136,10 +142,9 @@ impl Server {
         let stream = || self.table.find(key, call.deadline().into());
         Ok(match ask {
             Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk).await.encode(),
-            Ask::Push(turn, chunk) => stream()?.push(turn, chunk).await?,
-            Ask::Pull(turn) => stream()?.pull(turn).await?,
-            Ask::Ping => stream().map(|_| Bytes::new())?,
-            Ask::Close => stream().map(|stream| stream.close()).map(|()| Bytes::new())?,
+            Ask::Push(offset, part) => stream()?.push(offset, &part).await?,
+            Ask::Pull(wanted) => stream()?.pull(wanted).await?,
+            Ask::Ping | Ask::Close => answer_heartbeat(&*stream()?, &ask),
         })
     }
 
@@ -176,7 +181,7 @@ impl Server {
             let _ =
                 timeout(first_hold(time_left, Instant::from(call.deadline()) - arrived), has_responses).await;
         }
-        let answer = responses.take(FIRST_ANSWER_BYTES);
+        let answer = responses.take_first();
         if answer.end.is_none() {
             // Never sooner than its client gives it up, which then knows the reason.
             self.table.keep(key, stream, handler, Deadline::after(time_left, arrived));
@@ -185,8 +190,20 @@ impl Server {
     }
 }
 
-/// How long an `Open` waits for a response: to the end if the stream lasts no longer than a call, and otherwise for half
-/// of what its Lanebreak call has left, which leaves the other half for the answer to travel.
+/// Finding the stream has renewed it.
+fn answer_heartbeat(stream: &Stream, ask: &Ask) -> Bytes {
+    if *ask == Ask::Close {
+        stream.close();
+    }
+    Bytes::new()
+}
+
+/// How long an `Open` waits for a response: to the end if the stream lasts no longer than a call, and otherwise for at most
+/// half of what its Lanebreak call has left, which leaves the other half for the answer to travel.
 fn first_hold(timeout: Option<Duration>, call_time_left: Duration) -> Duration {
-    if timeout.is_some_and(|timeout| timeout <= SILENCE) { SILENCE } else { call_time_left / 2 }
+    if timeout.is_some_and(|timeout| timeout <= SILENCE) {
+        SILENCE
+    } else {
+        FIRST_HOLD.min(call_time_left / 2)
+    }
 }

@@ -1,7 +1,7 @@
 //! The streams that a server keeps between one Lanebreak call and the next.
 //!
 //! Each has a task, which owns its handler and is the only one to remove it: on `Close`, at its deadline, or
-//! when its client is out of touch. A `Push` or `Pull` that comes again changes nothing, and gets the same answer.
+//! when its client is out of touch. A `Push` or `Pull` that comes again changes nothing, and gets the same bytes.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -13,10 +13,11 @@ use lanebreak::{CallError, Failure, Fault};
 use tokio::sync::{self, Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout};
 
+use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
 use crate::task::Task;
 use crate::timing::{Deadline, HOLD, Heard, SILENCE};
-use crate::wire::{self, CHUNK_BYTES, Chunk, StreamId, Turn};
+use crate::wire::{self, Chunk, Malformed, Offset, StreamId, Wanted};
 
 /// A handler whose requests were cut short runs for this long more, to read that they were.
 const LAST_WORD: Duration = Duration::from_millis(50);
@@ -26,10 +27,12 @@ const LAST_WORD: Duration = Duration::from_millis(50);
 pub enum Refused {
     #[error("the server no longer has the stream: it has restarted, or did not hear from us for two seconds")]
     Forgotten,
-    #[error("a chunk came out of turn")]
+    #[error("a part came out of turn")]
     OutOfTurn,
-    #[error("a chunk came for which there was no room")]
+    #[error("a part came for which there was no room")]
     NoRoom,
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -95,18 +98,11 @@ pub struct Stream {
     client: SocketAddr,
     requests: Pipe,
     responses: Pipe,
-    next_push: sync::Mutex<Turn>,
-    pulled: sync::Mutex<Pulled>,
+    pushed: sync::Mutex<Incoming>,
+    pulled: sync::Mutex<Outgoing>,
     heard: Heard,
     closed: Notify,
     _place: Arc<OwnedSemaphorePermit>,
-}
-
-#[derive(Default)]
-struct Pulled {
-    next: Turn,
-    /// The answer to the turn before, until a `Pull` of `next` shows that it arrived.
-    last: Option<Bytes>,
 }
 
 impl Stream {
@@ -117,44 +113,34 @@ impl Stream {
         opened: Instant,
         place: Arc<OwnedSemaphorePermit>,
     ) -> Self {
-        let (next_push, pulled, closed) = Default::default();
-        Self {
-            client,
-            requests,
-            responses,
-            next_push,
-            pulled,
-            heard: Heard::at(opened),
-            closed,
-            _place: place,
-        }
+        let (pushed, pulled, closed) = Default::default();
+        Self { client, requests, responses, pushed, pulled, heard: Heard::at(opened), closed, _place: place }
     }
 
-    /// Takes a chunk at once, then waits a while for room for another.
-    pub async fn push(&self, turn: Turn, chunk: Chunk) -> Result<Bytes, Refused> {
-        let mut next = self.next_push.lock().await;
-        let last = chunk.end.is_some();
-        if turn == *next {
-            if !chunk.pieces.is_empty() && !self.requests.has_room() {
+    /// Takes a part at once. After the last of a chunk, it waits a while for room for another.
+    pub async fn push(&self, offset: Offset, part: &[u8]) -> Result<Bytes, Refused> {
+        let mut pushed = self.pushed.lock().await;
+        let known = pushed.end().since(offset).ok_or(Refused::OutOfTurn)?;
+        if known < part.len() {
+            if pushed.is_between_chunks() && !self.requests.has_room() {
                 return Err(Refused::NoRoom);
             }
-            self.requests.write(chunk);
-            *next = turn.next();
-        } else if turn.next() != *next {
-            return Err(Refused::OutOfTurn);
+            self.requests.write(pushed.add(&part[known..])?);
         }
-        Ok(wire::encode_room(!last && timeout(HOLD, self.requests.room()).await.is_ok()))
+        let more_may_follow =
+            known <= part.len() && pushed.is_between_chunks() && self.requests.end().is_none();
+        Ok(wire::encode_room(more_may_follow && timeout(HOLD, self.requests.room()).await.is_ok()))
     }
 
-    /// Waits a while for more of the response.
-    pub async fn pull(&self, turn: Turn) -> Result<Bytes, Refused> {
+    /// Gives a part of the chunk that is on its way. Once that has arrived, it waits a while for another.
+    pub async fn pull(&self, Wanted { offset, most_bytes }: Wanted) -> Result<Bytes, Refused> {
         let mut pulled = self.pulled.lock().await;
-        if turn == pulled.next {
-            pulled.last = None;
+        if offset == pulled.end() {
+            pulled.replace(&Chunk::default());
             let _ = timeout(HOLD, self.responses.readable()).await;
-            *pulled = Pulled { next: turn.next(), last: Some(self.responses.take(CHUNK_BYTES).encode()) };
+            pulled.replace(&self.responses.take(Outgoing::room_in(most_bytes as usize)));
         }
-        pulled.last.clone().filter(|_| turn.next() == pulled.next).ok_or(Refused::OutOfTurn)
+        pulled.part(offset, most_bytes as usize).ok_or(Refused::OutOfTurn)
     }
 
     pub fn close(&self) {

@@ -75,12 +75,23 @@ async fn items_that_are_written_with_a_trailer_just_before_the_handler_returns_a
 
 #[tokio::test]
 async fn an_item_stays_whole_when_its_receiver_is_passed_on_after_a_recv_was_dropped() {
-    let (_source, source) = serve(async |mut stream: Exchange| Ok(stream.responses.send(item(7)).await?));
+    // The first answer has the start of an item, and the next its rest and the end.
+    let may_go_on = Arc::<std::sync::atomic::AtomicBool>::default();
+    let gate = may_go_on.clone();
+    let halves = Handler::inline(move |call| {
+        Ok(Bytes::from_static(match call.body()[0] {
+            OPEN => b"\x01\0\0\0\0\x80\0\0\x04half",
+            PULL if gate.load(SeqCst) => b"\0\0\0\x0d\x02\0\0\0\0\0\0\0\x04 way",
+            _ => b"",
+        }))
+    });
+    let source = builder().handle("talk", halves.for_streams()).bind("127.0.0.1:0").unwrap();
     let (_sink, sink) = serve(repeat);
-    let mut items = source.stream("").await.unwrap();
+    let mut items = Client::new(&source, source.address(), "talk").stream("").await.unwrap();
     // As a `timeout` or a `select!` does, when only the first piece is here.
     assert!(items.recv().now_or_never().is_none());
-    expect(&mut sink.open(items).await.unwrap(), 7..8).await;
+    may_go_on.store(true, SeqCst);
+    assert_eq!(sink.open(items).await.unwrap().recv().await.unwrap().unwrap(), "half way");
 }
 
 #[tokio::test]

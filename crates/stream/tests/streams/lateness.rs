@@ -71,3 +71,30 @@ async fn a_handlers_deadline_counts_the_time_that_its_stream_has_waited() {
     let expected = before + TIMEOUT - WAIT / 2..after + TIMEOUT + WAIT / 2;
     assert!(expected.contains(&begun.try_recv().unwrap()));
 }
+
+/// From the cut on no call reaches the server, and the answer that it owes takes 0.6 s longer, as after a short pause of
+/// either end. A slow machine cannot make the stream late: its timer and ours are in one runtime, and ours is set later.
+#[tokio::test]
+async fn a_late_answer_does_not_hide_a_cut() {
+    let (cuts, mut cut) = tokio::sync::mpsc::unbounded_channel();
+    let is_cut = std::sync::atomic::AtomicBool::new(false);
+    let server = Handler::tokio(move |call| {
+        let (kind, cuts) = (call.body()[0], cuts.clone());
+        let is_lost = is_cut.fetch_or(kind == PULL, SeqCst);
+        async move {
+            if is_lost {
+                std::future::pending().await
+            } else if kind == PULL {
+                cuts.send(()).unwrap();
+                sleep(Duration::from_millis(300 + 600)).await;
+            }
+            Ok(Bytes::from_static(if kind == OPEN { &[1, 0, 0, 0, 0] } else { &[] }))
+        }
+    });
+    let endpoint = builder().handle("talk", server.for_streams()).bind("127.0.0.1:0").unwrap();
+    let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
+    cut.recv().await;
+    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_millis(1)).await;
+    responses.recv().now_or_never().expect("the stream has ended").unwrap_err();
+}

@@ -29,6 +29,11 @@ fn padded_chunk(detail_bytes: usize) -> Vec<u8> {
     chunk
 }
 
+/// A whole chunk, as it travels after the `Open`.
+fn part(chunk: Vec<u8>) -> Bytes {
+    [&(chunk.len() as u32).to_be_bytes()[..], &chunk].concat().into()
+}
+
 fn request(kind: u8, stream: u64, number: u64, rest: &[u8]) -> Vec<u8> {
     [&[kind][..], &stream.to_be_bytes(), &number.to_be_bytes(), rest].concat()
 }
@@ -41,10 +46,11 @@ fn unread_requests_keep_none_of_the_padding_that_came_with_them() {
         for (stream, detail_bytes, metadata_bytes) in [(1, PADDING_BYTES, 0), (2, 0, PADDING_BYTES)] {
             let open = request(OPEN, stream, u64::MAX, &padded_chunk(0));
             member.call(serving.address(), "talk", open).await.unwrap();
-            let (member, chunk) = (member.with_metadata(vec![1; metadata_bytes]), padded_chunk(detail_bytes));
+            let (member, part) =
+                (member.with_metadata(vec![1; metadata_bytes]), part(padded_chunk(detail_bytes)));
             let before = resident_mib();
             for nth in 0..ITEMS {
-                let push = request(PUSH, stream, nth, &chunk);
+                let push = request(PUSH, stream, nth * part.len() as u64, &part);
                 member.call(serving.address(), "talk", push).await.unwrap();
             }
             let grown = resident_mib().saturating_sub(before);
@@ -56,7 +62,7 @@ fn unread_requests_keep_none_of_the_padding_that_came_with_them() {
 #[test]
 fn unread_responses_keep_none_of_the_padding_that_came_with_them() {
     alone(async {
-        let (given, chunk) = (Arc::<AtomicU64>::default(), Bytes::from(padded_chunk(PADDING_BYTES)));
+        let (given, chunk) = (Arc::<AtomicU64>::default(), part(padded_chunk(PADDING_BYTES)));
         let giving = given.clone();
         let hostile = Handler::deferred(move |call, responder| match call.body()[0] {
             OPEN => responder.respond(Ok(padded_chunk(0).into())),

@@ -1,0 +1,24 @@
+use lanebreak::internal::HandlerExt;
+use lanebreak::{Endpoint, Handler, Key};
+
+use super::*;
+use crate::timing::HOLD;
+use crate::wire::StreamId;
+
+#[tokio::test]
+async fn an_answer_counts_from_when_its_call_was_made_however_long_it_took() {
+    let late = Handler::tokio(async |_| {
+        sleep(2 * HOLD).await;
+        Ok(Bytes::new())
+    });
+    let builder = Endpoint::builder().keys(Key::generate()).handle("talk", late.for_streams());
+    let endpoint = builder.bind("127.0.0.1:0").unwrap();
+    let client = Client::new(&endpoint, endpoint.address(), "talk");
+    let opened_at = Instant::now() - 4 * HOLD;
+    let driver = Driver::new(Opened { client, id: StreamId(1), ended: true }, opened_at, Deadline(None));
+    assert_eq!(driver.heard.when(), opened_at);
+
+    let asked_at = Instant::now();
+    driver.ask(Ask::Ping).await.unwrap();
+    assert!(driver.heard.when() >= asked_at && driver.heard.when().elapsed() >= 2 * HOLD);
+}

@@ -1,0 +1,31 @@
+# An overload at the server ended streams whose ends both lived
+
+Found as: streams-9
+
+Status: mended
+
+## How it showed
+
+Of 1,600 bulk streams from one endpoint at 1 Gbit/s, about 350 ended as "the peer restarted or forgot the session". One slow call that held its caller's share of the memory was enough.
+
+## Cause
+
+A `Ping` was urgent only at its caller. The server refused it like any call when memory or the handlers' queue was full, and then forgot the stream.
+
+## Fix
+
+A `Ping` or a `Close` is answered on the thread that read it, and passes both checks. It waits in no queue and keeps nothing, so a flood of them holds no memory, even behind a runtime that is blocked.
+
+## Test
+
+In `crates/stream/tests/streams/overloads.rs`:
+
+- `a_stream_waits_out_half_a_minute_in_which_its_server_has_no_memory_or_a_full_queue`
+
+```text
+cargo test -p lanebreak-stream --test streams -- a_stream_waits_out_half_a_minute_in_which_its_server_has_no_memory_or_a_full_queue
+```
+
+## Cost
+
+A server whose runtime is blocked, but whose endpoint still reads, no longer looks dead after two seconds. Its streams wait, up to their timeouts or the limit on a stall.
