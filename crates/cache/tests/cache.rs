@@ -135,6 +135,22 @@ async fn a_dead_server_costs_only_its_own_keys_and_is_not_waited_for_twice() {
 }
 
 #[tokio::test]
+async fn after_a_lull_a_dead_server_is_not_waited_for_again_and_one_that_is_back_is_used() {
+    let (address, options) = (address::own_address().to_string(), Options::default());
+    let lull = 4 * options.timeout;
+    let client = Client::new(&[&address], options, builder).unwrap();
+    assert!(client.exists(["key"]).await[0].is_err());
+    tokio::time::sleep(lull).await;
+    let at_once = futures_util::FutureExt::now_or_never(client.exists(["key"]));
+    assert!(at_once.expect("it waits again")[0].is_err());
+
+    let _back = server(&address, MB);
+    // A suspect is tried once a second.
+    tokio::time::sleep(lull + Duration::from_secs(1)).await;
+    assert_eq!(client.exists(["key"]).await, [Ok(false)]);
+}
+
+#[tokio::test]
 async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
     let (first, keys) = (server(&address::own_address().to_string(), 10 * MB), keys(9));
     let client = client(&[&first]);

@@ -31,15 +31,17 @@ pub(super) struct Remote {
     name: String,
     seed: u64,
     streams: Arc<Streams>,
-    health: Health,
+    health: Arc<Health>,
 }
 
 impl Remote {
     pub fn new(name: &str, streams: Arc<Streams>) -> Self {
+        let (endpoint, server) = (streams.short_calls.urgent(), name.to_owned());
+        let probe = move || endpoint.call(&server, wire::LOOK_UP, Bytes::new());
         Self {
             name: name.into(),
             seed: xxh3_64(name.as_bytes()),
-            health: Health::new(streams.timeout),
+            health: Health::new(streams.timeout, probe),
             streams,
         }
     }
@@ -172,9 +174,8 @@ impl Remote {
     }
 
     async fn attempt<T>(&self, call: impl FnOnce() -> Call<T>) -> Result<T, CallError> {
-        let probe = || self.streams.short_calls.urgent().call(&self.name, wire::LOOK_UP, Bytes::new());
-        self.health.admit(probe)?;
-        call().await.inspect_err(|error| self.health.note(error, probe))
+        self.health.admit()?;
+        call().await.inspect_err(|error| self.health.note(error))
     }
 }
 

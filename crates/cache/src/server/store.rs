@@ -3,6 +3,8 @@
 //! A value is immutable and counted by reference, so one that is replaced or evicted while it is being sent
 //! still arrives whole.
 
+use std::num::NonZeroUsize;
+
 use bytes::Bytes;
 use lru::LruCache;
 
@@ -10,6 +12,8 @@ use crate::Stats;
 
 /// Roughly what the table, the list and the allocator spend on each entry.
 const OVERHEAD_BYTES: usize = 256;
+/// A table for this many entries takes about 2 MiB, and is not worth shrinking.
+const SMALL_TABLE_ENTRIES: usize = 50_000;
 /// Values below this are always copied, so that they do not keep a lane's small buffers from being used again.
 const ALWAYS_COPY_BYTES: usize = 64 << 10;
 
@@ -37,6 +41,8 @@ pub(super) struct TooLarge(usize, usize);
 
 pub(super) struct Store {
     entries: LruCache<Box<[u8]>, Entry>,
+    /// The most entries since the table was last made to fit.
+    peak_entries: usize,
     occupied_bytes: usize,
     capacity_bytes: usize,
     /// Only its counters are kept up to date.
@@ -45,7 +51,13 @@ pub(super) struct Store {
 
 impl Store {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { entries: LruCache::unbounded(), occupied_bytes: 0, capacity_bytes, stats: Stats::default() }
+        Self {
+            entries: LruCache::unbounded(),
+            peak_entries: 0,
+            occupied_bytes: 0,
+            capacity_bytes,
+            stats: Stats::default(),
+        }
     }
 
     pub fn free_bytes(&self) -> usize {
@@ -88,12 +100,24 @@ impl Store {
         }
         self.stats.stored_bytes += entry.value.len() as u64;
         self.entries.put(key, entry);
+        self.fit_table();
         Ok(evicted)
+    }
+
+    /// Only entries pay for the table, and their overhead covers one of twice their number.
+    fn fit_table(&mut self) {
+        self.peak_entries = self.peak_entries.max(self.entries.len());
+        if self.peak_entries > SMALL_TABLE_ENTRIES.max(2 * self.entries.len()) {
+            // The table shrinks only when its limit is lowered.
+            self.entries.resize(NonZeroUsize::MIN.saturating_add(self.entries.len()));
+            self.entries.resize(NonZeroUsize::MAX);
+            self.peak_entries = self.entries.len();
+        }
     }
 
     /// Returns all that it held.
     pub fn clear(&mut self) -> LruCache<Box<[u8]>, Entry> {
-        self.occupied_bytes = 0;
+        (self.occupied_bytes, self.peak_entries) = (0, 0);
         std::mem::replace(&mut self.entries, LruCache::unbounded())
     }
 

@@ -1,6 +1,11 @@
 use std::net::SocketAddr;
 
+use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+
 use super::*;
+
+#[global_allocator]
+static ALLOCATOR: &StatsAlloc<std::alloc::System> = &INSTRUMENTED_SYSTEM;
 
 fn peer(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
@@ -40,6 +45,22 @@ fn a_value_is_charged_for_its_whole_buffer_or_moved_to_one_that_fits() {
     let occupied = |length| Entry::new(b"", &vec![0; length].into(), 1 << 20).occupied_bytes / 1_000;
     assert_eq!(occupied(1_000_000), 1_048);
     assert_eq!(occupied(600_000), 600);
+}
+
+#[test]
+fn the_table_gives_back_its_memory_when_many_small_values_make_way_for_a_few_large_ones() {
+    const CAPACITY: usize = 128 << 20;
+    lanebreak_test_support::in_own_process(|| {
+        let (region, mut store) = (Region::new(ALLOCATOR), Store::new(CAPACITY));
+        for (count, value) in [(500_000_u32, vec![1]), (1_000, vec![2; 150_000])] {
+            let value = Bytes::from(value);
+            for key in (0..count).map(|nth| [nth, count].map(u32::to_be_bytes).concat()) {
+                store.insert(key.clone().into(), Entry::new(&key, &value, 1 << 20)).unwrap();
+            }
+        }
+        let held = region.change().bytes_allocated - region.change().bytes_deallocated;
+        assert!(held < CAPACITY + (4 << 20), "it holds {} MiB", held >> 20);
+    });
 }
 
 #[test]
