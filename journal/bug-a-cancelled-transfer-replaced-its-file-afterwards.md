@@ -16,6 +16,7 @@ Nothing looked at the cancellation between the sync and the rename, and a push n
 
 The rename and the cancellation take one lock, and the first decides. Nobody waits for a sync. A push that is cancelled in its commit sends `Withdraw`, which takes that lock
 at the server. A cancellation that comes after the rename changes nothing, and the transfer succeeds.
+In Python the transfer then returns, and the task's cancellation waits for its next `await`. Ctrl-C, which cannot be held back, gets a note. Both need Python 3.11.
 
 A push can only know what its server answers. If the server is silent, or takes over 0.2 s more to sync the folder, it says `Cancelled`: the case of the lost last answer.
 
@@ -26,6 +27,8 @@ In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transf
 - `a_pull_that_is_dropped_in_its_last_sync_replaces_nothing_and_is_not_waited_for`
 - `a_transfer_that_is_cancelled_in_its_last_sync_replaces_nothing_and_can_be_resumed`
 - `a_transfer_that_is_cancelled_just_after_its_rename_succeeds`
+
+And `crates/python/tests/test_transfer_commits.py`, by `scripts/test-python -k truth_about_its_file`.
 
 ## Cost
 

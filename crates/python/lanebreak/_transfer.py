@@ -1,11 +1,15 @@
 """Following a transfer, from a thread or from a task."""
 
+import asyncio
+import contextlib
 import os
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
 from ._reactor import wait
+from .errors import Error, Unsynced
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
@@ -45,19 +49,67 @@ class Transfer(Generic[T]):
         self._start, self._progress, self._resume_for = start, progress, resume_for
 
     def result(self) -> T:
-        with self._start(self._resume_for) as operation:
+        with self._start(self._resume_for) as operation, _noting_a_commit(operation):
             while not operation.wait(_REPORT_EVERY_SECONDS):
                 self._report(operation)
             self._report(operation)
             return operation.result()
 
     async def finish(self) -> T:
-        with self._start(self._resume_for) as operation:
-            while not await wait(operation, _REPORT_EVERY_SECONDS):
-                self._report(operation)
+        cancellations = _cancellations()
+        with self._start(self._resume_for) as operation, _noting_a_commit(operation):
+            try:
+                while not await wait(operation, _REPORT_EVERY_SECONDS):
+                    self._report(operation)
+            except asyncio.CancelledError as cancelled:
+                if not operation.cancel() or _cancellations() <= cancellations:
+                    raise
+                return await _outcome_despite(cancelled, operation, cancellations)
             self._report(operation)
             return operation.result()
 
     def _report(self, operation: "_native.Operation[T]") -> None:
         if self._progress:
             self._progress(Progress(*operation.progress()))
+
+
+@contextlib.contextmanager
+def _noting_a_commit(operation: "_native.Operation[T]") -> Iterator[None]:
+    """Ctrl-C, or an error of `progress`, cannot be held back. If it came too late, it says so."""
+    try:
+        yield
+    except BaseException as error:
+        if sys.version_info >= (3, 11) and not isinstance(error, Error) and operation.cancel():
+            error.add_note("The transfer had reached its commit, and may have replaced its destination.")
+        raise
+
+
+def _cancellations() -> int:
+    """How often the running task has been cancelled, where Python can tell."""
+    if sys.version_info >= (3, 11) and (task := asyncio.current_task()):
+        return task.cancelling()
+    return 0
+
+
+async def _outcome_despite(
+    cancelled: asyncio.CancelledError, operation: "_native.Operation[T]", cancellations: int
+) -> T:
+    """If the destination has been replaced, says so, and leaves the cancellation for the task's next `await`."""
+    task = asyncio.current_task()
+
+    def cancel_again() -> None:
+        # A timeout around the transfer has taken its cancellation back by now.
+        if sys.version_info >= (3, 11) and task and not task.done() and task.cancelling() > cancellations:
+            task.uncancel()
+            task.cancel(*cancelled.args)
+
+    await wait(operation)
+    try:
+        result = operation.result()
+    except Unsynced:
+        asyncio.get_running_loop().call_soon(cancel_again)
+        raise
+    except Error:
+        raise cancelled from None
+    asyncio.get_running_loop().call_soon(cancel_again)
+    return result

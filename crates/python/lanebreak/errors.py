@@ -147,6 +147,7 @@ class NoQuorum(Error):
 class TransferError(Error):
     """A transfer that did not finish. A file or a memory store holds what it held before, and never a part.
 
+    It holds all of the new contents only after `Unsynced`, or if the last answer to a push never came.
     A wrong key or address raises a `CallError` instead, and a local file an `OSError`.
     """
 
@@ -169,6 +170,10 @@ class ObjectRefused(TransferError):
 
 class ObjectChanged(TransferError):
     """The object changed while it was being sent."""
+
+
+class Unsynced(TransferError):
+    """The new contents are in place, but the disk failed to sync their folder. Send them again."""
 
 
 class Superseded(TransferError):

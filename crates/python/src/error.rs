@@ -69,6 +69,7 @@ pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
         TransferError::Refused { .. } => "ObjectRefused",
         TransferError::Changed => "ObjectChanged",
         TransferError::Superseded => "Superseded",
+        TransferError::Unsynced { .. } => "Unsynced",
         _ => "TransferError",
     };
     exception(py, class, &error).map_or_else(|error| error, PyErr::from_value)

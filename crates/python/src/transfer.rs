@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
-use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Source, Transfer, TransferError};
+use lanebreak_transfer::{self as transfer, EndpointExt, Folder, Progress, Source, Transfer, TransferError};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -65,6 +65,53 @@ impl Transfers {
     }
 }
 
+/// A hold on a transfer that does not keep it going.
+pub trait Gauge: Send + Sync {
+    fn progress(&self) -> Progress;
+    /// Returns whether that may have come too late to keep the destination as it was.
+    fn cancel(&self) -> bool;
+}
+
+/// The progress, and whether it may have committed.
+type AtEnd = Arc<Mutex<(Progress, bool)>>;
+
+struct Running<T> {
+    transfer: Transfer<T>,
+    is_cancelled: bool,
+    at_end: AtEnd,
+}
+
+impl<T> Running<T> {
+    fn cancel(&mut self) -> bool {
+        self.is_cancelled = true;
+        self.transfer.cancel();
+        self.transfer.may_have_committed()
+    }
+}
+
+impl<T> Drop for Running<T> {
+    fn drop(&mut self) {
+        *lock(&self.at_end) = (self.transfer.progress(), self.cancel());
+    }
+}
+
+struct Watch<T> {
+    running: Weak<Mutex<Running<T>>>,
+    at_end: AtEnd,
+}
+
+impl<T: Send> Gauge for Watch<T> {
+    fn progress(&self) -> Progress {
+        self.running
+            .upgrade()
+            .map_or_else(|| lock(&self.at_end).0, |running| lock(&running).transfer.progress())
+    }
+
+    fn cancel(&self) -> bool {
+        self.running.upgrade().map_or_else(|| lock(&self.at_end).1, |running| lock(&running).cancel())
+    }
+}
+
 /// `release` takes what Python needs from the transfer's output, and lets go of any loan in it.
 fn follow<T: Send + 'static, U: Send + 'static>(
     loans: Loans,
@@ -73,15 +120,10 @@ fn follow<T: Send + 'static, U: Send + 'static>(
     release: fn(T) -> U,
     convert: Convert<U>,
 ) -> Operation {
-    let (transfer, at_end) = (Arc::new(Mutex::new(transfer)), Arc::new(Mutex::default()));
-    let (running, ended) = (Arc::downgrade(&transfer), at_end.clone());
-    let gauge =
-        move || running.upgrade().map_or_else(|| *lock(&ended), |transfer| lock(&transfer).progress());
-    let work = async move {
-        let result = outlast_silence(&transfer, resume_for.0).await;
-        *lock(&at_end) = lock(&transfer).progress();
-        result.map(release)
-    };
+    let at_end = Arc::<Mutex<_>>::default();
+    let running = Arc::new(Mutex::new(Running { transfer, is_cancelled: false, at_end: at_end.clone() }));
+    let gauge = Watch { running: Arc::downgrade(&running), at_end };
+    let work = async move { outlast_silence(&running, resume_for.0).await.map(release) };
     let operation = Operation::new(loans, work, move |py, result| {
         convert(py, result.map_err(|why| error::transfer(py, why))?)
     });
@@ -90,19 +132,24 @@ fn follow<T: Send + 'static, U: Send + 'static>(
 
 /// Resumes the transfer until its peer has been silent for `limit` on end.
 async fn outlast_silence<T: Send + 'static>(
-    transfer: &Mutex<Transfer<T>>,
+    running: &Mutex<Running<T>>,
     limit: Duration,
 ) -> Result<T, TransferError> {
     let mut silence: Option<(Instant, u64)> = None;
     loop {
-        let result = std::future::poll_fn(|context| Pin::new(&mut *lock(transfer)).poll(context)).await;
-        let done_bytes = lock(transfer).progress().done_bytes;
+        let result =
+            std::future::poll_fn(|context| Pin::new(&mut lock(running).transfer).poll(context)).await;
+        let mut running = lock(running);
+        let done_bytes = running.transfer.progress().done_bytes;
         silence.take_if(|&mut (_, done_before)| done_bytes > 0 && done_bytes != done_before);
         let (since, _) = silence.get_or_insert((Instant::now(), done_bytes));
-        if !matches!(result, Err(TransferError::Silent { .. })) || since.elapsed() >= limit {
+        if !matches!(result, Err(TransferError::Silent { .. }))
+            || since.elapsed() >= limit
+            || running.is_cancelled
+        {
             return result;
         }
-        lock(transfer).resume();
+        running.transfer.resume();
     }
 }
 

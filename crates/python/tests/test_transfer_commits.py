@@ -1,0 +1,115 @@
+"""A transfer's result is true of its destination, even if it is cancelled, or its disk fails, around the rename.
+
+Each scene runs in a process of its own, this file, whose syncs `strace` delays or fails.
+"""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import lanebreak
+from lanebreak import errors
+
+pytestmark = [
+    pytest.mark.skipif(not shutil.which("strace"), reason="it needs strace"),
+    pytest.mark.skipif(sys.version_info < (3, 11), reason="a cancellation cannot be deferred"),
+]
+
+SLOW = "delay_enter=500ms"
+
+
+async def until(happened):
+    while not happened():
+        await asyncio.sleep(0.002)
+
+
+async def times_out_when(happened, pull):
+    async def expire():
+        await until(happened)
+        timeout.reschedule(0)
+
+    try:
+        async with asyncio.timeout(None) as timeout:
+            expiring = asyncio.create_task(expire())
+            await pull()
+    except TimeoutError:
+        return True
+    finally:
+        expiring.cancel()
+    return False
+
+
+async def timed_out_in_the_last_sync(pull, path):
+    def is_syncing():
+        return path.exists() or any(draft.stat().st_size for draft in path.parent.iterdir())
+
+    if await times_out_when(is_syncing, pull):
+        await asyncio.sleep(1)
+        assert not path.exists(), "it timed out, and then made the file"
+
+
+async def timed_out_after_the_rename(pull, path):
+    assert not await times_out_when(path.exists, pull), "it timed out with the file in place"
+    await asyncio.sleep(0.01)
+
+
+async def cancelled_after_the_rename(pull, path):
+    async def pull_and_go_on():
+        pulled.append(await pull())
+        await asyncio.sleep(10)
+
+    pulled, task = [], asyncio.create_task(pull_and_go_on())
+    await until(path.exists)
+    task.cancel()
+    await asyncio.wait([task])
+    assert pulled, "it was cancelled with the file in place"
+    assert task.cancelled(), "the cancellation was lost"
+
+
+async def given_up_after_the_rename(pull, path):
+    def give_up(_):
+        if path.exists():
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError) as raised:
+        await pull(progress=give_up)
+    assert "may have replaced" in raised.value.__notes__[0]
+
+
+async def failed_after_the_rename(pull, path):
+    with pytest.raises(errors.Unsynced):
+        await pull()
+    assert path.read_bytes() == b"new"
+
+
+@pytest.mark.parametrize(
+    ("scene", "fault"),
+    [
+        (timed_out_in_the_last_sync, f"{SLOW}:when=1"),
+        (timed_out_after_the_rename, f"{SLOW}:when=2"),
+        (cancelled_after_the_rename, f"{SLOW}:when=2"),
+        (given_up_after_the_rename, f"{SLOW}:when=2"),
+        (failed_after_the_rename, "error=EIO:when=2"),
+    ],
+)
+def test_a_pull_tells_the_truth_about_its_file(scene, fault, tmp_path):
+    strace = f"strace -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:{fault}".split()
+    command = [*strace, sys.executable, __file__, scene.__name__, tmp_path / "file"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert done.returncode == 0, done.stderr
+
+
+async def main(scene, path):
+    store = lanebreak.MemoryStore(100)
+    store.insert("a", b"new")
+    async with lanebreak.AsyncEndpoint("127.0.0.1:0") as server, lanebreak.AsyncEndpoint() as client:
+        server.serve_memory(store)
+        await scene(lambda **options: client.pull_file(server.address, "a", path, **options), path)
+
+
+if __name__ == "__main__":
+    asyncio.run(main(globals()[sys.argv[1]], Path(sys.argv[2])))
