@@ -21,6 +21,8 @@ use crate::{status, wire};
 const LINGER: Duration = Duration::from_millis(2);
 /// The most items that go with a head: what one Lanebreak call can hold of the longest.
 const FIRST_ITEMS: usize = 16;
+/// gRPC gives a request no trailers, so no budget is kept for them.
+const MAX_REQUEST_TRAILER_BYTES: usize = 8 << 10;
 
 /// Some of a message.
 #[derive(Default)]
@@ -75,7 +77,10 @@ impl Batch {
                 self.items.extend(data.chunks(PIECE_BYTES).map(|piece| data.slice_ref(piece)));
                 body.is_end_stream().then(|| Ok(HeaderMap::new()))
             }
-            Some(Ok(Err(frame))) => frame.into_trailers().ok().map(Ok),
+            Some(Ok(Err(frame))) => frame.into_trailers().ok().map(|mut trailers| {
+                status::disown_headers(&mut trailers);
+                Ok(trailers)
+            }),
             Some(Err(error)) => Some(Err(error.into())),
             None => Some(Ok(HeaderMap::new())),
         };
@@ -99,12 +104,20 @@ where
 pub struct Incoming {
     items: Receiver,
     status_of: fn(CallError) -> Status,
+    max_trailer_bytes: usize,
     has_ended: bool,
 }
 
 impl Incoming {
     pub fn new(items: Receiver, status_of: fn(CallError) -> Status) -> Self {
-        Self { items, status_of, has_ended: false }
+        // Only a head is longer than a piece.
+        let items = items.with_max_item_bytes(wire::MAX_HEAD_BYTES);
+        Self { items, status_of, max_trailer_bytes: wire::MAX_HEAD_BYTES, has_ended: false }
+    }
+
+    /// A request, as its handler reads it.
+    pub fn request(items: Receiver) -> Self {
+        Self { max_trailer_bytes: MAX_REQUEST_TRAILER_BYTES, ..Self::new(items, |_| status::aborted()) }
     }
 
     /// Waits for the head, or for the failure that comes instead.
@@ -130,7 +143,8 @@ impl Body for Incoming {
         Poll::Ready(match next {
             Ok(Some(data)) => Some(Ok(Frame::data(data))),
             Ok(None) => self.items.trailer().filter(|trailer| !trailer.is_empty()).map(|trailer| {
-                wire::decode_end(trailer).map_err(status::unknown).flatten().map(Frame::trailers)
+                let end = wire::decode_end(trailer, self.max_trailer_bytes);
+                end.map_err(status::unknown).flatten().map(Frame::trailers)
             }),
             Err(error) => Some(Err((self.status_of)(error))),
         })

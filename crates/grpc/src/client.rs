@@ -48,9 +48,13 @@ impl Channel {
     {
         let (request, body) = request.into_parts();
         let deadline = timeout::of(&request.headers).and_then(|timeout| Instant::now().checked_add(timeout));
+        if wire::request_head_bytes(&request.uri, &request.headers) > wire::MAX_HEAD_BYTES {
+            return Err(status::metadata_too_long());
+        }
+        let head = wire::encode_request_head(&request.uri, &request.headers);
+        drop(request);
         let ((mut sender, requests), mut body) = (lanebreak_stream::channel(), Box::pin(body));
-        let first =
-            Batch::first(wire::encode_request_head(&request.uri, &request.headers), body.as_mut()).await;
+        let first = Batch::first(head, body.as_mut()).await;
         let goes_on = first.send(&mut sender).map_err(broken_request)?;
         let blame = Blame { deadline, request: goes_on.then(|| spawn_rest(sender, body)) };
 
@@ -102,7 +106,7 @@ where
 /// The failure of a request's body is the caller's own doing.
 fn broken_request(error: BoxError) -> Status {
     let cancelled = |error| Status::cancelled(format!("the request broke off: {error}"));
-    error.downcast::<Status>().map_or_else(cancelled, |status| *status)
+    error.downcast::<Status>().map_or_else(cancelled, |status| status::disown(*status))
 }
 
 /// What this end knows of why a call failed, which counts before what the stream or the server says.

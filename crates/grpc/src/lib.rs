@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod body;
+mod budget;
 mod client;
 pub mod proxy;
 mod server;

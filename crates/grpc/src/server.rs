@@ -15,7 +15,9 @@ use tonic::transport::server::TcpConnectInfo;
 use tower::{BoxError, Service, ServiceExt};
 
 use crate::body::{self, Batch, Incoming};
-use crate::{METHOD, status, wire};
+use crate::budget::Budget;
+use crate::status::Attempts;
+use crate::{METHOD, status, timeout, wire};
 
 /// Serves a generated gRPC service, or several in a `tonic::service::Routes`, or any `tower` service like them.
 ///
@@ -32,7 +34,10 @@ impl Server {
         S: Service<Request<tonic::body::Body>, Future: Send, Error: Into<BoxError>>,
         B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
-        Self(lanebreak_stream::Server::new(move |exchange| handle(service.clone(), exchange)))
+        let metadata = Budget::for_metadata();
+        Self(lanebreak_stream::Server::new(move |exchange| {
+            handle(service.clone(), metadata.clone(), exchange)
+        }))
     }
 
     /// How many calls may be in progress at once: 16,384 by default. More are answered `UNAVAILABLE`.
@@ -80,21 +85,30 @@ impl Server {
     }
 }
 
-async fn handle<S, B>(service: S, exchange: Exchange) -> Result<(), HandlerError>
+async fn handle<S, B>(service: S, metadata: Budget, exchange: Exchange) -> Result<(), HandlerError>
 where
     S: Service<Request<tonic::body::Body>, Response = Response<B>, Error: Into<BoxError>>,
     B: Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    let Exchange { peer, requests, mut responses, .. } = exchange;
-    let mut body = Incoming::new(requests, |_| status::aborted());
-    let head = wire::decode_request_head(body.head().await?)?;
+    let Exchange { peer, deadline, requests, mut responses, .. } = exchange;
+    let (mut body, mut charge, attempts) =
+        (Incoming::request(requests), metadata.open(), Attempts::default());
+    let (uri, mut headers) = wire::decode_request_head(body.head().await?)?;
+    if !charge.raise_to(wire::request_head_bytes(&uri, &headers)) {
+        responses.write([], Some(wire::encode_failure(&status::no_room_for_metadata())));
+        return Ok(());
+    }
+    timeout::shorten_to(deadline, &mut headers);
     let mut request = Request::new(tonic::body::Body::new(body));
-    (*request.uri_mut(), *request.headers_mut()) = head;
+    (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
     (*request.method_mut(), *request.version_mut()) = (http::Method::POST, http::Version::HTTP_2);
     // This is where tonic's `Request::remote_addr` looks.
     request.extensions_mut().insert(TcpConnectInfo { local_addr: None, remote_addr: Some(peer) });
+    request.extensions_mut().insert(attempts.clone());
     if let Err(error) = respond(service, request, &mut responses).await {
-        responses.write([], Some(wire::encode_failure(&status_of(error))));
+        let status = status_of(error);
+        let status = if attempts.all_were_refused() { status } else { status::disown(status) };
+        responses.write([], Some(wire::encode_failure(&status)));
     }
     Ok(())
 }
@@ -104,8 +118,10 @@ where
     S: Service<R, Response = Response<B>, Error: Into<BoxError>>,
     B: Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    let (response, body) = service.oneshot(request).await.map_err(Into::into)?.into_parts();
+    let (mut response, body) = service.oneshot(request).await.map_err(Into::into)?.into_parts();
+    status::disown_headers(&mut response.headers);
     let (head, mut body) = (wire::encode_response_head(response.status, &response.headers), pin!(body));
+    drop(response);
     Batch::first(head, body.as_mut()).await.send(responses)?;
     body::send_rest(responses, body).await
 }

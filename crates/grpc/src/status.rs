@@ -1,13 +1,20 @@
 //! Policy: which gRPC status a failure of the transport becomes.
 //!
 //! Clients retry `UNAVAILABLE` by default, and some `RESOURCE_EXHAUSTED`. So those are only for a call whose
-//! handler has certainly not run. A status that a handler returns passes through untouched.
+//! handler has certainly not run. A status that a handler returns passes through untouched, unless the transport made it
+//! for another call: an outcome is stated only by the layer that knows it.
 
 use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
+use http::{HeaderMap, HeaderValue};
 use lanebreak::{CallError, Failure, Refusal};
-use tonic::metadata::MetadataValue;
+use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::{Code, Status};
+
+use crate::wire::MAX_HEAD_BYTES;
 
 /// In the metadata of each status that the transport made: `not-executed`, `executed` or `unknown`.
 pub const OUTCOME_KEY: &str = "lanebreak-outcome";
@@ -18,9 +25,47 @@ const NOT_EXECUTED: &str = "not-executed";
 const EXECUTED: &str = "executed";
 const UNKNOWN: &str = "unknown";
 
+const PASSED_ON: &str = "outcome unknown: another call, which this one relied on, failed: ";
+
+/// Goes with a request to its service. If that is a proxy's, it knows whether this very call has reached its handler,
+/// and says so here. No other service's word for "not executed" is taken.
+#[derive(Clone, Default)]
+pub struct Attempts(Arc<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    begun: AtomicUsize,
+    refused: AtomicUsize,
+}
+
+impl Attempts {
+    pub fn count_begun(&self) {
+        self.0.begun.fetch_add(1, SeqCst);
+    }
+
+    pub fn count_refused(&self) {
+        self.0.refused.fetch_add(1, SeqCst);
+    }
+
+    pub fn all_were_refused(&self) -> bool {
+        let refused = self.0.refused.load(SeqCst);
+        refused > 0 && refused == self.0.begun.load(SeqCst)
+    }
+}
+
 /// The handler has not run and never will.
 pub fn not_executed(why: impl Display) -> Status {
     labelled(Code::Unavailable, NOT_EXECUTED, format!("not executed: {why}"))
+}
+
+/// The handler has not run, and the same request would fare no better again.
+pub fn metadata_too_long() -> Status {
+    let why = format!("not executed: the call's path and metadata are longer than {MAX_HEAD_BYTES} bytes");
+    labelled(Code::ResourceExhausted, NOT_EXECUTED, why)
+}
+
+pub fn no_room_for_metadata() -> Status {
+    not_executed("too many calls with long metadata are open; send less, or try again later")
 }
 
 /// The handler may have run, in whole or in part.
@@ -51,6 +96,38 @@ pub fn of(error: &CallError, past_deadline: bool) -> Status {
         status.metadata_mut().insert(PUSHBACK_KEY, (retry_after.as_millis() as u64).into());
     }
     status
+}
+
+/// Takes the claim of an outcome out of a status that the application passes on, as `?` does, from another call. What
+/// became of that call says nothing of this one.
+pub fn disown(status: Status) -> Status {
+    let mut metadata = status.metadata().clone().into_headers();
+    if !withdraw_outcome(&mut metadata) {
+        return status;
+    }
+    let (message, details) = (format!("{PASSED_ON}{}", status.message()), status.details().to_vec().into());
+    Status::with_details_and_metadata(Code::Unknown, message, details, MetadataMap::from_headers(metadata))
+}
+
+/// [`disown`], for a status that is already written as headers or trailers.
+pub fn disown_headers(headers: &mut HeaderMap) {
+    if !withdraw_outcome(headers) || headers.get(Status::GRPC_STATUS).is_none_or(|code| code == "0") {
+        return;
+    }
+    let said = headers.get(Status::GRPC_MESSAGE).map_or(&[][..], HeaderValue::as_bytes);
+    let message = HeaderValue::from_bytes(&[PASSED_ON.as_bytes(), said].concat());
+    headers.insert(Status::GRPC_MESSAGE, message.expect("two valid values make a valid one"));
+    headers.insert(Status::GRPC_STATUS, (Code::Unknown as i32).into());
+}
+
+/// Returns whether there was a claim. "Unknown" is none, and is true of any call.
+fn withdraw_outcome(headers: &mut HeaderMap) -> bool {
+    let claims = headers.get_all(OUTCOME_KEY).iter().any(|outcome| outcome != UNKNOWN);
+    if claims {
+        headers.insert(OUTCOME_KEY, HeaderValue::from_static(UNKNOWN));
+        headers.remove(PUSHBACK_KEY);
+    }
+    claims
 }
 
 fn labelled(code: Code, outcome: &'static str, message: String) -> Status {

@@ -1,12 +1,30 @@
 //! A request's `grpc-timeout`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::HeaderMap;
 
+const KEY: &str = "grpc-timeout";
+/// A server is told of this much more time than is left, so that its client's timer is the first to fire. Servers end
+/// a call that is out of time in ways of their own, which do not all say `DEADLINE_EXCEEDED`.
+const MARGIN: Duration = Duration::from_millis(20);
+/// The header's number has at most eight digits.
+const MAX_COUNT: u128 = 99_999_999;
+
 /// As in tonic, one that cannot be read is ignored.
 pub fn of(headers: &HeaderMap) -> Option<Duration> {
-    parse(headers.get("grpc-timeout")?.to_str().ok()?)
+    parse(headers.get(KEY)?.to_str().ok()?)
+}
+
+/// Takes the time that a request has spent on its way off its timeout, if it has one.
+pub fn shorten_to(deadline: Option<Instant>, headers: &mut HeaderMap) {
+    let Some(left) = deadline.map(|at| at.saturating_duration_since(Instant::now()) + MARGIN) else { return };
+    if of(headers).is_some_and(|stated| left < stated) {
+        let counts = [(left.as_nanos().div_ceil(1_000_000), 'm'), (u128::from(left.as_secs()) + 1, 'S')];
+        if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count <= MAX_COUNT) {
+            headers.insert(KEY, format!("{count}{unit}").try_into().expect("digits and a letter are valid"));
+        }
+    }
 }
 
 fn parse(text: &str) -> Option<Duration> {

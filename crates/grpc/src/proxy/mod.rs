@@ -4,11 +4,14 @@
 //! client --HTTP/2--> Inlet --Lanebreak--> Server::new(Upstream) --HTTP/2--> server
 //! ```
 
+mod data;
 mod inlet;
 #[cfg(test)]
 mod tests;
 mod upstream;
 mod whole_messages;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use self::inlet::Inlet;
 pub use self::upstream::Upstream;
@@ -19,5 +22,8 @@ const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// As many as that window can hold.
 const STREAMS_PER_CONNECTION: u32 = CONNECTION_WINDOW_BYTES / STREAM_WINDOW_BYTES;
-/// gRPC's own libraries are to judge whether metadata is too large, not a proxy.
-const HEADER_LIST_BYTES: u32 = 1 << 20;
+
+/// No code that could leave the proxies' state half changed panics.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -2,11 +2,14 @@ use std::future::poll_fn;
 use std::pin::Pin;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body::Body;
+use lanebreak_test_support::expect_failure;
 use tonic::Status;
 
-use super::whole_messages::WholeMessages;
+use super::whole_messages::{self, WholeMessages};
 use crate::body::Incoming;
+use crate::budget::Budget;
 use crate::wire;
 
 /// A compressed message of two bytes, an empty one, and one of three.
@@ -22,7 +25,7 @@ async fn wherever_a_response_breaks_off_its_client_gets_whole_messages_and_then_
             (lanebreak_stream::channel(), MESSAGES[..length].chunks(piece_bytes));
         sender.write(data.map(Bytes::from), Some(wire::encode_failure(&Status::unknown("cut"))));
         let pipe = Incoming::new(items, |error| panic!("{error}"));
-        let (mut body, mut passed) = (WholeMessages::new(Some(pipe)), Vec::new());
+        let (mut body, mut passed) = (WholeMessages::new(Some(pipe), &whole_messages::budget()), Vec::new());
         let trailers = loop {
             match poll_fn(|context| Pin::new(&mut body).poll_frame(context))
                 .await
@@ -37,4 +40,16 @@ async fn wherever_a_response_breaks_off_its_client_gets_whole_messages_and_then_
         assert_eq!(passed, MESSAGES[..BOUNDARIES.into_iter().rfind(|&end| end <= length).unwrap()]);
         assert_eq!(trailers["grpc-message"], "cut");
     }
+}
+
+#[test]
+fn a_failure_in_a_long_message_that_finds_no_room_leaves_its_client_no_part_of_it() {
+    expect_failure("bug-a-failure-in-a-long-message-was-internal", "a part was passed on", || {
+        let (mut sender, items) = lanebreak_stream::channel();
+        sender.write([Bytes::from(&MESSAGES[..6])], Some(wire::encode_failure(&Status::unknown("cut"))));
+        let used_up = Budget::new(5, 0);
+        let mut body = WholeMessages::new(Some(Incoming::new(items, |error| panic!("{error}"))), &used_up);
+        let first = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).now_or_never();
+        assert!(first.flatten().unwrap().unwrap().is_trailers(), "a part was passed on");
+    });
 }

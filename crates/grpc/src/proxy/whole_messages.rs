@@ -12,41 +12,64 @@ use bytes::Bytes;
 use http_body::{Body, Frame};
 use tonic::Status;
 
+use crate::budget::{Budget, Charge};
 use crate::wire;
 
-/// Four times the largest message that gRPC's clients take by default. A longer one passes as it comes.
-const MOST_HELD_BYTES: usize = 16 << 20;
+/// What any call may hold back: four times the largest message that gRPC's clients take by default.
+const ALLOWANCE_BYTES: usize = 16 << 20;
+/// What longer messages share. One that finds no room passes as it comes.
+const SHARED_BYTES: usize = 1 << 30;
+/// Shorter parts of a message are joined while they are held, so that they pin and cost no more than their length.
+const JOINED_BYTES: usize = 16 << 10;
 /// A flag and a length.
 const PREFIX_BYTES: usize = 5;
+
+/// For all the calls of one proxy.
+pub fn budget() -> Budget {
+    Budget::new(ALLOWANCE_BYTES, SHARED_BYTES)
+}
 
 pub struct WholeMessages<B> {
     /// `None` once it has ended.
     body: Option<B>,
     boundaries: Boundaries,
     held: Vec<Bytes>,
+    /// What follows `held`.
+    joined: Vec<u8>,
     held_bytes: usize,
+    charge: Charge,
     released: VecDeque<Frame<Bytes>>,
 }
 
 impl<B> WholeMessages<B> {
-    pub fn new(body: Option<B>) -> Self {
-        let (boundaries, held, held_bytes, released) = Default::default();
-        Self { body, boundaries, held, held_bytes, released }
+    pub fn new(body: Option<B>, budget: &Budget) -> Self {
+        let (boundaries, held, joined, held_bytes, released) = Default::default();
+        Self { body, boundaries, held, joined, held_bytes, charge: budget.open(), released }
     }
 
     fn add_data(&mut self, mut data: Bytes) {
         if let Some(boundary) = self.boundaries.last_in(&data) {
-            self.held.push(data.split_to(boundary));
             self.release();
+            self.released.push_back(Frame::data(data.split_to(boundary)));
         }
         self.held_bytes += data.len();
-        self.held.extend((!data.is_empty()).then_some(data));
-        if self.held_bytes > MOST_HELD_BYTES {
+        if data.len() < JOINED_BYTES {
+            self.joined.extend_from_slice(&data);
+        } else {
+            self.close_joined();
+            self.held.push(data);
+        }
+        if !self.charge.raise_to(self.held_bytes) {
             self.release();
         }
     }
 
+    fn close_joined(&mut self) {
+        self.held.extend((!self.joined.is_empty()).then(|| std::mem::take(&mut self.joined).into()));
+    }
+
     fn release(&mut self) {
+        self.close_joined();
         self.released.extend(self.held.drain(..).map(Frame::data));
         self.held_bytes = 0;
     }
@@ -66,6 +89,9 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if self.released.is_empty() && self.held_bytes <= ALLOWANCE_BYTES {
+            self.charge.clear();
+        }
         while self.released.is_empty()
             && let Some(body) = &mut self.body
         {
@@ -74,7 +100,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
                 Some(Ok(Err(trailers))) => self.end(Some(trailers)),
                 None => self.end(None),
                 Some(Err(status)) => {
-                    self.held.clear();
+                    (self.held, self.joined) = Default::default();
                     self.end(Some(Frame::trailers(wire::trailers_of(&status))));
                 }
             }
@@ -83,7 +109,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.released.is_empty() && self.held.is_empty() && self.body.as_ref().is_none_or(Body::is_end_stream)
+        self.released.is_empty() && self.held_bytes == 0 && self.body.as_ref().is_none_or(Body::is_end_stream)
     }
 }
 

@@ -9,10 +9,12 @@
 use bytes::{Buf, BufMut, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue};
 
-use super::Malformed;
+use super::{MAX_HEAD_BYTES, Malformed};
 
 const SPELT_OUT: u8 = 254;
 const NO_MORE: u8 = 255;
+/// What HTTP/2 counts for a header beside its name and value: RFC 9113, section 6.5.2.
+pub const FIELD_OVERHEAD_BYTES: usize = 32;
 
 static COMMON: [(HeaderName, HeaderValue); 4] = [
     pair("content-type", "application/grpc"),
@@ -23,6 +25,15 @@ static COMMON: [(HeaderName, HeaderValue); 4] = [
 
 const fn pair(name: &'static str, value: &'static str) -> (HeaderName, HeaderValue) {
     (HeaderName::from_static(name), HeaderValue::from_static(value))
+}
+
+/// The size of `headers` as HTTP/2 counts it, which is about the memory that they take.
+pub fn list_bytes(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| field_bytes(name, value)).sum()
+}
+
+fn field_bytes(name: &HeaderName, value: &HeaderValue) -> usize {
+    name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES
 }
 
 pub fn put(out: &mut Vec<u8>, headers: &HeaderMap) {
@@ -38,7 +49,8 @@ pub fn put(out: &mut Vec<u8>, headers: &HeaderMap) {
     out.put_u8(NO_MORE);
 }
 
-pub fn get(bytes: &mut Bytes) -> Result<HeaderMap, Malformed> {
+/// Fails as soon as their [`list_bytes`] exceed `room_bytes`, since one byte can make a whole header.
+pub fn get(bytes: &mut Bytes, mut room_bytes: usize) -> Result<HeaderMap, Malformed> {
     let mut headers = HeaderMap::new();
     loop {
         let (name, value) = match bytes.try_get_u8()? {
@@ -49,6 +61,7 @@ pub fn get(bytes: &mut Bytes) -> Result<HeaderMap, Malformed> {
             ),
             index => COMMON.get(usize::from(index)).ok_or(Malformed)?.clone(),
         };
+        room_bytes = room_bytes.checked_sub(field_bytes(&name, &value)).ok_or(Malformed)?;
         headers.try_append(name, value).or(Err(Malformed))?;
     }
 }
@@ -70,7 +83,9 @@ pub fn get_text(bytes: &mut Bytes) -> Result<Bytes, Malformed> {
         let byte = bytes.try_get_u8()?;
         length |= usize::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            let text = Bytes::copy_from_slice(bytes.get(..length).ok_or(Malformed)?);
+            let text = Bytes::copy_from_slice(
+                bytes[..bytes.len().min(MAX_HEAD_BYTES)].get(..length).ok_or(Malformed)?,
+            );
             bytes.advance(length);
             return Ok(text);
         }

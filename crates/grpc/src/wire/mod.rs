@@ -12,16 +12,26 @@ mod headers;
 #[cfg(test)]
 mod tests;
 
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD, STANDARD_NO_PAD};
 use bytes::{Buf, BufMut, Bytes, TryGetError};
+use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, StatusCode, Uri};
 use tonic::Status;
 
+pub use self::headers::FIELD_OVERHEAD_BYTES;
+
+/// The longest head or trailers, as HTTP/2 counts them. That is never less than their length in this format. It is far
+/// more than gRPC's own libraries take by default, since they are to judge what is too long.
+pub const MAX_HEAD_BYTES: usize = 1 << 20;
 /// Enough for the headers of most calls.
 const USUAL_HEAD_BYTES: usize = 128;
 
 /// A message that is not in this format.
 #[derive(Debug, thiserror::Error)]
-#[error("a malformed gRPC message; run the same version of Lanebreak at both ends")]
+#[error(
+    "a gRPC message is malformed, or has over 1 MiB of metadata; run the same version of Lanebreak at both ends"
+)]
 pub struct Malformed;
 
 impl From<TryGetError> for Malformed {
@@ -37,13 +47,24 @@ fn encode(start: impl FnOnce(&mut Vec<u8>), headers: &HeaderMap) -> Bytes {
     out.into()
 }
 
+/// What a request's head counts for, towards [`MAX_HEAD_BYTES`] and in a budget.
+pub fn request_head_bytes(uri: &Uri, headers: &HeaderMap) -> usize {
+    let parts = [
+        uri.scheme_str(),
+        uri.authority().map(Authority::as_str),
+        uri.path_and_query().map(PathAndQuery::as_str),
+    ];
+    parts.into_iter().flatten().map(|part| part.len() + FIELD_OVERHEAD_BYTES).sum::<usize>()
+        + headers::list_bytes(headers)
+}
+
 pub fn encode_request_head(uri: &Uri, headers: &HeaderMap) -> Bytes {
     encode(|out| headers::put_text(out, uri.to_string().as_bytes()), headers)
 }
 
 pub fn decode_request_head(mut bytes: Bytes) -> Result<(Uri, HeaderMap), Malformed> {
     let uri = Uri::from_maybe_shared(headers::get_text(&mut bytes)?).or(Err(Malformed))?;
-    Ok((uri, headers::get(&mut bytes)?))
+    Ok((uri, headers::get(&mut bytes, MAX_HEAD_BYTES)?))
 }
 
 pub fn encode_response_head(status: StatusCode, headers: &HeaderMap) -> Bytes {
@@ -52,7 +73,7 @@ pub fn encode_response_head(status: StatusCode, headers: &HeaderMap) -> Bytes {
 
 pub fn decode_response_head(mut bytes: Bytes) -> Result<(StatusCode, HeaderMap), Malformed> {
     let status = StatusCode::from_u16(bytes.try_get_u16()?).or(Err(Malformed))?;
-    Ok((status, headers::get(&mut bytes)?))
+    Ok((status, with_readable_details(headers::get(&mut bytes, MAX_HEAD_BYTES)?)?))
 }
 
 pub fn encode_trailers(trailers: &HeaderMap) -> Bytes {
@@ -64,9 +85,16 @@ pub fn encode_failure(status: &Status) -> Bytes {
 }
 
 /// Of a trailer that is not empty.
-pub fn decode_end(mut bytes: Bytes) -> Result<Result<HeaderMap, Status>, Malformed> {
-    let (failed, headers) = (bytes.try_get_u8()? != 0, headers::get(&mut bytes)?);
+pub fn decode_end(mut bytes: Bytes, max_bytes: usize) -> Result<Result<HeaderMap, Status>, Malformed> {
+    let (failed, headers) = (bytes.try_get_u8()? != 0, headers::get(&mut bytes, max_bytes)?);
+    let headers = with_readable_details(headers)?;
     Ok(if failed { Err(Status::from_header_map(&headers).ok_or(Malformed)?) } else { Ok(headers) })
+}
+
+/// tonic panics on a status whose details are not Base64, whether it is read here or by a generated client.
+fn with_readable_details(headers: HeaderMap) -> Result<HeaderMap, Malformed> {
+    let is_base64 = |text| STANDARD_NO_PAD.decode(text).or_else(|_| STANDARD.decode(text)).is_ok();
+    headers.get(Status::GRPC_STATUS_DETAILS).is_none_or(is_base64).then_some(headers).ok_or(Malformed)
 }
 
 /// A status as gRPC writes it.

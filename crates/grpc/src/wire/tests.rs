@@ -15,13 +15,15 @@ fn head() -> (Uri, HeaderMap) {
 fn heads_and_trailers_are_read_as_they_were_written() {
     let ((uri, headers), status) = (head(), StatusCode::NOT_FOUND);
     assert_eq!(decode_request_head(encode_request_head(&uri, &headers)).unwrap(), head());
-    assert_eq!(decode_end(encode_trailers(&headers)).unwrap().unwrap(), headers);
+    assert_eq!(decode_end(encode_trailers(&headers), MAX_HEAD_BYTES).unwrap().unwrap(), headers);
     assert_eq!(decode_response_head(encode_response_head(status, &headers)).unwrap(), (status, headers));
 }
 
 #[test]
 fn a_failure_keeps_its_code_and_any_text() {
-    let status = decode_end(encode_failure(&Status::aborted("100% \u{1f6a7}\n"))).unwrap().unwrap_err();
+    let status = decode_end(encode_failure(&Status::aborted("100% \u{1f6a7}\n")), MAX_HEAD_BYTES)
+        .unwrap()
+        .unwrap_err();
     assert_eq!((status.code(), status.message()), (Code::Aborted, "100% \u{1f6a7}\n"));
 }
 

@@ -1,0 +1,73 @@
+//! The little of HTTP/2's framing that the gate needs: RFC 9113, sections 4.1 and 6.
+
+use bytes::BufMut;
+
+pub const PREFACE_BYTES: usize = 24;
+pub const HEAD_BYTES: usize = 9;
+/// The default, which the inlet never raises.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 10;
+
+pub const DATA: u8 = 0;
+pub const HEADERS: u8 = 1;
+pub const RST_STREAM: u8 = 3;
+pub const WINDOW_UPDATE: u8 = 8;
+pub const CONTINUATION: u8 = 9;
+
+pub const END_STREAM: u8 = 0x1;
+pub const END_HEADERS: u8 = 0x4;
+const PADDED: u8 = 0x8;
+const PRIORITY: u8 = 0x20;
+const PRIORITY_BYTES: usize = 5;
+
+pub type StreamId = u32;
+
+/// The client has broken the protocol, so that nothing more on the connection can be understood.
+#[derive(Debug, PartialEq)]
+pub struct Breach;
+
+#[derive(Clone, Copy, Default)]
+pub struct Head {
+    pub length: usize,
+    pub kind: u8,
+    pub flags: u8,
+    pub stream: StreamId,
+}
+
+impl Head {
+    /// `None` if `bytes` are too few.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let &[high, middle, low, kind, flags, ref stream @ ..] = bytes.first_chunk::<HEAD_BYTES>()?;
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        Some(Self { length, kind, flags, stream: u32::from_be_bytes(*stream) & (u32::MAX >> 1) })
+    }
+
+    pub fn has(self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    /// The payload of `DATA` or `HEADERS`, without its padding and priority.
+    pub fn content(self, mut payload: &[u8]) -> Result<&[u8], Breach> {
+        if self.has(PADDED) {
+            let (&padding, rest) = payload.split_first().ok_or(Breach)?;
+            payload = &rest[..rest.len().checked_sub(padding.into()).ok_or(Breach)?];
+        }
+        let skipped = if self.kind == HEADERS && self.has(PRIORITY) { PRIORITY_BYTES } else { 0 };
+        payload.get(skipped..).ok_or(Breach)
+    }
+}
+
+/// Writes a header block, as `HEADERS` and as many `CONTINUATION`s as it takes.
+pub fn put_block(out: &mut Vec<u8>, stream: StreamId, ends_stream: bool, mut block: &[u8]) {
+    let (mut kind, mut flags) = (HEADERS, if ends_stream { END_STREAM } else { 0 });
+    loop {
+        let (fragment, rest) = block.split_at(block.len().min(MAX_PAYLOAD_BYTES));
+        out.put_uint(fragment.len() as u64, 3);
+        out.put_slice(&[kind, flags | if rest.is_empty() { END_HEADERS } else { 0 }]);
+        out.put_u32(stream);
+        out.put_slice(fragment);
+        if rest.is_empty() {
+            return;
+        }
+        (kind, flags, block) = (CONTINUATION, 0, rest);
+    }
+}

@@ -1,0 +1,84 @@
+//! The sidecar beside a client: an HTTP/2 server that passes each request to a [`Channel`].
+//!
+//! Every failure reaches the client as a gRPC status. A reset stream would leave its library to guess one, and of each
+//! call on a connection that ends it says `UNAVAILABLE`, which invites a retry.
+//!
+//! h2 defends itself by ending the whole connection, and honest clients can set off each of its defences. So they are
+//! off, and the [`gate`] between the socket and h2 bounds the same things by waiting, or by refusing one call. If h2 ends
+//! a connection all the same, for a breach of the protocol, each call that has started still gets a status.
+
+mod call;
+mod connection;
+mod frame;
+mod gate;
+mod hpack;
+mod ledger;
+mod screen;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+
+use super::whole_messages;
+use crate::Channel;
+use crate::budget::Budget;
+
+/// `accept` fails when the process is out of files. That passes, but not at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// One more is closed at once, before it can carry a call.
+const MAX_CONNECTIONS: usize = 4_096;
+/// On all connections together: twice what a server takes by default, since a call is here for longer than there.
+const MAX_CALLS: usize = 32_768;
+
+/// Takes gRPC calls over plain HTTP/2, and makes them over Lanebreak.
+#[derive(Debug)]
+pub struct Inlet {
+    listener: TcpListener,
+    channel: Channel,
+}
+
+/// What the calls of all connections share.
+#[derive(Clone)]
+struct Limits {
+    calls: Arc<Semaphore>,
+    metadata: Budget,
+    long_messages: Budget,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let calls = Arc::new(Semaphore::new(MAX_CALLS));
+        Self { calls, metadata: Budget::for_metadata(), long_messages: whole_messages::budget() }
+    }
+}
+
+impl Inlet {
+    /// Clients connect to `listener`, and their calls go through `channel`.
+    pub fn new(listener: TcpListener, channel: Channel) -> Self {
+        Self { listener, channel }
+    }
+
+    /// Serves until `signal`. Then it tells its clients to go away, and returns when their calls have ended.
+    pub async fn serve_with_shutdown(self, signal: impl Future<Output = ()>) {
+        let (stop, mut signal, limits) = (watch::Sender::new(false), pin!(signal), Limits::default());
+        loop {
+            tokio::select! {
+                () = &mut signal => break,
+                accepted = self.listener.accept() => match accepted {
+                    // Each connection has one receiver.
+                    Ok(_) if stop.receiver_count() >= MAX_CONNECTIONS => {}
+                    Ok((socket, _)) => {
+                        tokio::spawn(connection::serve(socket, self.channel.clone(), limits.clone(), stop.subscribe()));
+                    }
+                    Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+                },
+            }
+        }
+        drop(self.listener);
+        stop.send_replace(true);
+        stop.closed().await;
+    }
+}

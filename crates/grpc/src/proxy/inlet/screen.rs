@@ -1,0 +1,118 @@
+//! What h2 gets to see of a client's frames: all as they came, except header blocks and empty `DATA`.
+//!
+//! A call's metadata is charged as it arrives. If it is too long, or finds no room, h2 gets a short block in its place,
+//! and the ledger the status to answer it with.
+
+use tonic::Status;
+
+use super::Limits;
+use super::frame::{
+    self, Breach, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Head, RST_STREAM, StreamId,
+};
+use super::hpack::{Expander, Sink};
+use super::ledger::{Ledger, Place};
+use crate::budget::Charge;
+use crate::status;
+use crate::wire::MAX_HEAD_BYTES;
+
+/// Of the most that a block could decode to. The channel applies the exact limit.
+pub const MAX_BLOCK_BYTES: usize = 2 * MAX_HEAD_BYTES;
+/// `POST http /`, from the static table.
+const STAND_IN: &[u8] = &[0x83, 0x86, 0x84];
+
+pub struct Screen {
+    limits: Limits,
+    expander: Expander,
+    /// The block that is arriving.
+    block: Option<Block>,
+    last_opened: StreamId,
+}
+
+struct Block {
+    head: Head,
+    /// Once it has been refused, nothing of it is kept.
+    kept: Result<Kept, Status>,
+}
+
+struct Kept {
+    fields: Vec<u8>,
+    bytes: usize,
+    charge: Charge,
+}
+
+impl Sink for Block {
+    fn has_room_for(&mut self, bytes: usize) -> bool {
+        if let Ok(kept) = &mut self.kept {
+            if kept.bytes + bytes > MAX_BLOCK_BYTES {
+                self.kept = Err(status::metadata_too_long());
+            } else if !kept.charge.raise_to(kept.bytes + bytes) {
+                self.kept = Err(status::no_room_for_metadata());
+            }
+        }
+        self.kept.is_ok()
+    }
+
+    fn add(&mut self, bytes: usize) -> Option<&mut Vec<u8>> {
+        self.has_room_for(bytes);
+        let kept = self.kept.as_mut().ok()?;
+        kept.bytes += bytes;
+        Some(&mut kept.fields)
+    }
+}
+
+impl Screen {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, expander: Expander::default(), block: None, last_opened: 0 }
+    }
+
+    /// Takes one whole frame, and adds what h2 is to read to `out`.
+    pub fn pass(
+        &mut self,
+        head: Head,
+        frame: &[u8],
+        ledger: &mut Ledger,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Breach> {
+        let payload = &frame[frame::HEAD_BYTES..];
+        let (mut block, fragment) = match (self.block.take(), head.kind) {
+            (None, HEADERS) => {
+                let kept = Kept { fields: Vec::new(), bytes: 0, charge: self.limits.metadata.open() };
+                (Block { head, kept: Ok(kept) }, head.content(payload)?)
+            }
+            (Some(block), CONTINUATION) if block.head.stream == head.stream => (block, payload),
+            (Some(_), _) => return Err(Breach),
+            // It says nothing, and h2 bears only a hundred.
+            (None, DATA) if payload.is_empty() && !head.has(END_STREAM) => return Ok(()),
+            (None, kind) => {
+                if kind == RST_STREAM {
+                    ledger.close(head.stream);
+                }
+                out.extend_from_slice(frame);
+                return Ok(());
+            }
+        };
+        self.expander.expand(fragment, &mut block)?;
+        if head.has(END_HEADERS) {
+            self.expander.end_block()?;
+            self.finish(block, ledger, out);
+        } else {
+            self.block = Some(block);
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, Block { head, kept }: Block, ledger: &mut Ledger, out: &mut Vec<u8>) {
+        let mut put = |fields| frame::put_block(out, head.stream, head.has(END_STREAM), fields);
+        if head.stream <= self.last_opened {
+            // gRPC gives a request no trailers, so only their end is passed on.
+            return put(&[]);
+        }
+        self.last_opened = head.stream;
+        let admitted = kept.and_then(|kept| {
+            let too_many = |_| status::not_executed("the proxy has too many calls open");
+            Ok((kept, self.limits.calls.clone().try_acquire_owned().map_err(too_many)?))
+        });
+        put(admitted.as_ref().map_or(STAND_IN, |(kept, _)| &kept.fields));
+        ledger.open(head.stream, admitted.map(|(kept, call)| Place { _call: call, _metadata: kept.charge }));
+    }
+}

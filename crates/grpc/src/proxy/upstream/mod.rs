@@ -1,0 +1,167 @@
+//! The sidecar beside a server: a `tower` service that passes each request on over HTTP/2.
+//!
+//! It says "not executed" only of a request that was never written, or that the server refused unread. It never
+//! resets a stream with `CANCEL`, which a tonic server shows to its handler as the clean end of the requests.
+
+mod connection;
+mod pool;
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use h2::{Reason, SendStream};
+use http::uri::{InvalidUri, Scheme};
+use http::{Request, Response, Uri};
+use http_body::{Body as _, Frame};
+use tokio::sync::oneshot;
+use tonic::Status;
+use tonic::body::Body;
+use tower::BoxError;
+
+use self::pool::{Lease, Pool};
+use super::data::{self, Received};
+use crate::status::{self, Attempts};
+use crate::{timeout, wire};
+
+/// h2 keeps the buffer in which it wrote a head, so a connection that has carried a longer one is not used again.
+const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
+
+/// A gRPC server that speaks plain HTTP/2, as a service for a [`Server`](crate::Server).
+///
+/// Each call has a connection to itself, so that none can stall or end another. Calls share connections only when this
+/// process or the server has run out of file descriptors. Clones have the same connections.
+#[derive(Clone, Debug)]
+pub struct Upstream(Arc<Pool>);
+
+impl Upstream {
+    /// The server at `HOST:PORT`.
+    pub fn new(address: &str) -> Result<Self, InvalidUri> {
+        Ok(Self(Arc::new(Pool::new(address.parse()?))))
+    }
+
+    async fn forward(self, request: Request<Body>) -> Result<Response<Body>, Status> {
+        let (mut head, body) = request.into_parts();
+        let deadline = timeout::of(&head.headers).and_then(|timeout| Instant::now().checked_add(timeout));
+        let is_long = wire::request_head_bytes(&head.uri, &head.headers) > MAX_KEPT_HEAD_BYTES;
+        let attempts = head.extensions.remove::<Attempts>().unwrap_or_default();
+        attempts.count_begun();
+        let not_reached = |why: BoxError| {
+            attempts.count_refused();
+            status::not_executed(format_args!(
+                "the gRPC server at {} cannot be reached: {why}",
+                self.0.address
+            ))
+        };
+
+        let starting = async {
+            head.uri = self.absolute(&head.uri)?;
+            let lease = self.0.lend().await?;
+            timeout::shorten_to(deadline, &mut head.headers);
+            Ok::<_, BoxError>((lease.connection().start(Request::from_parts(head, ()))?, lease))
+        };
+        let ((response, requests), lease) = starting.await.map_err(not_reached)?;
+        let (wanted, keeping) = oneshot::channel();
+        tokio::spawn(send_or_reset(body, requests, wanted));
+        match response.await {
+            Ok(response) => Ok(response.map(|stream| {
+                let (received, filler) = data::receive(stream);
+                if !received.is_complete() {
+                    tokio::spawn(filler);
+                }
+                Body::new(Responses { received, lease, is_long, _keeping: keeping })
+            })),
+            // Only a reset speaks of this stream. The same code in a `GOAWAY` does not.
+            Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
+                Err(not_reached(error.into()))
+            }
+            Err(error) => Err(broke_off(&lease, error)),
+        }
+    }
+
+    /// The server sees the authority that the client gave, if it gave one.
+    fn absolute(&self, uri: &Uri) -> Result<Uri, http::uri::InvalidUriParts> {
+        let mut parts = uri.clone().into_parts();
+        parts.scheme = Some(Scheme::HTTP);
+        parts.authority.get_or_insert_with(|| self.0.address.clone());
+        Uri::from_parts(parts)
+    }
+}
+
+impl tower::Service<Request<Body>> for Upstream {
+    type Response = Response<Body>;
+    type Error = Status;
+    type Future = BoxFuture<'static, Result<Self::Response, Status>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Status>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        Box::pin(self.clone().forward(request))
+    }
+}
+
+/// Holds `stream` for as long as its response is wanted, since h2 sends `CANCEL` for a stream that nobody holds.
+async fn send_or_reset(body: Body, mut stream: SendStream<Bytes>, mut wanted: oneshot::Sender<()>) {
+    tokio::select! {
+        Err(_) = send(body, &mut stream) => {}
+        () = wanted.closed() => {}
+    }
+    // This sends nothing if both directions have ended.
+    stream.send_reset(Reason::INTERNAL_ERROR);
+}
+
+/// Fails only if `body` does. If the server stops reading, its response says why.
+async fn send(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
+    while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
+        if let Ok(data) = frame?.into_data()
+            && data::send(data, stream).await.is_none()
+        {
+            return Ok(());
+        }
+    }
+    let _ = stream.send_data(Bytes::new(), true);
+    Ok(())
+}
+
+struct Responses {
+    received: Received,
+    lease: Lease,
+    is_long: bool,
+    _keeping: oneshot::Receiver<()>,
+}
+
+impl http_body::Body for Responses {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        Pin::new(&mut self.received).poll_frame(context).map_err(|error| broke_off(&self.lease, error))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.received.is_end_stream()
+    }
+}
+
+/// A connection whose call was cut short is closed. Servers take many resets on one connection for an attack.
+impl Drop for Responses {
+    fn drop(&mut self) {
+        self.lease.is_reusable = self.received.is_complete() && !self.is_long;
+    }
+}
+
+fn broke_off(lease: &Lease, error: h2::Error) -> Status {
+    if lease.connection().is_given_up() {
+        return status::unknown("the gRPC server behind the proxy has stopped answering");
+    }
+    status::unknown(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
+}

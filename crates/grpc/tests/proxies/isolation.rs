@@ -1,0 +1,104 @@
+//! No client of `proxy out` stalls or ends another's call.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use lanebreak::Endpoint;
+use lanebreak_grpc_testbed::talk_client::TalkClient;
+use lanebreak_grpc_testbed::{Note, Witness, eventually};
+use lanebreak_test_support::in_own_process;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+use tonic::transport::Server;
+
+use crate::support::{Process, block_on, channel_to, listener, notes, proxy_out, soon};
+
+async fn assert_answers_another_client(proxy: &Endpoint) {
+    soon(TalkClient::new(channel_to(proxy)).say(Note::default())).await.unwrap();
+}
+
+#[tokio::test]
+async fn handlers_that_stop_reading_hold_up_no_other_call() {
+    let (process, witness) = (Process::start(), Witness::default());
+    let proxy = proxy_out(process.serve(&witness, Server::builder()));
+    for _ in 0..2 {
+        let rest = stream::iter(1..).map(|number| Note::new(0, number, 50_000));
+        let upload = stream::iter([Note::new(0, 0, 1).delayed(1_000_000)]).chain(rest);
+        let mut client = TalkClient::new(channel_to(&proxy));
+        tokio::spawn(async move { client.gather(upload).await });
+    }
+    sleep(Duration::from_millis(500)).await;
+    assert_answers_another_client(&proxy).await;
+}
+
+#[tokio::test]
+async fn one_clients_streams_do_not_use_up_the_servers_limit() {
+    let process = Process::start();
+    let proxy = proxy_out(process.serve(&Witness::default(), Server::builder().max_concurrent_streams(10)));
+    let (mut client, mut open) = (TalkClient::new(channel_to(&proxy)), Vec::new());
+    for _ in 0..10 {
+        open.push(client.converse(stream::pending::<Note>()).await.unwrap());
+    }
+    assert_answers_another_client(&proxy).await;
+}
+
+#[tokio::test]
+async fn calls_that_time_out_in_a_short_pause_of_the_server_end_no_other() {
+    let process = Process::start();
+    let proxy = proxy_out(process.serve(&Witness::default(), Server::builder()));
+    let ((sender, notes), hasty) = (notes(), TalkClient::new(channel_to(&proxy)));
+    let mut answers = TalkClient::new(channel_to(&proxy)).converse(notes).await.unwrap().into_inner();
+    hasty.clone().say(Note::default()).await.unwrap();
+
+    let _pause = process.pause(Duration::from_millis(500)).await;
+    join_all((0..30).map(async |_| {
+        let mut request = tonic::Request::new(Note::default());
+        request.set_timeout(Duration::from_millis(100));
+        hasty.clone().say(request).await
+    }))
+    .await;
+    sleep(Duration::from_millis(600)).await;
+    let _ = sender.send(Note::default());
+    soon(answers.message()).await.expect("another client's stream was ended").unwrap();
+}
+
+async fn assert_takes_streams(proxy: &Endpoint, count: usize) {
+    let client = TalkClient::new(channel_to(proxy));
+    let opening = (0..count).map(async |_| client.clone().converse(stream::pending::<Note>()).await.unwrap());
+    let _open = soon(join_all(opening)).await;
+    assert_answers_another_client(proxy).await;
+}
+
+#[test]
+fn calls_share_connections_when_the_proxy_is_short_of_descriptors() {
+    in_own_process(|| {
+        let limit = |files| Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
+        block_on(async {
+            let process = Process::start();
+            let server = process.serve(&Witness::default(), Server::builder());
+            setrlimit(Resource::Nofile, limit(160)).unwrap();
+            let proxy = proxy_out(server);
+            // The server and the clients, which are in this process too, need some of their own.
+            setrlimit(Resource::Nofile, limit(400)).unwrap();
+            let _first =
+                TalkClient::new(channel_to(&proxy)).converse(stream::pending::<Note>()).await.unwrap();
+            assert_takes_streams(&proxy, 300).await;
+        });
+    });
+}
+
+#[tokio::test]
+async fn calls_share_connections_when_the_server_takes_no_more() {
+    let (process, witness, (listener, address)) = (Process::start(), Witness::default(), listener().await);
+    let server = process.serve(&witness, Server::builder());
+    tokio::spawn(async move {
+        let (mut only, mut onward) = (listener.accept().await?.0, TcpStream::connect(server).await?);
+        tokio::io::copy_bidirectional(&mut only, &mut onward).await
+    });
+    let proxy = proxy_out(address);
+    let _first = TalkClient::new(channel_to(&proxy)).converse(stream::pending::<Note>()).await.unwrap();
+    assert_takes_streams(&proxy, 100).await;
+    eventually("each ran once", async || witness.records().len() == 102).await;
+}

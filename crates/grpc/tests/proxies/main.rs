@@ -1,0 +1,11 @@
+//! The two proxies in one process, between clients and servers that speak HTTP/2 as they please.
+
+mod connections;
+mod cut_messages;
+mod deadlines;
+mod draining;
+mod isolation;
+mod memory;
+mod outcomes;
+mod raw;
+mod support;

@@ -1,0 +1,33 @@
+# A failure in the middle of a long message reaches the client as `INTERNAL`
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+Through the proxies, a response that broke off in a message of over 16 MiB lost its status and its outcome to the client's own parse error.
+
+## Cause
+
+gRPC cannot take back part of a message, so `proxy in` holds each until it is whole. It held at most 16 MiB.
+
+## What was tried
+
+Longer messages now share 1 GiB, which mends all but those that find no room there. Holding those too would let a server make `proxy in` keep 4 GiB for each call,
+of a message that its client would refuse. Making them wait would let one stopped reader stop other calls, and refusing them would fail calls that work.
+A reset carries no outcome, and padding would deliver a false message.
+
+## Test
+
+`crates/grpc/tests/proxies/cut_messages.rs`: `a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is`.
+
+    cargo test -p lanebreak-grpc --test proxies cut_messages -- --test-threads 1
+
+What is left is an expected failure in `crates/grpc/src/proxy/tests.rs`, `a_failure_in_a_long_message_that_finds_no_room_leaves_its_client_no_part_of_it`.
+
+    cargo test -p lanebreak-grpc --lib finds_no_room
+
+## Cost
+
+`proxy in` may hold 1 GiB more, and a long message starts for its client only when all of it has arrived.
