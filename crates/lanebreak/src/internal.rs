@@ -50,7 +50,7 @@ pub trait HandlerExt {
     #[must_use]
     fn for_streams(self) -> Self;
 
-    /// Gives each call of a stream that has at most [`HEARTBEAT_BYTES`] to `answer` instead, which runs
+    /// Gives each call that has at most [`HEARTBEAT_BYTES`] to `answer` instead, which runs
     /// [inline](Handler::inline). Such a call is never refused for want of memory or of a place in the queue, so `answer`
     /// must keep nothing.
     #[must_use]

@@ -64,7 +64,7 @@ pub fn transfer(py: Python<'_>, error: TransferError) -> PyErr {
         TransferError::Call(error) => return call(py, &error, None),
         TransferError::Local(error) => return error.into(),
         TransferError::Silent { .. } => "PeerSilent",
-        TransferError::Stalled { .. } => "Stalled",
+        TransferError::Stalled { .. } | TransferError::Restarting { .. } => "Stalled",
         TransferError::NotFound { .. } => "ObjectNotFound",
         TransferError::Refused { .. } => "ObjectRefused",
         TransferError::Changed => "ObjectChanged",

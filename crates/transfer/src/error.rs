@@ -17,6 +17,8 @@ pub enum TransferError {
         "{peer} answers, but no data gets through; check its disk, and the path with `lanebreak doctor {peer}`"
     )]
     Stalled { peer: SocketAddr },
+    #[error("{peer} loses the draft again and again before it gets any further; check why it restarts")]
+    Restarting { peer: SocketAddr },
     #[error("{peer} has no object named {name:?}")]
     NotFound { peer: SocketAddr, name: String },
     #[error("{peer} refuses {name:?}: {reason}")]

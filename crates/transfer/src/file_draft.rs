@@ -17,6 +17,7 @@ use crate::file_times::{is_coarse, wait_out_tick};
 use crate::message::Ticket;
 use crate::place::{Place, version_of};
 use crate::store::if_found;
+use crate::workload::as_a_commit;
 use crate::{Draft, Version};
 
 pub(crate) const DRAFT_PREFIX: &str = ".lanebreak-draft-";
@@ -160,7 +161,7 @@ fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
 
 /// Makes reads come from the disk. A write-back may have failed, and been reported to somebody else.
 fn forget_cached_pages(file: &File) -> io::Result<()> {
-    sync(file)?;
+    as_a_commit(|| sync(file))?;
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 

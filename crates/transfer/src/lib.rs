@@ -46,6 +46,8 @@ mod service;
 mod source;
 mod store;
 mod uploads;
+mod waiting;
+mod workload;
 
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -96,13 +98,15 @@ pub trait EndpointExt {
 
 impl BuilderExt for Builder {
     fn serve(self, store: impl Store) -> Self {
-        self.handle(message::METHOD, service::handler(store))
+        service::handlers(store)
+            .into_iter()
+            .fold(self, |builder, (method, handler)| builder.handle(method, handler))
     }
 }
 
 impl EndpointExt for Endpoint {
     fn serve(&self, store: impl Store) {
-        self.handle(message::METHOD, service::handler(store));
+        service::handlers(store).into_iter().for_each(|(method, handler)| self.handle(method, handler));
     }
 
     fn push(&self, peer: impl ToPeer, name: &str, source: impl Into<Source>) -> Transfer<()> {

@@ -2,7 +2,9 @@
 //!
 //! A piece that times out proves nothing, since the link may only be busy. So whenever the peer has been
 //! quiet for a moment it is pinged, in the express lane, and only a ping that goes unanswered ends the
-//! transfer.
+//! transfer as silent.
+//!
+//! Every loop that tries again has a limit, which only progress renews. [`crate::waiting`] has the rules.
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,26 +16,32 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
 use crate::TransferError;
 use crate::divided::Window;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
-use crate::message::{Header, MAX_NAME_BYTES, METHOD, Offer, Ticket, Verb};
+use crate::message::{
+    Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb,
+};
+use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 
 /// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
 const PING_AFTER: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
-/// A peer that answers pings, but neither takes a call nor refuses one for this long, never will.
-const STALLED_AFTER: Duration = Duration::from_secs(30);
+/// A long message that does not get through is refused shortly before its deadline. So a refusal that has taken this
+/// long is a timeout, and no proof of load.
+const LATE_REFUSAL: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
 /// A peer that has just restarted may be bound a moment before it is given its store.
 const STORE_GRACE: Duration = Duration::from_millis(500);
 /// A peer that is shutting down may be restarting. It has as long to come back as one that went without a word.
 const RESTART_GRACE: Duration = PING_TIMEOUT;
 /// How long to wait when the peer gives no hint.
-pub(crate) const PAUSE: Duration = Duration::from_millis(50);
-/// An object that is replaced, or a server that restarts, more often than this in one transfer ends it.
+const PAUSE: Duration = Duration::from_millis(50);
+/// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
+/// [`STALLED_AFTER`] too.
 const MAX_ATTEMPTS: usize = 16;
 
 /// A call under way.
@@ -57,8 +65,14 @@ pub(crate) struct Link<'a> {
     heard_at: Instant,
     /// With when it was sent.
     ping: Option<(Call, Instant)>,
-    /// Since when every call has been lost.
+    /// Since when every call has been lost. It moves on by the time that is spent on refusals.
     lost_since: Option<Instant>,
+    /// When the last call ended.
+    finished_at: Instant,
+    /// Since the last answer, if a call has failed.
+    waiting: Option<Waiting>,
+    /// When an attempt last got further than any before it.
+    furthest_at: Instant,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
     /// Since when the peer has been saying that it is shutting down.
@@ -88,26 +102,37 @@ impl<'a> Link<'a> {
             heard_at: Instant::now(),
             ping: None,
             lost_since: None,
+            finished_at: Instant::now(),
+            waiting: None,
+            furthest_at: Instant::now(),
             storeless_since: None,
             draining_since: None,
         })
     }
 
-    /// Repeats `attempt` while its ticket goes stale.
+    /// Repeats `attempt` while its ticket goes stale. If that gets it no further, it ends with `in_vain`.
     pub fn persist<T>(
         &mut self,
+        in_vain: TransferError,
         mut attempt: impl FnMut(&mut Self) -> Result<T, AttemptError>,
     ) -> Result<T, TransferError> {
-        for _ in 0..MAX_ATTEMPTS {
-            match attempt(self) {
+        let (mut furthest_bytes, mut attempts) = (0, 0);
+        while attempts < MAX_ATTEMPTS || self.furthest_at.elapsed() < STALLED_AFTER {
+            let paused = if attempts < MAX_ATTEMPTS { Ok(()) } else { self.pause(PAUSE) };
+            match paused.and_then(|()| attempt(self)) {
                 Ok(output) => return Ok(output),
                 Err(AttemptError::Failed(error)) => return Err(error),
                 Err(AttemptError::Stale) => {
                     tracing::debug!("the peer restarted or the object changed; comparing again")
                 }
             }
+            attempts += 1;
+            let done_bytes = self.controls.progress().done_bytes;
+            if done_bytes > furthest_bytes {
+                (furthest_bytes, attempts, self.furthest_at) = (done_bytes, 0, Instant::now());
+            }
         }
-        Err(TransferError::Changed)
+        Err(in_vain)
     }
 
     pub fn header(&self, verb: Verb, ticket: Ticket, range: Range<u64>) -> Vec<u8> {
@@ -130,7 +155,11 @@ impl<'a> Link<'a> {
         loop {
             match self.finish(self.call(request, Bytes::new()))? {
                 Reply::Answer(answer) => return Ok(answer),
-                Reply::Later(pause) => self.pause(pause)?,
+                Reply::Later(pause) => {
+                    // Both the request and its answer are short, so a refusal shows that the path is no obstacle.
+                    self.lost_since = None;
+                    self.pause(pause)?
+                }
                 Reply::Lost => {}
             }
         }
@@ -154,16 +183,36 @@ impl<'a> Link<'a> {
     }
 
     pub fn finish(&mut self, mut call: Pending) -> Result<Reply, AttemptError> {
-        let mut polls = 0;
+        let (mut polls, began) = (0, Instant::now());
         let result = self.wait(None, |context| {
             polls += 1;
             call.as_mut().poll(context)
         })?;
+        let was_refused_late = result.as_ref().is_err_and(is_shed) && began.elapsed() > LATE_REFUSAL;
         let reply = self.judge(result, polls > 1);
-        if !matches!(reply, Ok(Reply::Lost)) {
-            self.lost_since = None;
-        } else if self.lost_since.get_or_insert_with(Instant::now).elapsed() > STALLED_AFTER {
-            return Err(TransferError::Stalled { peer: self.peer }.into());
+        let now = Instant::now();
+        let spent = now - std::mem::replace(&mut self.finished_at, now);
+        let inquire = |has_recovered| {
+            let inquiry = Inquiry { has_recovered, name: NameHash::of(self.name) };
+            self.endpoint.urgent().call(self.peer, OUTLOOK_METHOD, inquiry.encode()).detached()
+        };
+        match reply {
+            Ok(Reply::Answer(_)) | Err(_) => {
+                if self.lost_since.take().is_some() && reply.is_ok() {
+                    drop(inquire(true));
+                }
+                self.waiting = None;
+                return reply;
+            }
+            Ok(Reply::Later(_)) if !was_refused_late => {
+                self.lost_since = self.lost_since.map(|since| since + spent)
+            }
+            Ok(Reply::Later(_) | Reply::Lost) => _ = self.lost_since.get_or_insert(now),
+        }
+        match self.waiting.get_or_insert_with(|| Waiting::new(now)).advise(now, || inquire(false)) {
+            Advice::Crowded => self.lost_since = self.lost_since.map(|_| now),
+            Advice::GoOn if self.lost_since.is_none_or(|since| now <= since + STALLED_AFTER) => {}
+            Advice::GoOn | Advice::GiveUp => return Err(TransferError::Stalled { peer: self.peer }.into()),
         }
         reply
     }
@@ -171,6 +220,16 @@ impl<'a> Link<'a> {
     pub fn pause(&mut self, length: Duration) -> Result<(), AttemptError> {
         let until = Instant::now() + length;
         self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
+    }
+
+    /// Before another try at something on this host that is `busy`.
+    pub fn pause_for_local(&mut self, busy: &io::Error) -> Result<(), AttemptError> {
+        if self.finished_at.elapsed() > MAX_WAIT {
+            let reason =
+                format!("{busy}; check for another transfer to that path, and the limit on open files");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, reason).into());
+        }
+        self.pause(PAUSE)
     }
 
     pub fn garbled(&self) -> AttemptError {
@@ -287,6 +346,14 @@ impl<'a> Link<'a> {
     fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
+}
+
+/// Whether a lane refused the call's request or its response.
+fn is_shed(error: &CallError) -> bool {
+    matches!(
+        error.failure,
+        Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
+    )
 }
 
 #[cfg(test)]

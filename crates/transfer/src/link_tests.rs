@@ -75,3 +75,36 @@ fn a_peer_that_is_shutting_down_is_waited_for_but_only_as_long_as_a_silent_one()
     assert!(link.finish(ready_answer()).is_ok());
     assert!(matches!(link.judge(Err(error), true), Ok(Reply::Later(_))));
 }
+
+/// How many attempts are made, of at most a hundred, if the nth gets as far as `done_bytes(n)` and each takes long.
+fn attempts(done_bytes: impl Fn(u64) -> u64, each_takes: Duration) -> u64 {
+    let (endpoint, controls, mut attempts) = (endpoint(&Key::generate()), Controls::default(), 0);
+    let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
+    let result = link.persist(TransferError::Changed, |link| {
+        attempts += 1;
+        link.controls.progress().done_bytes = done_bytes(attempts);
+        link.furthest_at -= each_takes;
+        if attempts < 100 { Err(AttemptError::Stale) } else { Ok(()) }
+    });
+    assert_eq!(result.is_ok(), attempts == 100);
+    attempts
+}
+
+#[test]
+fn only_attempts_that_get_no_further_count_against_a_transfer() {
+    assert_eq!(attempts(|nth| nth, STALLED_AFTER), 100);
+    assert_eq!(attempts(|nth| nth.min(30), STALLED_AFTER), 30 + MAX_ATTEMPTS as u64);
+    assert_eq!(attempts(|nth| nth % 2, STALLED_AFTER), 1 + MAX_ATTEMPTS as u64);
+    // Nor do restarts that come too quickly for it to get anywhere.
+    assert_eq!(attempts(|nth| nth / 18, Duration::ZERO), 100);
+}
+
+#[test]
+fn a_draft_that_is_held_on_this_host_is_not_waited_for_for_ever() {
+    let (endpoint, controls, busy) =
+        (endpoint(&Key::generate()), Controls::default(), io::ErrorKind::WouldBlock.into());
+    let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
+    assert!(link.pause_for_local(&busy).is_ok());
+    link.finished_at -= MAX_WAIT;
+    assert!(matches!(link.pause_for_local(&busy), Err(AttemptError::Failed(TransferError::Local(_)))));
+}

@@ -12,9 +12,6 @@ use crate::error::AttemptError;
 use crate::link::{Link, Pending, Reply};
 use crate::pace::Pace;
 
-/// Enough for one piece to be on the link while others are at each end's disk.
-const PIECES_AT_ONCE: usize = 4;
-
 /// What differs between a push and a pull.
 pub(crate) trait Direction {
     /// The request for the hash of the peer's copy.
@@ -75,11 +72,11 @@ pub(crate) fn run(
 
 impl<D: Direction> Pass<'_, '_, D> {
     fn start_piece(&mut self) -> Result<(), AttemptError> {
-        while self.flights.len() < PIECES_AT_ONCE
+        while self.flights.len() < self.pace.pieces_at_once
             && Instant::now() >= self.resume_at
             && let Some((task, range)) = self.to_do.pop_front()
         {
-            let piece = range.start..range.end.min(range.start.saturating_add(self.pace.piece_bytes));
+            let piece = range.start..range.end.min(range.start.saturating_add(self.pace.piece_bytes()));
             if piece.end < range.end {
                 self.to_do.push_front((task, piece.end..range.end));
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::TransferError;
 use crate::destination::{Destination, Landing};
 use crate::error::AttemptError;
-use crate::link::{Link, PAUSE, Pending};
+use crate::link::{Link, Pending};
 use crate::message::{Ticket, Verb, length_of};
 use crate::pass::{self, Direction};
 
@@ -17,11 +17,11 @@ pub(crate) fn run<D: Destination>(
     link: &mut Link<'_>,
     destination: &mut D,
 ) -> Result<D::Output, TransferError> {
-    link.persist(|link| {
+    link.persist(TransferError::Changed, |link| {
         let object = link.find()?;
         let draft = loop {
             match destination.draft(object.bytes) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => link.pause(PAUSE)?,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => link.pause_for_local(&error)?,
                 draft => break draft?,
             }
         };

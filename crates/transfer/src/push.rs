@@ -34,7 +34,7 @@ impl Push {
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
-        link.persist(|link| {
+        link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             let draft = match self.begin(link) {
                 Err(AttemptError::Failed(TransferError::Superseded)) if self.has_asked_to_commit => {
                     self.claim_identical_object(link)?;

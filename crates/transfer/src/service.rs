@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use lanebreak::internal::HandlerExt;
 use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
 use crate::commit::Decision;
 use crate::error::ServerError;
 use crate::fence::{Admission, Claim, Fence};
-use crate::message::{Header, Offer, Ticket, Verb};
+use crate::message::{Header, Inquiry, METHOD, OUTLOOK_METHOD, Offer, Ticket, Verb};
 use crate::quota::Quota;
 use crate::uploads::{Entry, State, Upload, Uploads};
+use crate::workload::Workload;
 use crate::{Draft, Source, Store, lock};
 
 /// Each draft in a folder takes two file descriptors, and a process may by default have 1,024.
@@ -27,16 +29,22 @@ const MAX_REQUESTS: usize = 2 * MAX_DRAFTS;
 /// The pieces of eight transfers.
 const MAX_REQUESTS_A_PEER: usize = 32;
 
-pub(crate) fn handler(store: impl Store) -> Handler {
-    let service = Service {
+pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 2] {
+    let service = Arc::new(Service {
         store: Box::new(store),
         buffers: Buffers::default(),
         fence: Fence::new(),
         uploads: Uploads::new(Instant::now()),
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
         requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
-    };
-    Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))
+        workload: Workload::default(),
+    });
+    let observed = service.clone();
+    let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
+    [
+        (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
+        (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
+    ]
 }
 
 struct Service {
@@ -46,12 +54,28 @@ struct Service {
     uploads: Uploads,
     drafts: Quota,
     requests: Quota,
+    workload: Workload,
 }
 
 impl Service {
+    fn outlook(&self, request: &Request) -> Result<Bytes, ServerError> {
+        let Inquiry { has_recovered, name } = Inquiry::parse(request.body()).ok_or_else(malformed)?;
+        if has_recovered {
+            self.workload.note_recovery();
+        }
+        // A push that waits its turn is not dead, and keeps its draft.
+        self.uploads.keep(name, Instant::now());
+        Ok(self.workload.outlook(name, Instant::now()).encode())
+    }
+
     fn answer(&self, request: &Request) -> Result<Bytes, ServerError> {
         let (header, data) = Header::parse(request.body()).ok_or_else(malformed)?;
         let _permit = self.requests.take(request.peer()).ok_or(ServerError::Busy)?;
+        let mut work = self.workload.begin(header.verb, header.name, Instant::now());
+        self.perform(header, data, request).inspect(|_| work.has_succeeded = true)
+    }
+
+    fn perform(&self, header: Header<'_>, data: &[u8], request: &Request) -> Result<Bytes, ServerError> {
         let entry = || self.uploads.get(header.name, Instant::now()).ok_or(ServerError::Stale);
         match header.verb {
             Verb::Find => {

@@ -3,13 +3,15 @@
 //! Forgetting is always safe: the push begins again, and the fence says whether it may.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError, Weak};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::commit::Decision;
 use crate::error::ServerError;
 use crate::fence::Admission;
-use crate::message::Ticket;
+use crate::message::{NameHash, Ticket};
 use crate::quota::Permit;
 use crate::{Draft, lock};
 
@@ -19,12 +21,14 @@ const MAX_NAMES: usize = 2_048;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
-pub(crate) struct Uploads(Mutex<Table>);
+pub(crate) struct Uploads(Arc<Mutex<Table>>);
 
 struct Table {
     /// With when each was last asked for.
     by_name: HashMap<String, (Arc<Entry>, Instant)>,
     swept_at: Instant,
+    /// Whether a thread sweeps it. An idle server gets no request that could.
+    has_sweeper: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +37,7 @@ pub(crate) struct Entry {
     /// With the ticket that it is for. It is apart from the upload, which is locked throughout a commit.
     pub decision: Mutex<(Ticket, Arc<Decision>)>,
     committing: Mutex<()>,
+    name: NameHash,
 }
 
 #[derive(Default)]
@@ -68,20 +73,54 @@ impl Entry {
 
 impl Uploads {
     pub fn new(now: Instant) -> Self {
-        Self(Mutex::new(Table { by_name: HashMap::new(), swept_at: now }))
+        Self(Arc::new(Mutex::new(Table { by_name: HashMap::new(), swept_at: now, has_sweeper: false })))
     }
 
     pub fn get(&self, name: &str, now: Instant) -> Option<Arc<Entry>> {
         lock(&self.0).touch(name, now)
     }
 
+    /// Puts off the forgetting of `name`.
+    pub fn keep(&self, name: NameHash, now: Instant) {
+        let mut table = lock(&self.0);
+        table
+            .by_name
+            .values_mut()
+            .filter(|(entry, _)| entry.name == name)
+            .for_each(|(_, asked_at)| *asked_at = now);
+    }
+
     pub fn get_or_add(&self, name: &str, now: Instant) -> Arc<Entry> {
         let mut table = lock(&self.0);
         let forgotten = table.sweep(now);
         let entry = table.touch(name, now).unwrap_or_else(|| table.add(name, now));
+        if !table.has_sweeper {
+            let swept = Arc::downgrade(&self.0);
+            let sweeper = thread::Builder::new().name("lb-drafts".into());
+            table.has_sweeper = sweeper.spawn(move || sweep_until_empty(&swept)).is_ok();
+        }
         // Freeing a draft takes a while.
         drop((table, forgotten));
         entry
+    }
+}
+
+/// Or until the table has gone.
+fn sweep_until_empty(table: &Weak<Mutex<Table>>) {
+    loop {
+        thread::sleep(SWEEP_EVERY);
+        let Some(table) = table.upgrade() else { return };
+        let mut locked = lock(&table);
+        let forgotten = locked.sweep(Instant::now());
+        let is_empty = locked.by_name.is_empty();
+        locked.has_sweeper = !is_empty;
+        drop(locked);
+        drop(table);
+        // A store's draft may panic as it is dropped.
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(forgotten)));
+        if is_empty {
+            return;
+        }
     }
 }
 
@@ -103,7 +142,7 @@ impl Table {
                 self.by_name.remove(&oldest);
             }
         }
-        let entry = Arc::<Entry>::default();
+        let entry = Arc::new(Entry { name: NameHash::of(name), ..Entry::default() });
         self.by_name.insert(name.into(), (entry.clone(), now));
         entry
     }

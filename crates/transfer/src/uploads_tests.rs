@@ -30,3 +30,12 @@ fn a_push_that_has_fallen_silent_gives_up_its_draft_when_another_begins() {
     uploads.get_or_add("another", now + FORGET_AFTER + SWEEP_EVERY);
     assert!(uploads.get("open", now).is_none());
 }
+
+#[test]
+fn a_push_that_waits_its_turn_keeps_its_draft() {
+    let now = Instant::now();
+    let uploads = with_one_open_draft(now);
+    uploads.keep(NameHash::of("open"), now + FORGET_AFTER);
+    uploads.get_or_add("another", now + FORGET_AFTER + SWEEP_EVERY);
+    assert!(uploads.get("open", now).is_some());
+}

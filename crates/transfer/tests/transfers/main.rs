@@ -7,6 +7,7 @@ mod folders;
 mod gate;
 mod load;
 mod moving;
+mod patience;
 mod restarts;
 mod rivals;
 
