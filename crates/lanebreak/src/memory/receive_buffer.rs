@@ -52,8 +52,15 @@ pub struct Scatter<B> {
 
 impl<B> Scatter<B> {
     /// The buffers, in the order that they were given.
-    pub fn into_buffers(self) -> Vec<B> {
-        self.buffers
+    pub fn into_buffers(mut self) -> Vec<B> {
+        std::mem::take(&mut self.buffers)
+    }
+}
+
+impl<B> Drop for Scatter<B> {
+    /// One by one, since a second panic during the first would abort the process.
+    fn drop(&mut self) {
+        self.buffers.drain(..).for_each(|buffer| crate::callbacks::contain(|| drop(buffer)));
     }
 }
 

@@ -209,3 +209,21 @@ fn a_hook_that_panics_leaves_its_worker_working() {
     let server = bind(builder().handle("echo", echo).on_thread_start(hook));
     still_work(&bind(builder()), &server);
 }
+
+#[test]
+fn scattered_buffers_that_all_panic_when_they_are_dropped_do_not_abort_the_process() {
+    struct Page(Lease);
+    impl AsMut<[u8]> for Page {
+        fn as_mut(&mut self) -> &mut [u8] {
+            &mut self.0.0
+        }
+    }
+    in_own_process(|| {
+        let (client, (_socket, dead), (dropped, was_dropped)) =
+            (bind(builder()), silent_peer(), mpsc::channel());
+        let page = |dropped: mpsc::Sender<()>| Page(Lease::new(5, move || (_ = dropped.send(()), fail()).1));
+        let pages = lanebreak::Scatter::from_iter(std::iter::repeat_n(dropped, 3).map(page));
+        drop(client.call_into(dead, "echo", "", pages));
+        assert_eq!(was_dropped.iter().count(), 3);
+    });
+}
