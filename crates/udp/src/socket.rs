@@ -90,6 +90,12 @@ impl Inert {
     }
 }
 
+impl AsFd for Inert {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Socket {
     /// Opens a socket on `address`. Port 0 picks a free one.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::os::fd::BorrowedFd;
 use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -16,28 +17,34 @@ const MAX_RUNTIMES: usize = 256;
 type Hook = Box<dyn Fn(&PanicHookInfo<'_>) + Send + Sync>;
 
 static ANSWERS: Mutex<VecDeque<(Id, bool)>> = Mutex::new(VecDeque::new());
-thread_local!(static IS_ASKING: Cell<bool> = const { Cell::new(false) });
-
-/// `register` gives any socket to the current runtime, and takes it back. It returns whether it got as far as Tokio.
-pub(super) fn is_enabled(runtime: &Handle, register: impl FnOnce() -> bool) -> bool {
-    ask(runtime, cfg!(panic = "unwind"), register)
+thread_local! {
+    /// Spares calls the lock above, which a `fork` could catch held.
+    static LAST_ANSWER: Cell<Option<(Id, bool)>> = const { Cell::new(None) };
+    static IS_ASKING: Cell<bool> = const { Cell::new(false) };
 }
 
-fn ask(runtime: &Handle, panics_unwind: bool, register: impl FnOnce() -> bool) -> bool {
+/// Asks by giving `runtime` a copy of `socket` for a moment.
+pub(super) fn is_enabled(runtime: &Handle, socket: BorrowedFd<'_>) -> bool {
+    let known = LAST_ANSWER.get().filter(|(id, _)| *id == runtime.id()).map(|(_, answer)| answer);
+    // A thread that is panicking may not change the hook.
+    let ask_now = || {
+        let copy = socket.try_clone_to_owned().ok().filter(|_| !std::thread::panicking())?;
+        let register = || drop(tokio::net::UdpSocket::from_std(copy.into()));
+        let answer = ask(runtime, cfg!(panic = "unwind"), register);
+        LAST_ANSWER.set(Some((runtime.id(), answer)));
+        Some(answer)
+    };
+    known.or_else(ask_now).unwrap_or(false)
+}
+
+/// Whether `register`, which gives a socket to the current runtime, returns.
+fn ask(runtime: &Handle, panics_unwind: bool, register: impl FnOnce()) -> bool {
     let mut answers = ANSWERS.lock().unwrap_or_else(PoisonError::into_inner);
     if let Some(&(_, answer)) = answers.iter().find(|(id, _)| *id == runtime.id()) {
         return answer;
     }
-    // A thread that is panicking may not change the hook.
-    if std::thread::panicking() {
-        return false;
-    }
     let _entered = runtime.enter();
-    let answer = match panics_unwind.then(|| unheard(register)) {
-        Some(Some(true)) => true,
-        Some(Some(false)) => return false,
-        Some(None) | None => false,
-    };
+    let answer = panics_unwind && unheard(register).is_some();
     answers.truncate(MAX_RUNTIMES - 1);
     answers.push_front((runtime.id(), answer));
     drop(answers);

@@ -10,7 +10,7 @@ fn runtime() -> tokio::runtime::Runtime {
 #[test]
 fn no_runtime_is_asked_where_a_panic_would_abort() {
     let was_asked = Cell::new(false);
-    assert!(!ask(runtime().handle(), false, || was_asked.replace(true)));
+    assert!(!ask(runtime().handle(), false, || was_asked.set(true)));
     assert!(!was_asked.get());
 }
 

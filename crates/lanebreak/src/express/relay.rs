@@ -1,17 +1,17 @@
 //! Wakes tasks by way of their runtime's I/O driver, while that runtime has a backlog.
 //!
 //! A waking from another thread puts a task at the end of Tokio's global queue. One from the driver, as a timer's is,
-//! goes to a worker's own queue. So the wakers are left here, and a task that waits only for a socket calls them.
+//! goes to a worker's own queue. So the wakers are left here, and a task that waits only for a pipe calls them.
 //! What must stay true: a waker that is left here is called, by that task, by the endpoint's own thread after
 //! [`MAX_DELAY`], or when the runtime or the endpoint goes.
 
-use std::io::{self, Write};
-use std::os::unix::net::UnixStream;
+use std::io::{self, PipeWriter, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
 use lanebreak_proto::Time;
+use tokio::net::unix::pipe;
 use tokio::runtime::Handle;
 
 use super::Partition;
@@ -40,7 +40,7 @@ pub(crate) struct Relay {
 
 struct Pending {
     /// Dropping it ends the task.
-    bell: UnixStream,
+    bell: PipeWriter,
     wakers: Vec<Guarded<Waker>>,
     /// When the first of them was left.
     since: Time,
@@ -87,9 +87,9 @@ impl Partition {
 
 impl Relay {
     fn new(lanes: &Arc<Lanes>, runtime: &Handle) -> io::Result<(Arc<Self>, RelayTask)> {
-        let ((bell, ear), _entered) = (UnixStream::pair()?, runtime.enter());
-        [&bell, &ear].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
-        let ear = tokio::net::UnixStream::from_std(ear)?;
+        let _entered = runtime.enter();
+        let (bell, ear) = pipe::pipe()?;
+        let bell = bell.into_nonblocking_fd()?.into();
         let pending = Some(Pending { bell, wakers: Vec::new(), since: Time(0) }).into();
         let relay = Arc::new(Self { runtime: runtime.clone(), lanes: Arc::downgrade(lanes), pending });
         Ok((relay.clone(), RelayTask { relay, ear }))
@@ -109,7 +109,7 @@ impl Relay {
         };
         if pending.wakers.is_empty() {
             pending.since = lanes.clock.now();
-            // If the socket is full, the bell is ringing already.
+            // If the pipe is full, the bell is ringing already.
             let _ = pending.bell.write(&[0]);
         }
         pending.wakers.push(waker);
@@ -140,7 +140,7 @@ fn wake_all(wakers: impl IntoIterator<Item = Guarded<Waker>>) {
 /// It is dropped when its runtime shuts down.
 struct RelayTask {
     relay: Arc<Relay>,
-    ear: tokio::net::UnixStream,
+    ear: pipe::Receiver,
 }
 
 impl RelayTask {

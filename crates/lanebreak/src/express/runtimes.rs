@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::hash::BuildHasher;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -78,13 +78,7 @@ impl Partition {
 
     /// Whether `runtime` is known to have an I/O driver.
     pub(super) fn can_wait_on(&self, runtime: &Handle) -> bool {
-        // A socket of its own, since one of the endpoint's would stay bound while it was held.
-        let register = || {
-            let socket = std::os::unix::net::UnixDatagram::unbound();
-            let socket = socket.and_then(|socket| socket.set_nonblocking(true).map(|()| socket));
-            socket.and_then(tokio::net::UnixDatagram::from_std).is_ok()
-        };
-        self.lanes().settings.tokio_has_io || io_driver::is_enabled(runtime, register)
+        self.lanes().settings.tokio_has_io || io_driver::is_enabled(runtime, self.lanes().inert.as_fd())
     }
 
     /// Whether this thread should leave its sends to the runtime's task here.
