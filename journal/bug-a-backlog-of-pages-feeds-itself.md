@@ -2,7 +2,7 @@
 
 Found as: pages-1
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,9 +14,18 @@ pages failed. In the lab, at 80%, up to 27,485 did, where TCP failed none.
 Hosts pay by the send, and the lane made more sends for each page just when it was behind. Each fairness chunk, and its grant, was
 a send of its own. And grants shrank with the estimated rate, so that a page took several.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The work for a message no longer grows with the backlog (rules G3, G6 and G7):
+
+- Turns of one flow share a send each way. So do the grants for its small messages, and their DONEs.
+- A message with at most two quanta left is granted whole.
+- Once a backlog has stood for 300 ms, turns are spread over 200 ms. A message that has waited 250 ms speeds them up again, and a late
+  turn that is lost is repeated first.
+
+Simulated, with one core and 80% of the link, none of 53,000 calls fails, for 17,436. On four cores in all, the kernel's rack at
+1.5 Gbit/s failed none in seven runs of drafts of this, for 16,363 in one before. At 3 Gbit/s those four cores are too few for Lanebreak, though not for TCP.
+Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
 ## Test
 
@@ -24,4 +33,5 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50. In the simulated `starve` on
+plain hosts the longest stall is 130 ms for 94. A send of grants may exceed the cap by two quanta. The wire is unchanged.

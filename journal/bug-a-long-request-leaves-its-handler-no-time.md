@@ -2,7 +2,7 @@
 
 Found as: bulk-3
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,9 +13,10 @@ Its handler of 0.75 s ran, and its caller was told "unknown".
 
 A message became urgent only with 35% of its time left. The handler and the response of a call that fits may need more.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A message that newer ones keep passing is urgent with 70% of its time left (rule A1). Messages that began together are not affected,
+so an incast still goes shortest first.
 
 ## Test
 
@@ -23,4 +24,4 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+Time counts as short sooner under steady traffic, and queues are then deeper. See also [the other half of the fix](bug-steady-shorter-traffic-starves-a-long-message.md).

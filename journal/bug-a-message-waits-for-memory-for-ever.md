@@ -2,7 +2,7 @@
 
 Found as: bulk-5
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,14 +12,15 @@ With `memory_bytes` at 30 MB, a pull of 16 MB beside eight steady pulls of 1 MB 
 
 A newcomer got memory whoever was waiting, so what a long message waited for never came free.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A message queues behind a better one that waits for the same memory: its sender's half, or the endpoint's whole (rule A5). The limit
+is never exceeded.
 
 ## Test
 
-`crates/lanebreak/tests/links/main.rs`, as root: `cargo test -p lanebreak --test links waits_for_memory`
+`crates/proto/src/tests/trickling.rs`: `cargo test -p lanebreak-proto --lib waits_for_memory_gets_it`
 
 ## Cost
 
-None: nothing has changed.
+Shorter messages wait while memory drains for an urgent one, and while that one holds it.

@@ -2,7 +2,7 @@
 
 Found as: audit-6
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,17 @@ On real processes, up to 10,948 of 24,000 responses of 9 KB went over 500 ms bet
 
 Inferred from the sketch: fairness grants are due every 25 us, and a thread that wakes late may make up only 200 us of them, at both ends (`bulk/fairness.rs`).
 
-## What was tried
+## Fix
 
-An independent review's sketch allowed 2 ms. That cured one run, but lets a member's one-chunk grants take a larger share of the top priority. Better: let the allowance grow only while some message has waited over 300 ms.
+Once a message has waited 250 ms, turns take half of the link, and a late receiver may make up for a cap's worth of them. Turns of one
+flow also share a send each way, and a sender speeds up when a fairness grant has waited (rules G6 and G7).
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim twelve_thousand_responses_at_one_instant_all_keep_moving
 
 ## Cost
 
-None yet.
+See [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), whose fix this is a part of.

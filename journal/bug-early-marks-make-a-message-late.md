@@ -2,7 +2,7 @@
 
 Found as: known-9
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,17 @@ In one swarm seed, marks in the first 150 ms cut a flow's window to 8 KB and end
 
 Slow start resumes only after a stray loss, and not after marks (`bulk/scheduler/mod.rs`).
 
-## What was tried
+## Fix
 
-An independent review's sketch resumed it after marks too. That passed this test, and failed `sixty_receivers…`, which passes only on its own seed. A floor under the cuts for marks did not mend it.
+While time is short, slow start resumes after a cut for marks once the flow meets no queue (rule B1).
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`.
+In `lab/sim/tests/sim/swarm.rs`.
 
     cargo test -p lanebreak-sim --test sim marks_alone_make_no_megabyte_late
 
 ## Cost
 
-None yet.
+Where jitter delivers packets in bunches larger than the port, far more are dropped. The simulated `starve` with 1 ms of jitter drops about
+140,000 packets for 2,455, and fails no call for 1,187.

@@ -2,7 +2,7 @@
 
 Found as: bulk-2
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,9 +14,11 @@ overload of 20 such pulls finished 0 or 1, where the link carries 6.
 A loss counts as congestion if the delay is over the margin, and jitter alone puts it there. A lost grant also looks like a burst
 of lost chunks. So the window stays at its floor.
 
-## What was tried
+## Fix
 
-Nothing yet.
+While time is short, loss that brings no marks cuts nothing as long as it is under a twelfth of the flow's latest chunks (rule B1).
+The simulated pull takes 0.9 to 1.2 s, and the overload finishes 6 of 20. That is no error, but still three times what TCP takes,
+since the window stays at its floor until time is short.
 
 ## Test
 
@@ -24,4 +26,4 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+Behind a port without ECN, a flow that is short of time may put up with 8% of loss, and only the pacer and the ceiling on the cap slow it.

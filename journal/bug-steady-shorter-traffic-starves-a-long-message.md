@@ -2,7 +2,7 @@
 
 Found as: bulk-1
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,9 +14,11 @@ carry it. On real sockets 6 of 25 pulls of 64 MB were refused beside steady pull
 The plan makes a message urgent when it would be late at the rate of the whole link. But an urgent message got only the first of
 eight places, and the seven other flows filled the link.
 
-## What was tried
+## Fix
 
-Nothing yet.
+While a message is urgent and there is a queue, normal ones fare like deferred ones. With no queue they are not held back, so a slow
+urgent sender does not leave the link idle. The urgent flow's window grows and is cut as those of all the flows that give way would be
+together (rules G3 and B1). In the simulated `starve`, on plain hosts, 64 MB now take 0.6 s for 1.7.
 
 ## Test
 
@@ -24,4 +26,4 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+The shorter messages wait for the long one sooner. In that `starve` their median is about 160 ms for 120, and the slowest 340 for 260.

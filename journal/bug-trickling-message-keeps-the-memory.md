@@ -2,7 +2,7 @@
 
 Found as: known-8
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,13 +12,14 @@ One swarm seed in 160,000. A receiver with memory for one message gives it to a 
 
 Only a message whose sender is absent gives up its buffer (`bulk/scheduler/admission.rs`).
 
-## What was tried
+## Fix
 
-An independent review's sketch also took the buffer from a message that had held it for 500 ms while others waited, at a pace that could not finish. It passed the test, and is not finished.
+A message also gives up its buffer to one that waits if it has been granted to for 500 ms without a break, at a pace that would bring
+under half of what it lacks in time (rule A5). Time that it spends behind better messages does not count against it.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`.
+In `lab/sim/tests/sim/swarm.rs`.
 
     cargo test -p lanebreak-sim --test sim a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory
 
@@ -27,4 +28,4 @@ That seed stopped showing it, by chance, when sessions got other names. `a_messa
 
 ## Cost
 
-None yet.
+While memory is short, a message whose path would have recovered after half a second may be refused.

@@ -2,7 +2,7 @@
 
 Found as: pages-2
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,9 +13,11 @@ calls had a P99 of 16,537 us, for 49 unloaded.
 
 The share for fairness chunks was taken of the link's known rate, and a fifth of that can be more than all of the bottleneck.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The share is of the measured rate, taken as at least 1 Gbit/s and at most the known one (rule G6). The floor is needed because the
+measured rate also falls while short calls shut scheduled data out. So behind a bottleneck of 200 Mbit/s or less, a host that knows a faster
+link can still fill it with turns.
 
 ## Test
 
@@ -23,4 +25,4 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+Messages behind such a bottleneck get their turns less often, as they do with no known rate.

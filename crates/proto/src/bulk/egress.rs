@@ -4,15 +4,16 @@
 //! paced just under it, leaves room for what others send, and goes in small bursts while the express lane is active.
 //! Threads share its clocks without a lock. A race between them costs at most one burst too many in the NIC.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use super::fairness::{FAIRNESS_BURST, fairness_gap};
-use super::plan::SharedPlans;
+use super::fairness::{FAIRNESS_BURST, fairness_gap, presumed_rate, shortest_gap};
+use super::plan::{PLAN_EVERY, SharedPlans};
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::units::{Rate, Time};
+use crate::wire::Transmit;
 
 /// Bulk is paced at this part of the link's rate, so that any queue in front of the link drains.
 const PACE: f64 = 0.995;
@@ -43,7 +44,32 @@ pub struct Egress {
     lateness_ns: AtomicU64,
     /// When the next chunk may leave at a priority that its receiver chose.
     fairness_at: AtomicU64,
+    /// How many messages all partitions are sending. Their turns share that clock.
+    messages: AtomicUsize,
+    meter: Meter,
     pub(super) plans: SharedPlans,
+}
+
+/// The most that the link has carried in a plan's time, since it last had no messages.
+#[derive(Debug, Default)]
+struct Meter {
+    began: AtomicU64,
+    bytes: AtomicUsize,
+    most_bytes: AtomicUsize,
+}
+
+impl Meter {
+    fn add(&self, now: Time, bytes: usize) {
+        if now >= Time(self.began.load(Relaxed)) + PLAN_EVERY {
+            self.began.store(now.0, Relaxed);
+            self.most_bytes.fetch_max(self.bytes.swap(0, Relaxed), Relaxed);
+        }
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn rate(&self) -> Rate {
+        Rate::of(self.most_bytes.load(Relaxed), PLAN_EVERY)
+    }
 }
 
 impl Egress {
@@ -51,8 +77,20 @@ impl Egress {
     pub fn new(config: &Config) -> Self {
         let pace = config.link.map(|link| link.times(PACE));
         let max_yield = MAX_YIELD_BURSTS * pace.map_or(BURST, |pace| BURST.max(pace.time_for(config.mtu)));
-        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, plans) = Default::default();
-        Self { pace, max_yield, idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, plans }
+        let (idle_at, burst_ends_at, small_until, lateness_ns, fairness_at, messages, meter, plans) =
+            Default::default();
+        Self {
+            pace,
+            max_yield,
+            idle_at,
+            burst_ends_at,
+            small_until,
+            lateness_ns,
+            fairness_at,
+            messages,
+            meter,
+            plans,
+        }
     }
 
     /// Learns that the express lane has just put `wire_bytes` on the link.
@@ -69,7 +107,21 @@ impl Egress {
         }
     }
 
+    pub(super) fn on_message_began(&self) {
+        if self.messages.fetch_add(1, Relaxed) == 0 {
+            self.meter.bytes.store(0, Relaxed);
+            self.meter.most_bytes.store(0, Relaxed);
+        }
+    }
+
+    pub(super) fn on_message_ended(&self) {
+        self.messages.fetch_sub(1, Relaxed);
+    }
+
     pub(super) fn on_burst(&self, now: Time, wire_bytes: usize) {
+        if self.pace.is_none() {
+            self.meter.add(now, wire_bytes);
+        }
         self.burst_ends_at.store(self.charge(now, wire_bytes, Time::NEVER).0, Relaxed);
     }
 
@@ -81,9 +133,16 @@ impl Egress {
         Time(after(before))
     }
 
-    pub(super) fn on_fairness_chunk(&self, now: Time, wire_bytes: usize, messages: usize) {
+    /// Learns that a `run` of fairness chunks has left, and whether they were overdue.
+    pub(super) fn on_fairness_chunks(&self, now: Time, run: &Transmit, is_overdue: bool) {
+        let link = self.pace.unwrap_or_else(|| presumed_rate(None, Some(self.meter.rate())));
+        let bytes = run.wire_bytes() / run.packets();
+        let gap = match is_overdue {
+            true => shortest_gap(link, bytes),
+            false => fairness_gap(link, bytes, self.messages.load(Relaxed)),
+        };
         self.fairness_at.fetch_max((now - FAIRNESS_BURST).0, Relaxed);
-        self.fairness_at.fetch_add(fairness_gap(self.pace, wire_bytes, messages).as_nanos() as u64, Relaxed);
+        self.fairness_at.fetch_add(gap.as_nanos() as u64 * run.packets() as u64, Relaxed);
     }
 
     pub(super) fn fairness_at(&self) -> Time {

@@ -34,4 +34,10 @@ impl Identity {
     pub fn control(&self, path: Path, bytes: usize) -> Transmit {
         Transmit::control(self.local, bulk_address(self.peer), path, bytes)
     }
+
+    /// Whether a packet for this message, by this `path`, goes the same way as those of a `run`.
+    pub fn shares_send(&self, path: Path, run: &Transmit) -> bool {
+        let Transmit { to, from, .. } = self.control(path, 0);
+        (to, from, path) == (run.to, run.from, run.path)
+    }
 }

@@ -130,9 +130,11 @@ impl Partition {
         self.context.stalls.pop_front()
     }
 
-    /// Writes the next `DONE`. Like a grant, it should not wait behind data.
+    /// Writes the next `DONE`, or run of them. Like a grant, it should not wait behind data.
     pub fn poll_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        self.reassembler.write_done(buffer).inspect(|_| self.context.counters.packets_sent += 1)
+        self.reassembler
+            .write_done(buffer)
+            .inspect(|run| self.context.counters.packets_sent += run.packets() as u64)
     }
 
     /// Writes the next answer to a grant, if the link has room for it.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::fairness::RUN_CHUNKS;
 use super::feedback::{Allowance, Arrival, Event, Feedback};
 use super::identity::Identity;
 use super::partition::Context;
@@ -153,8 +154,17 @@ impl Reassembler {
     }
 
     pub fn write_done(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let (message, path) = self.done.pop_front()?;
-        Some(message.control(path, Header::done(message.tag).seal(&message.grants, &[], buffer)))
+        let write = |(message, path): (Identity, Path), buffer: &mut [u8]| {
+            message.control(path, Header::done(message.tag).seal(&message.grants, &[], buffer))
+        };
+        let mut run = write(self.done.pop_front()?, buffer);
+        while run.packets() < RUN_CHUNKS
+            && run.bytes + run.segment_bytes <= buffer.len()
+            && let Some(next) = self.done.pop_front_if(|(message, path)| message.shares_send(*path, &run))
+        {
+            run.bytes += write(next, &mut buffer[run.bytes..]).bytes;
+        }
+        Some(run)
     }
 
     pub fn is_empty(&self) -> bool {

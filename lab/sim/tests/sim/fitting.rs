@@ -182,13 +182,8 @@ fn a_little_loss_across_ten_milliseconds_keeps_no_call_waiting() {
 /// The link needs 0.15 s to give each a packet. Threads wake late, since each core has other work.
 #[test]
 fn twelve_thousand_responses_at_one_instant_all_keep_moving() {
-    expect_failure("bug-burst-of-responses-waits-for-late-threads", "stalled for", || {
-        let steps = Steps { response_bytes: 9_000, ..Steps::new(0..1, 12_000 * SECOND / MS, 0..1, 1..4) };
-        let load = Load::new(
-            "burst-of-responses",
-            Topology { host_cores: 2, ..Topology::new(1, 4, 1.0, 10.0) },
-            steps,
-        );
-        assert_each(&[load.with(Action::Busy, 0..4, 0..3_000, 100.0)], |_, _, history| stall(history));
-    });
+    let steps = Steps { response_bytes: 9_000, ..Steps::new(0..1, 12_000 * SECOND / MS, 0..1, 1..4) };
+    let load =
+        Load::new("burst-of-responses", Topology { host_cores: 2, ..Topology::new(1, 4, 1.0, 10.0) }, steps);
+    assert_each(&[load.with(Action::Busy, 0..4, 0..3_000, 100.0)], |_, _, history| stall(history));
 }

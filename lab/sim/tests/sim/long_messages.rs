@@ -1,7 +1,6 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
 use rayon::prelude::*;
 
@@ -46,11 +45,9 @@ fn beside_steady_traffic(gbps: f64, long: Row, is_pull: bool, seed: u64) -> Opti
 /// In the first case the capacity that the others leave over is enough by itself.
 #[test]
 fn a_long_message_is_not_starved_by_steady_shorter_ones() {
-    expect_failure("bug-steady-shorter-traffic-starves-a-long-message", "failed", || {
-        let cases = [(8.0, 256, false, 1), (8.0, 256, true, 2), (9.0, 128, false, 3), (9.0, 128, true, 4)];
-        judge(&cases, |&(gbps, mb, is_pull, seed)| {
-            beside_steady_traffic(gbps, call(0, 21, mb * MB, is_pull), is_pull, seed)
-        });
+    let cases = [(8.0, 256, false, 1), (8.0, 256, true, 2), (9.0, 128, false, 3), (9.0, 128, true, 4)];
+    judge(&cases, |&(gbps, mb, is_pull, seed)| {
+        beside_steady_traffic(gbps, call(0, 21, mb * MB, is_pull), is_pull, seed)
     });
 }
 
@@ -66,56 +63,42 @@ fn pulls_amid_noise(count: u32, loss_percent: f64, jitter_us: f64, seed: u64) ->
 /// TCP with BBR takes 0.35 to 0.45 s for one such pull.
 #[test]
 fn random_loss_amid_jitter_refuses_no_pull_that_fits() {
-    expect_failure("bug-loss-amid-jitter-refuses-pulls-that-fit", "came", || {
-        let cases = [(1, 1.0, 3_000.0), (1, 2.0, 3_000.0), (1, 2.0, 1_000.0), (3, 1.0, 1_000.0)];
-        let cases = Vec::from_iter(cases.into_iter().flat_map(|case| (1..=3).map(move |seed| (case, seed))));
-        judge(&cases, |&((count, loss, jitter_us), seed)| {
-            let came = pulls_amid_noise(count, loss, jitter_us, seed);
-            (came < count as usize).then(|| format!("{came} of {count} came ({loss}%, {jitter_us} us)"))
-        });
+    let cases = [(1, 1.0, 3_000.0), (1, 2.0, 3_000.0), (1, 2.0, 1_000.0), (3, 1.0, 1_000.0)];
+    let cases = Vec::from_iter(cases.into_iter().flat_map(|case| (1..=3).map(move |seed| (case, seed))));
+    judge(&cases, |&((count, loss, jitter_us), seed)| {
+        let came = pulls_amid_noise(count, loss, jitter_us, seed);
+        (came < count as usize).then(|| format!("{came} of {count} came ({loss}%, {jitter_us} us)"))
     });
 }
 
 /// The link carries six in time, and TCP three within 1.2 s.
 #[test]
 fn an_overload_amid_loss_and_jitter_finishes_what_fits() {
-    expect_failure("bug-loss-amid-jitter-refuses-pulls-that-fit", "came", || {
-        judge(&[1, 2, 3], |&seed| {
-            let came = pulls_amid_noise(20, 1.0, 1_000.0, seed);
-            (came < 4).then(|| format!("{came} of 20 came"))
-        });
+    judge(&[1, 2, 3], |&seed| {
+        let came = pulls_amid_noise(20, 1.0, 1_000.0, seed);
+        (came < 4).then(|| format!("{came} of 20 came"))
     });
 }
 
 /// The request needs 55 ms of the link, and its handler 750 ms.
 #[test]
 fn a_long_request_is_let_in_soon_enough_for_its_handler() {
-    expect_failure("bug-a-long-request-leaves-its-handler-no-time", "failed", || {
-        judge(&[(9.0, 1), (9.0, 2), (9.3, 3)], |&(gbps, seed)| {
-            beside_steady_traffic(
-                gbps,
-                Row { service_ns: 750 * MS, ..call(0, 21, 64 * MB, false) },
-                false,
-                seed,
-            )
-        });
+    judge(&[(9.0, 1), (9.0, 2), (9.3, 3)], |&(gbps, seed)| {
+        beside_steady_traffic(gbps, Row { service_ns: 750 * MS, ..call(0, 21, 64 * MB, false) }, false, seed)
     });
 }
 
 /// The link of 10 Gbit/s carries them all in 0.86 s.
 #[test]
 fn ten_thousand_messages_from_one_sender_all_keep_moving() {
-    expect_failure("bug-thousands-of-messages-from-one-sender-stall", "a wait of", || {
-        judge(&[(false, 1), (true, 2)], |&(is_pull, seed)| {
-            let mut workload = Workload::new(Topology::new(1, 40, 10.0, 10.0));
-            workload.trace.extend((0..10_000).map(|row| match is_pull {
-                true => Row::new(0, Host(1 + row % 39), Host(0), 100, 100_000),
-                false => Row::new(0, Host(0), Host(1 + row % 39), 100_000, 100),
-            }));
-            let history = run(&workload, seed);
-            let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
-            (failed > 0 || stall_ms >= 500.0)
-                .then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
-        });
+    judge(&[(false, 1), (true, 2)], |&(is_pull, seed)| {
+        let mut workload = Workload::new(Topology::new(1, 40, 10.0, 10.0));
+        workload.trace.extend((0..10_000).map(|row| match is_pull {
+            true => Row::new(0, Host(1 + row % 39), Host(0), 100, 100_000),
+            false => Row::new(0, Host(0), Host(1 + row % 39), 100_000, 100),
+        }));
+        let history = run(&workload, seed);
+        let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
+        (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
     });
 }

@@ -2,7 +2,7 @@
 
 use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
+use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload, scenarios};
 
 const PAGE_BYTES: u32 = 20_000;
 
@@ -44,38 +44,34 @@ fn times_ns(workload: &Workload, history: &History, short: bool) -> Vec<u64> {
 /// The load is 60% of the link, and the host keeps up with it. So it must work off what one pause of 0.2 s leaves.
 #[test]
 fn a_backlog_of_pages_does_not_feed_itself() {
-    expect_failure("bug-a-backlog-of-pages-feeds-itself", "slowest page", || {
-        let topology =
-            Topology { host_cores: 1, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
-        let calm = pages(topology, (1, 5), 1.8, 800);
-        let paused =
-            Workload { faults: vec![Fault::outage(500 * MS, Action::Pause, 0, 200 * MS)], ..calm.clone() };
-        for seed in 1..=3 {
-            let [before, after] = [&calm, &paused].map(|workload| {
-                let history = run(workload, Options { hosts: Hosts::Plain, seed, ..Options::default() });
-                (errors_and_stall_ms(&history), times_ns(workload, &history, false).last().unwrap() / MS)
-            });
-            assert!(
-                matches!(before, ((0, _), ..200)),
-                "CONTROL: the load does not fit without a pause: {before:?}"
-            );
-            let ((errors, stall_ms), slowest_ms) = after;
-            assert!(
-                errors == 0 && stall_ms < 500 && slowest_ms < 1_000,
-                "{errors} errors, a stall of {stall_ms} ms, slowest page {slowest_ms} ms (unpaused: {} ms), seed {seed}",
-                before.1
-            );
-        }
-    });
+    let topology = Topology { host_cores: 1, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
+    let calm = pages(topology, (1, 5), 1.8, 800);
+    let paused =
+        Workload { faults: vec![Fault::outage(500 * MS, Action::Pause, 0, 200 * MS)], ..calm.clone() };
+    for seed in 1..=3 {
+        let [before, after] = [&calm, &paused].map(|workload| {
+            let history = run(workload, Options { hosts: Hosts::Plain, seed, ..Options::default() });
+            (errors_and_stall_ms(&history), times_ns(workload, &history, false).last().unwrap() / MS)
+        });
+        assert!(
+            matches!(before, ((0, _), ..200)),
+            "CONTROL: the load does not fit without a pause: {before:?}"
+        );
+        let ((errors, stall_ms), slowest_ms) = after;
+        assert!(
+            errors == 0 && stall_ms < 500 && slowest_ms < 1_000,
+            "{errors} errors, a stall of {stall_ms} ms, slowest page {slowest_ms} ms (unpaused: {} ms), seed {seed}",
+            before.1
+        );
+    }
 }
 
 /// The receiver knows its own link's rate, as it does of any real NIC, but its 50 stores are behind a slower uplink.
 #[test]
 fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
-    expect_failure("bug-waiting-messages-fill-a-slower-bottleneck", "short P99", || {
-        let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 1.0) };
-        let workload = pages(topology, (51, 50), 0.7, 5_000);
-        let [unknown, known] = [true, false].map(|no_link_rate| {
+    let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 1.0) };
+    let workload = pages(topology, (51, 50), 0.7, 5_000);
+    let [unknown, known] = [true, false].map(|no_link_rate| {
         let history = run(&workload, Options { hosts: Hosts::Tuned, no_link_rate, ..Options::default() });
         let short = times_ns(&workload, &history, true);
         // The first calls are over before the first page is asked for.
@@ -88,7 +84,44 @@ fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
         println!("{told}");
         (p99_us < 10 * unloaded_us && errors == 0 && stall_ms < 500, told)
     });
-        assert!(unknown.0, "CONTROL: with no known rate, {}", unknown.1);
-        assert!(known.0, "{}", known.1);
+    assert!(unknown.0, "CONTROL: with no known rate, {}", unknown.1);
+    assert!(known.0, "{}", known.1);
+}
+
+/// Pages for 80% of a link of 3 Gbit/s with a port of 500 KB, and two messages of 48 MB that have to pass them.
+fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>) -> History {
+    let topology =
+        Topology { host_cores, delay_ns, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
+    let mut workload = pages(topology, (1, 5), 2.4, 800);
+    workload.trace.extend([400, 2_100].map(|ms| Row::new(ms * MS, Host(0), Host(11), 100, 48_000_000)));
+    workload.trace.sort_by_key(|row| row.start_ns);
+    run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() })
+}
+
+/// Rule B4. The one core is often late, so the cap is many times the port. The load is 640,000 chunks.
+#[test]
+fn a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants() {
+    let history = beside_long_messages(1, None);
+    let ((errors, stall_ms), drops) = (errors_and_stall_ms(&history), history.counters.switch_drops);
+    assert!(errors == 0 && stall_ms < 500 && drops < 12_800, "{errors} errors, {stall_ms} ms, {drops} drops");
+}
+
+/// Rule B4. The path holds one and a half times what the port does.
+#[test]
+fn grants_do_not_overflow_a_port_that_is_smaller_than_the_path() {
+    let history = beside_long_messages(4, Some(500 * US));
+    assert_eq!(errors_and_stall_ms(&history).0, 0);
+    expect_failure("bug-grants-overflow-the-port", "drops", || {
+        assert!(history.counters.switch_drops < 400, "{} drops", history.counters.switch_drops);
     });
+}
+
+/// With one core the receiver is at the edge of what it can take, as the lab's switch is on real processes.
+#[test]
+fn a_receiver_that_falls_behind_steady_pushes_does_not_collapse() {
+    let mut workload = scenarios::find("starve").unwrap().build(1, 1.0);
+    workload.topology.host_cores = 1;
+    let history = run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() });
+    let (errors, stall_ms) = errors_and_stall_ms(&history);
+    assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
 }

@@ -81,7 +81,5 @@ fn a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory() {
 /// 758 KB there and 833 KB back, on an idle link of 247 Gbit/s whose port marks any burst, with a round trip of 20 ms.
 #[test]
 fn marks_alone_make_no_megabyte_late() {
-    expect_failure("bug-early-marks-make-a-message-late", "may not be", || {
-        assert_pass(&[10_020_164_747]);
-    });
+    assert_pass(&[10_020_164_747]);
 }

@@ -10,7 +10,7 @@ use crate::bulk::plan::{Class, Job, PLAN_EVERY};
 use crate::handoff::{Leg, Order, ToBulk};
 use crate::units::{Tag, Time};
 
-/// A message that has had no byte for this long gives up its buffer to one that waits for memory.
+/// A message that has had no byte for this long, or only a trickle, gives up its buffer to one that waits for memory.
 const ABANDONED_AFTER: Duration = Duration::from_millis(500);
 
 impl Scheduler {
@@ -59,7 +59,8 @@ impl Scheduler {
             let has_buffer = message.allowance.is_some() && message.staged().is_none();
             // Otherwise a stray packet now and then would keep the buffer until the deadline.
             let is_old = now - message.identity.began > message.identity.deadline - now;
-            has_buffer && message.is_absent() && (is_old || now >= message.progress_at + ABANDONED_AFTER)
+            let is_gone = message.is_absent() && (is_old || now >= message.progress_at + ABANDONED_AFTER);
+            has_buffer && (is_gone || message.trickles(now, ABANDONED_AFTER))
         });
         if let Some((&tag, _)) = abandoned {
             self.refuse(tag, PLAN_EVERY);
@@ -71,11 +72,27 @@ impl Scheduler {
         message.staged().is_some_and(|allowance| !self.buffers.has_room(&message.identity, allowance))
     }
 
+    /// Whether a better message waits for the memory that this one would take. That memory must be left to drain, or a
+    /// stream of newcomers keeps the other out for good. A peer that is over its own half holds up only itself.
+    fn must_queue(&self, message: &Inbound) -> bool {
+        let rank = message.rank();
+        let Some(best) = self.waiting_for_memory.first().filter(|&&best| best < rank) else { return false };
+        let best = &self.messages[&best.tag];
+        let has_own_room =
+            best.staged().is_some_and(|allowance| self.buffers.has_room_for_peer(&best.identity, allowance));
+        let flows = (0..self.read_at.len())
+            .filter_map(|partition| self.flows.get(&(message.identity.peer, partition)));
+        has_own_room && self.lacks_room(best)
+            || flows.filter_map(|flow| flow.waiting.first()).any(|&best| best < rank)
+    }
+
     /// Returns whether a message has room for all of its bytes. If not, it waits for memory.
     pub(super) fn find_memory(&mut self, tag: Tag) -> bool {
+        let must_queue = self.messages.get(&tag).is_some_and(|message| self.must_queue(message));
         let Some(message) = self.messages.get_mut(&tag) else { return false };
-        let has_room =
-            message.staged().is_none_or(|allowance| self.buffers.reserve(&message.identity, allowance));
+        let has_room = message
+            .staged()
+            .is_none_or(|allowance| !must_queue && self.buffers.reserve(&message.identity, allowance));
         if message.waits_for_memory == has_room {
             message.waits_for_memory = !has_room;
             self.counters.memory_waits += u64::from(!has_room);

@@ -109,10 +109,14 @@ impl Bottleneck {
 
     /// How far the target lies above the ambient delay. On a long or noisy path a short queue cannot be seen.
     pub fn margin(&self) -> Duration {
+        self.margin_with(self.last.map_or(Duration::ZERO, |last| last.cushion))
+    }
+
+    /// What the margin would be with this `cushion`.
+    pub fn margin_with(&self, cushion: Duration) -> Duration {
         let time_for = |packets, rate: Option<Rate>| {
             rate.map_or(Duration::ZERO, |rate| rate.time_for(packets * self.packet_bytes))
         };
-        let cushion = self.last.map_or(Duration::ZERO, |last| last.cushion);
         let share = time_for(SHARE_PACKETS, self.rate).min(time_for(MAX_SHARE_PACKETS, self.fastest));
         let queue = LEAST_QUEUE
             + cushion

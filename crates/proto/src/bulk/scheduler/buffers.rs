@@ -37,11 +37,15 @@ impl Buffers {
         self.total.has_room(message.layout.length - allowance.bytes(), self.limit_bytes)
     }
 
-    /// Allows all of a message, if the endpoint has room and its sender then holds no more than half.
-    pub fn reserve(&mut self, message: &Identity, allowance: &Allowance) -> bool {
+    /// Whether its sender would then hold no more than half.
+    pub fn has_room_for_peer(&self, message: &Identity, allowance: &Allowance) -> bool {
         let of_peer = self.by_peer.get(&message.peer).copied().unwrap_or_default();
-        let fits = self.has_room(message, allowance)
-            && of_peer.has_room(message.layout.length - allowance.bytes(), self.limit_bytes / 2);
+        of_peer.has_room(message.layout.length - allowance.bytes(), self.limit_bytes / 2)
+    }
+
+    /// Allows all of a message, if there is room of both kinds.
+    pub fn reserve(&mut self, message: &Identity, allowance: &Allowance) -> bool {
+        let fits = self.has_room(message, allowance) && self.has_room_for_peer(message, allowance);
         if fits {
             self.set(message, allowance, message.layout.length);
         }

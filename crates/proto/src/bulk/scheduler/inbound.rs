@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::flow::FlowKey;
 use super::scoreboard::Scoreboard;
+use crate::bulk::fairness::FAIRNESS_AFTER;
 use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
 use crate::bulk::plan::{Class, Rank};
-use crate::units::Time;
+use crate::units::{Rate, Time};
 use crate::wire::Transmit;
 use crate::wire::bulk::Grant;
 
@@ -26,6 +27,10 @@ pub(super) struct Inbound {
     pub probing: Probing,
     /// When it last got a new byte.
     pub progress_at: Time,
+    /// When it last got a scheduled grant.
+    granted_at: Time,
+    /// Since when it has been asked for without a break, and the bytes that it lacked then.
+    asked_since: (Time, usize),
     /// When it last got a fairness grant.
     pub turn_at: Time,
     /// The fairness grants since its sender last answered anything.
@@ -77,6 +82,8 @@ impl Inbound {
             allowance,
             waits_for_memory: false,
             probing: Probing::default(),
+            granted_at: Time(0),
+            asked_since: (Time::NEVER, 0),
             turn_at: Time(0),
             unanswered_turns: 0,
             recovery_due: Time::NEVER,
@@ -100,6 +107,29 @@ impl Inbound {
     /// Whether its sender has ignored a fairness grant for a whole turn, which even a busy one does not.
     pub fn is_absent(&self) -> bool {
         self.unanswered_turns > 1
+    }
+
+    /// Learns that it is about to get a scheduled grant.
+    pub fn on_grant(&mut self, now: Time) {
+        if !self.is_asked_for(now) || self.asked_since.0 == Time::NEVER {
+            self.asked_since = (now, self.remaining_bytes());
+        }
+        self.granted_at = now;
+        if self.board.in_flight() == 0 {
+            self.probing.since = now;
+        }
+    }
+
+    /// Whether it is being served, and not waiting behind better messages.
+    fn is_asked_for(&self, now: Time) -> bool {
+        self.board.in_flight() > 0 || now < self.granted_at + FAIRNESS_AFTER
+    }
+
+    /// Whether it has been served for at least so `long`, at a pace that would bring under half of what it lacks in time.
+    pub fn trickles(&self, now: Time, long: Duration) -> bool {
+        let ((since, lacked), lacks) = (self.asked_since, self.remaining_bytes());
+        let will_come = || Rate::of(lacked - lacks, now - since).bytes_in(self.identity.deadline - now);
+        self.is_asked_for(now) && now - since >= long && will_come() < lacks / 2
     }
 
     /// Its allowance, unless that covers all of it.

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::bottleneck::{Bottleneck, Sample};
+use super::ceiling::Ceiling;
 use crate::MAX_BATCH_BYTES;
 use crate::bulk::shaper::Shaper;
 use crate::config::Config;
@@ -21,7 +22,7 @@ const QUANTUM: Duration = Duration::from_micros(55);
 /// While time is not short, no more queue than this stands by for late threads. Twice this doubled a step's P90 on VMs.
 const MAX_CUSHION: Duration = Duration::from_micros(500);
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
-const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
+pub(super) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for a round trip of the pace, and at least for this time and these bytes.
 const CATCH_UP: Duration = Duration::from_micros(200);
 const CATCH_UP_BYTES: usize = 10 << 10;
@@ -38,6 +39,8 @@ pub(super) struct Pacer {
     interval: Option<Interval>,
     /// The last interval's mean round trip, less its time in the network's queues.
     unqueued: Option<Duration>,
+    /// The part of that which an empty network takes.
+    base: Duration,
     /// The latest two network delays. The lesser counts.
     delays: [Duration; 2],
     /// The mean of each interval's longest absence. Unlike the time that chunks wait in hosts, credit does not add to it.
@@ -46,6 +49,7 @@ pub(super) struct Pacer {
     /// Some message is running out of time.
     pub is_laxity_low: bool,
     shaper: Shaper,
+    pub ceiling: Ceiling,
 }
 
 /// From a grant to the reading of its first chunk.
@@ -76,11 +80,13 @@ impl Pacer {
             bottleneck: Bottleneck::new(config.goodput(), config.mtu),
             interval: None,
             unqueued: None,
+            base: Duration::ZERO,
             delays: Default::default(),
             lateness: Duration::ZERO,
             marked_intervals: 0,
             is_laxity_low: false,
             shaper: Shaper::default(),
+            ceiling: Ceiling::default(),
         }
     }
 
@@ -100,7 +106,15 @@ impl Pacer {
         let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting() || self.is_laxity_low)];
         let path = self.estimate().zip(self.unqueued);
         let in_path = path.map_or(0, |(rate, time)| rate.times(gain).bytes_in(time + self.target()));
-        self.fixed_cap_bytes.unwrap_or(in_path + HEADROOM_BYTES)
+        let ceiling = self.ceiling.bytes().map_or(usize::MAX, |bytes| bytes.max(self.least_cap_bytes()));
+        self.fixed_cap_bytes.unwrap_or(ceiling.min(in_path + HEADROOM_BYTES))
+    }
+
+    /// The cap for hosts that are never late, with time to spare. The ceiling takes away only what lies above it.
+    pub fn least_cap_bytes(&self) -> usize {
+        let time = self.base + self.bottleneck.ambient() + self.bottleneck.margin_with(Duration::ZERO);
+        let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting())];
+        self.estimate().map_or(0, |rate| rate.times(gain).bytes_in(time)) + HEADROOM_BYTES
     }
 
     /// The network delay that is aimed at.
@@ -111,6 +125,16 @@ impl Pacer {
     /// How far that lies above the ambient delay.
     pub fn margin(&self) -> Duration {
         self.bottleneck.margin()
+    }
+
+    /// Whether the latest chunks have met a [queue](Self::is_queue).
+    pub fn has_queue(&self) -> bool {
+        self.is_queue(self.delay())
+    }
+
+    /// Whether a `delay` is over half of the queue that is aimed at with time to spare.
+    pub fn is_queue(&self, delay: Duration) -> bool {
+        delay > self.bottleneck.ambient() + self.bottleneck.margin_with(self.cushion().max(self.base / 4)) / 2
     }
 
     /// Whether marks say anything about our own load. They do not once every chunk has been marked for long:
@@ -190,6 +214,7 @@ impl Pacer {
             std::mem::replace(interval, next);
         self.lateness = (7 * self.lateness + longest_absence) / 8;
         let (rate, base, delay) = (Rate::of(bytes, length), sum.base / count, sum.queued / count);
+        self.base = base;
         let unqueued = *self.unqueued.insert((sum.whole / count - delay).min(base + MAX_IN_HOSTS));
         // When time is short, the queue may be a whole round trip, with its time in hosts.
         let is_laxity_low = self.is_laxity_low;

@@ -10,12 +10,17 @@ const LOSS_FACTOR: f64 = 0.7;
 /// A path may lose so many chunks in a round trip, or one in so many, with no congestion. PCC allows the same part.
 const STRAY_CHUNKS: usize = 2;
 const STRAY_PARTS: usize = 20;
+/// Loss is light while it is under one part in so many of the flow's latest chunks, of which it takes so many to tell.
+const LIGHT_PARTS: usize = 12;
+const RECENT_CHUNKS: std::ops::Range<usize> = 512..2_048;
 /// DCTCP's `g`.
 const MARKING_GAIN: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Window {
     bytes: f64,
+    /// It grows and is cut as so many windows together would be, as in MulTCP.
+    pub weight: f64,
     slow_start_threshold: f64,
     /// DCTCP's `alpha`: the smoothed part of the bytes that were marked.
     marking: f64,
@@ -26,6 +31,10 @@ pub(super) struct Window {
     /// Grants from before this time say nothing of the present window.
     cut_at: Time,
     undo: Option<Undo>,
+    /// Of the flow's latest chunks: those that were lost, and all.
+    recent: (usize, usize),
+    /// Whether marks made the latest cut, and not a loss.
+    is_cut_for_marks: bool,
 }
 
 /// The window before a cut for loss, and how many of the chunks that were taken for lost have not turned up since.
@@ -41,17 +50,25 @@ impl Window {
         let (round, lost_chunks, cut_at, undo) = Default::default();
         Self {
             bytes: bytes as f64,
+            weight: 1.0,
             slow_start_threshold: f64::INFINITY,
             marking: 1.0,
             round,
             lost_chunks,
             cut_at,
             undo,
+            recent: (0, 0),
+            is_cut_for_marks: false,
         }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes as usize
+    }
+
+    /// Gives up whatever lies beyond `bytes`, so that a cut begins from what was in use.
+    pub fn limit(&mut self, bytes: usize) {
+        self.bytes = self.bytes.min(bytes as f64);
     }
 
     /// Takes `bytes` that were granted at `issued`, of which `marked_bytes` met congestion.
@@ -71,6 +88,7 @@ impl Window {
         }
         if marked_bytes > 0 && issued >= self.cut_at {
             self.cut(now, 1.0 - self.marking / 2.0, least_bytes);
+            self.is_cut_for_marks = true;
         }
     }
 
@@ -78,7 +96,8 @@ impl Window {
     pub fn grow(&mut self, issued: Time, bytes: usize, chunk_bytes: usize) {
         if issued >= self.cut_at {
             let is_starting = self.bytes < self.slow_start_threshold;
-            self.bytes += bytes as f64 * if is_starting { 1.0 } else { chunk_bytes as f64 / self.bytes };
+            self.bytes += bytes as f64
+                * if is_starting { 1.0 } else { (self.weight * chunk_bytes as f64 / self.bytes).min(1.0) };
         }
     }
 
@@ -86,6 +105,24 @@ impl Window {
     pub fn count_loss(&mut self, chunks: usize, chunk_bytes: usize) -> bool {
         self.lost_chunks += chunks;
         self.lost_chunks > STRAY_CHUNKS.max(self.bytes() / chunk_bytes / STRAY_PARTS)
+    }
+
+    /// Counts so many `chunks` toward the lasting rate of loss, of which so many were `lost`.
+    pub fn count_chunks(&mut self, chunks: usize, lost: usize) {
+        let parts = if self.recent.1 >= RECENT_CHUNKS.end { 2 } else { 1 };
+        self.recent = (self.recent.0 / parts + lost, self.recent.1 / parts + chunks);
+    }
+
+    /// Whether the lasting rate of loss is too low for an overflow.
+    pub fn is_loss_light(&self) -> bool {
+        self.recent.1 >= RECENT_CHUNKS.start && self.recent.0 * LIGHT_PARTS < self.recent.1
+    }
+
+    /// Marks count for nothing now. If they made the latest cut, slow start resumes.
+    pub fn forget_marks(&mut self, issued: Time) {
+        if self.is_cut_for_marks {
+            self.resume_slow_start(issued);
+        }
     }
 
     /// Takes a stray loss of what was granted at `issued`, unless that belongs to the latest cut.
@@ -100,6 +137,7 @@ impl Window {
         if issued >= self.cut_at {
             let Self { bytes, slow_start_threshold, .. } = *self;
             self.cut(now, LOSS_FACTOR, least_bytes);
+            self.is_cut_for_marks = false;
             self.undo = Some(Undo { bytes, slow_start_threshold, chunks });
         } else if let Some(undo) = &mut self.undo {
             undo.chunks += chunks;
@@ -116,7 +154,8 @@ impl Window {
     }
 
     fn cut(&mut self, now: Time, factor: f64, least_bytes: usize) {
-        self.bytes = (self.bytes * factor).max(self.bytes.min(least_bytes as f64));
+        self.bytes =
+            (self.bytes * (1.0 - (1.0 - factor) / self.weight)).max(self.bytes.min(least_bytes as f64));
         (self.slow_start_threshold, self.cut_at, self.undo) = (self.bytes, now, None);
     }
 }

@@ -1,0 +1,175 @@
+//! Fairness grants (rule G6): whose turn it is, and how soon the next may follow.
+//!
+//! Every message has one time at which its turn is due. It is in the scheduler's timers, and in its flow's list.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Scheduler;
+use super::pacer::MAX_IN_HOSTS;
+use crate::bulk::fairness::{
+    FAIRNESS_AFTER, FAIRNESS_BURST, GRANTS_BYTES, LONGEST_ROUND, RUN_CHUNKS, fairness_gap, presumed_rate,
+    shortest_gap, usual_gap,
+};
+use crate::bulk::shaper::Shaper;
+use crate::units::{Chunks, Priority, Rate, Tag, Time};
+use crate::wire::Transmit;
+use crate::wire::bulk::{GRANT_BYTES, Grant};
+
+/// A run of turns takes at most this much of their share, since short calls wait behind it.
+const RUN_TIME: Duration = Duration::from_millis(2);
+/// A turn may come this much early, to join a run.
+const RUN_EARLY: Duration = Duration::from_millis(12);
+/// A backlog *stands* once turns have used a whole round of their usual share, beyond the one part in so many that may
+/// last. That is 1,000 turns a second for each Gbit/s, or under a hundredth of a core.
+const LASTING_PARTS: u32 = 16;
+/// Turns then take no more than that part, unless a round would last longer than this.
+const STANDING_ROUND: Duration = Duration::from_millis(200);
+/// After this long without a byte, half of what is promised, turns take the most that they may.
+const OVERDUE_AFTER: Duration = Duration::from_millis(250);
+
+/// Spaces an endpoint's turns.
+#[derive(Debug, Default)]
+pub(super) struct TurnPacer {
+    next: Shaper,
+    /// The share that turns have used, which drains at the part that may last.
+    used: Shaper,
+    /// Turns that came late, and when they were given. If one brings nothing, its message must not wait another round.
+    late: VecDeque<(Time, Tag)>,
+}
+
+impl TurnPacer {
+    /// When the next turn may come.
+    pub fn due(&self) -> Time {
+        self.next.empty_at()
+    }
+
+    /// When the oldest late turn should have been answered.
+    pub fn retry_at(&self) -> Time {
+        self.late.front().map_or(Time::NEVER, |&(at, _)| at + FAIRNESS_AFTER)
+    }
+
+    fn is_backlog_standing(&self, now: Time) -> bool {
+        self.used.empty_at() > now + LONGEST_ROUND * LASTING_PARTS
+    }
+
+    /// Counts a turn that takes `gap` at the share that may last.
+    fn count(&mut self, now: Time, gap: Duration) {
+        if !self.is_backlog_standing(now) {
+            self.used.charge(now, gap, Duration::ZERO);
+        }
+    }
+}
+
+/// The gap between turns that any host can keep up. A slow link does not make its host slower.
+fn lasting_gap(measured: Option<Rate>, chunk_bytes: usize) -> Duration {
+    LASTING_PARTS * usual_gap(presumed_rate(None, measured), chunk_bytes)
+}
+
+impl Scheduler {
+    /// Asks for one chunk of the message that has waited longest, and of others of its flow whose turns are near. They
+    /// have the top priority, and so get through when short calls fill the link. They are outside the windows and the
+    /// scoreboard: if one is lost, the next turn comes.
+    pub(super) fn write_fairness_grants(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        while now >= self.turns.due() {
+            let tag = self.next_turn(now)?;
+            let Some(mut run) = self.take_turn(now, now, tag, buffer) else { continue };
+            let key = self.messages[&tag].flow;
+            // What may be lost goes alone: on a trial path, past short calls that fill the link, or for a second time.
+            let may_run =
+                self.chunks_since_silence >= RUN_CHUNKS && run.path == self.flows[&key].steering.settled();
+            let by = now + RUN_EARLY;
+            while may_run
+                && run.bytes + GRANT_BYTES <= GRANTS_BYTES.min(buffer.len())
+                && self.turns.due() < now + RUN_TIME
+                && let Some(&(_, tag)) = self.flows[&key].turns.first().filter(|&&(due, _)| due <= by)
+                && let next = &self.messages[&tag]
+                && (next.unanswered_turns, next.identity.local) == (0, run.from)
+            {
+                run.bytes +=
+                    self.take_turn(now, by, tag, &mut buffer[run.bytes..]).map_or(0, |one| one.bytes);
+            }
+            return Some(run);
+        }
+        None
+    }
+
+    /// A message whose late turn has brought nothing, or else the one that has waited longest.
+    fn next_turn(&mut self, now: Time) -> Option<Tag> {
+        while now >= self.turns.retry_at() {
+            let (at, tag) = self.turns.late.pop_front()?;
+            if self
+                .messages
+                .get(&tag)
+                .is_some_and(|message| message.turn_at == at && message.progress_at < at)
+            {
+                return Some(tag);
+            }
+        }
+        self.fairness_timers.pop(now, |tag| Some(self.messages.get(&tag)?.fairness_due))
+    }
+
+    /// Sets a message's next turn, and writes its grant if it will be starved `by` then.
+    fn take_turn(&mut self, now: Time, by: Time, tag: Tag, buffer: &mut [u8]) -> Option<Transmit> {
+        let (gap, catch_up) = self.spacing(now, tag);
+        let message = self.messages.get_mut(&tag)?;
+        let flow = self.flows.get_mut(&message.flow)?;
+        // One whose chunk is lost keeps its lead over those that have waited less.
+        let ready_at = message.progress_at.max(message.turn_at) + FAIRNESS_AFTER;
+        let is_starved = by >= ready_at && message.fairness_due >= message.progress_at + FAIRNESS_AFTER;
+        let next_turn = if is_starved { message.fairness_due.min(now) + FAIRNESS_AFTER } else { ready_at };
+        flow.turns.remove(&(message.fairness_due, tag));
+        flow.turns.insert((next_turn, tag));
+        self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
+        let chunk = message.board.any_missing().filter(|_| is_starved)?;
+
+        if let Some(allowance) = message.staged() {
+            let end = message.identity.layout.bytes(chunk).end;
+            self.buffers.set(&message.identity, allowance, end.max(allowance.bytes()));
+        }
+        self.turns.count(now, lasting_gap(self.pacer.estimate(), message.chunk_bytes()));
+        self.turns.next.charge(now, gap, catch_up);
+        // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again.
+        if self.credit_bytes > 0 {
+            self.pacer.on_grant(now, message.chunk_bytes());
+        }
+        self.counters.fairness_grants_sent += 1;
+        let path = match message.unanswered_turns {
+            0 => flow.steering.settled(),
+            _ => flow.steering.on_timeout(now, now - FAIRNESS_AFTER, &self.paths),
+        };
+        if now > message.progress_at + 2 * FAIRNESS_AFTER && !message.is_absent() && !self.may_be_shut_out {
+            self.turns.late.push_back((now, tag));
+        }
+        (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
+        let (number, chunks) = (message.board.take_number(), Chunks::run(chunk, 1));
+        let transmit = message.write_grant(Grant { number, chunks, priority: Priority::TOP, path }, buffer);
+        self.rebook(tag);
+        Some(transmit)
+    }
+
+    /// How long after a message's turn the next may come, and how much of its time a late thread may make up for.
+    fn spacing(&self, now: Time, tag: Tag) -> (Duration, Duration) {
+        let (message, messages) = (&self.messages[&tag], self.messages.len());
+        let (bytes, measured) = (message.chunk_bytes(), self.pacer.estimate());
+        // The link that is known may not be the bottleneck. But the measured rate also falls while scheduled data is
+        // shut out, or while turns are all that there is.
+        let presumed = presumed_rate(self.known_rate, measured);
+        let link = measured.filter(|_| self.known_rate.is_none()).unwrap_or(presumed);
+        let (gap, spread_over) = (fairness_gap(link, bytes, messages), |round| round / messages as u32);
+        // A backlog means late threads. What they make up for at once stays within the cap.
+        let with_catch_up = |gap: Duration| {
+            (gap, (gap * (self.pacer.cap_bytes() / bytes) as u32).clamp(FAIRNESS_BURST, MAX_IN_HOSTS))
+        };
+        if self.may_be_shut_out {
+            // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
+            (Duration::clamp(spread_over(3 * FAIRNESS_AFTER), gap, 6 * gap), FAIRNESS_BURST)
+        } else if now > message.progress_at + OVERDUE_AFTER && !message.is_absent() {
+            with_catch_up(shortest_gap(presumed, bytes))
+        } else if self.turns.is_backlog_standing(now) {
+            with_catch_up(spread_over(STANDING_ROUND).min(lasting_gap(measured, bytes)).max(gap))
+        } else {
+            (gap, FAIRNESS_BURST)
+        }
+    }
+}

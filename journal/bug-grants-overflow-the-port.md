@@ -1,0 +1,34 @@
+# Grants overflow the port
+
+Found as: pages-3
+
+Status: open
+
+## How it showed
+
+Pages of 20 KB on the kernel's rack lost 4,000 to 16,000 packets a run in a port of 500 KB, where an earlier version lost 0 to 13.
+The drops cut an urgent message's window, and it missed its deadline.
+
+## Cause
+
+The cap includes up to 8 ms that a chunk waits in either host, and doubles while time is short. Hosts that were late catch up together,
+and all of that credit lands in one port. While time is short the queue that is aimed at is also a whole round trip, which may be more than the port holds.
+
+## What was tried
+
+The cap now has a ceiling, which marks and bursts of loss lower (rule B4), and the drops no longer cost calls. On four cores, pages at 1.5 Gbit/s
+on the kernel's rack lose 300 to 1,500 packets, for 24,000 to 26,000 without the ceiling. Steady pushes of 128 KB lose none, for 9,000 to 31,000.
+Simulated, on a path that holds more than the port, it is 3,000 to 4,500 for 17,000.
+
+That is not yet the 400 that the test asks for. The ceiling acts only after the first sign, and never goes under what the network itself holds.
+
+## Test
+
+`lab/sim/tests/sim/pages.rs`: `a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants` passes, and
+`grants_do_not_overflow_a_port_that_is_smaller_than_the_path` is an expected failure.
+
+    cargo test -p lanebreak-sim --test sim pages
+
+## Cost
+
+Hosts that are often late may leave a link with a small port idle for part of the time. Not measured on quiet cores.
