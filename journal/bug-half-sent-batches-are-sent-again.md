@@ -2,7 +2,7 @@
 
 Found as: bulk-6
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,9 +12,9 @@ At 100 Mbit/s, on a link that loses nothing, a quarter of all packets were copie
 
 A batch that goes packet by packet can fill the socket midway. The thread kept the whole batch, and began it again.
 
-## What was tried
+## Fix
 
-Nothing yet.
+The thread sends a batch in the parts that the socket takes at once, and keeps only what has not gone.
 
 ## Test
 
@@ -22,4 +22,4 @@ Nothing yet.
 
 ## Cost
 
-None: nothing has changed.
+None known.
