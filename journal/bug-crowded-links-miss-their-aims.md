@@ -21,6 +21,7 @@ Fairness grants overbook the port in the first. In the second, the receivers' fi
 ## What was tried
 
 Nothing. No constant was fitted to the seed. The two tests keep their limits and seeds, and two more demand the promise on twenty seeds.
+Since [turns share sends](bug-a-backlog-of-pages-feeds-itself.md) the first passes again, as much by luck as before, and is not marked.
 
 ## Test
 

@@ -52,13 +52,10 @@ fn shut_out(count: u32, bytes: u32, pulled: bool) -> Workload {
 /// Rules M3, G5 and G6. The link is overbooked by what fairness grants take, so this misses the aim and keeps the rule.
 #[test]
 fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
-    expect_failure("bug-crowded-links-miss-their-aims", "with seed 1", || {
-        SHUT_OUT.into_par_iter().flat_map(|case| [(case, false), (case, true)]).for_each(|(case, pulled)| {
-            let (count, bytes, limit_ms) = case;
-            let drops =
-                run_with_stalls_up_to(limit_ms, &shut_out(count, bytes, pulled), 1).counters.switch_drops;
-            assert!(drops < 3_000, "{drops} drops beside {count} long messages with seed 1");
-        });
+    SHUT_OUT.into_par_iter().flat_map(|case| [(case, false), (case, true)]).for_each(|(case, pulled)| {
+        let (count, bytes, limit_ms) = case;
+        let drops = run_with_stalls_up_to(limit_ms, &shut_out(count, bytes, pulled), 1).counters.switch_drops;
+        assert!(drops < 3_000, "{drops} drops beside {count} long messages with seed 1");
     });
 }
 
