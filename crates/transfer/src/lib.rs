@@ -45,6 +45,7 @@ mod quota;
 mod service;
 mod source;
 mod store;
+mod unseen_writes;
 mod uploads;
 mod waiting;
 mod workload;

@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
-use crate::Progress;
 use crate::error::AttemptError;
 use crate::link::{Link, Pending, Reply};
 use crate::pace::Pace;
+use crate::{Progress, TransferError};
 
 /// What differs between a push and a pull.
 pub(crate) trait Direction {
@@ -28,6 +28,8 @@ pub(crate) trait Direction {
 enum Task {
     Compare,
     Move,
+    /// Compares what is done already.
+    Confirm,
 }
 
 struct Flight {
@@ -56,7 +58,26 @@ pub(crate) fn run(
 ) -> Result<(), AttemptError> {
     *link.controls.progress() = Progress { total_bytes: Some(length), ..Progress::default() };
     let held = held.min(length);
-    let mut to_do = VecDeque::from([(Task::Compare, 0..held), (Task::Move, held..length)]);
+    work_through(link, direction, [(Task::Compare, 0..held), (Task::Move, held..length)].into())
+}
+
+/// Whether the source still has the bytes that a pass has put in the draft. If so, it had them all at once, between the two.
+pub(crate) fn confirm(
+    link: &mut Link<'_>,
+    direction: impl Direction,
+    length: u64,
+) -> Result<bool, AttemptError> {
+    match work_through(link, direction, [(Task::Confirm, 0..length)].into()) {
+        Err(AttemptError::Failed(TransferError::Changed)) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn work_through(
+    link: &mut Link<'_>,
+    direction: impl Direction,
+    mut to_do: VecDeque<(Task, Range<u64>)>,
+) -> Result<(), AttemptError> {
     to_do.retain(|(_, range)| !range.is_empty());
     let flights = VecDeque::new();
     let mut pass = Pass { link, direction, to_do, flights, pace: Pace::new(), resume_at: Instant::now() };
@@ -81,7 +102,7 @@ impl<D: Direction> Pass<'_, '_, D> {
                 self.to_do.push_front((task, piece.end..range.end));
             }
             let call = match task {
-                Task::Compare => {
+                Task::Compare | Task::Confirm => {
                     self.link.call(&self.direction.hash_request(self.link, piece.clone()), Bytes::new())
                 }
                 Task::Move => self.direction.start_move(self.link, piece.clone())?,
@@ -110,6 +131,8 @@ impl<D: Direction> Pass<'_, '_, D> {
         let bytes = piece.end - piece.start;
         match task {
             Task::Move => self.direction.moved(self.link, &piece, answer)?,
+            Task::Confirm if self.direction.own_hash(&piece)? == answer => return Ok(()),
+            Task::Confirm => return Err(TransferError::Changed.into()),
             Task::Compare if self.direction.own_hash(&piece)? == answer => {
                 self.link.controls.progress().resumed_bytes += bytes;
             }

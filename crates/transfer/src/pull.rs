@@ -31,6 +31,11 @@ pub(crate) fn run<D: Destination>(
         }
         let held = draft.held();
         pass::run(link, Pull { draft, ticket: object.ticket }, object.bytes, held)?;
+        if object.may_change_unseen
+            && !pass::confirm(link, Pull { draft, ticket: object.ticket }, object.bytes)?
+        {
+            return Err(AttemptError::Stale);
+        }
         destination.finish(object.bytes, link.controls)
     })
 }

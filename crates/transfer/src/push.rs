@@ -42,8 +42,13 @@ impl Push {
                 }
                 draft => draft?,
             };
-            let fill = FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
-            pass::run(link, fill, self.source.length, draft.bytes)?;
+            let fill =
+                || FillDraft { source: &self.source, buffers: Buffers::default(), ticket: draft.ticket };
+            let may_change_unseen = self.source.may_change_unseen();
+            pass::run(link, fill(), self.source.length, draft.bytes)?;
+            if may_change_unseen && !pass::confirm(link, fill(), self.source.length)? {
+                return Err(TransferError::Changed.into());
+            }
             if self.source.length == 0 {
                 // No piece has shown whether the file has changed.
                 self.source.hash(&(0..0))?;

@@ -80,7 +80,8 @@ impl Service {
         match header.verb {
             Verb::Find => {
                 let source = self.store.source(header.name)?;
-                Ok(Offer { ticket: source.version, bytes: source.length }.encode())
+                let may_change_unseen = source.may_change_unseen();
+                Ok(Offer { ticket: source.version, bytes: source.length, may_change_unseen }.encode())
             }
             Verb::Read => Ok(self.object(&header)?.read(&header.range, &self.buffers)?),
             Verb::HashObject => Ok(self.object(&header)?.hash(&header.range)?),
@@ -141,9 +142,12 @@ impl Service {
         };
         (upload.admission, upload.ticket) = (Some(admission), Ticket::random());
         *lock(&entry.decision) = (upload.ticket, Arc::default());
-        Ok([&admission.claim.encode()[..], &Offer { ticket: upload.ticket, bytes: held }.encode()]
-            .concat()
-            .into())
+        Ok([
+            &admission.claim.encode()[..],
+            &Offer { ticket: upload.ticket, bytes: held, may_change_unseen: false }.encode(),
+        ]
+        .concat()
+        .into())
     }
 
     fn commit(

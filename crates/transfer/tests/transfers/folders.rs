@@ -172,3 +172,38 @@ fn a_pull_that_found_an_empty_object_and_waited_for_its_draft_brings_the_newer_o
     pull.wait().unwrap();
     assert_eq!(fs::read_to_string(path).unwrap(), "newer");
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn writes_through_a_memory_map_fail_a_push_and_give_a_pull_one_version() {
+    // One is usually in memory, and the other on a disk.
+    let places = || [TempDir::new(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))].map(Result::unwrap);
+    for (place, is_push) in
+        [true, false].into_iter().flat_map(|is_push| places().map(|place| (place, is_push)))
+    {
+        let (store, gate, client, path) = (store(), Gate::new(), bind(builder()), place.path().join("a"));
+        let file = fs::File::create_new(&path).unwrap();
+        file.set_len(30 * MB as u64).unwrap();
+        // SAFETY: nothing else changes the file.
+        let mut map = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+        drop(file);
+        map.fill(1);
+        if is_push {
+            let server = serve(gate.before(store.clone()));
+            let mut push = client.push(server.address(), "a", Source::file(&path).unwrap());
+            gate.wait_until_reached();
+            map.fill(2);
+            gate.open();
+            assert!(matches!(push.wait(), Err(TransferError::Changed)), "a mix was pushed");
+            assert_eq!(store.get("a"), None);
+        } else {
+            let server = serve(gate.before(folder(&place)));
+            let mut pull = client.pull(server.address(), "a");
+            gate.wait_until_reached();
+            eventually("the pull has some of the first", || pull.progress().done_bytes > 0);
+            map.fill(2);
+            gate.open();
+            assert!(pull.wait().unwrap() == map[..], "a mix was pulled");
+        }
+    }
+}

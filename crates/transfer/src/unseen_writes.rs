@@ -1,0 +1,40 @@
+//! Whether a file could change while its times stay as they are. A write through a memory map moves them only at a
+//! page's first fault, and one long write only as it begins. Such a file is compared once more after it has been sent.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::sync::Mutex;
+
+use crate::lock;
+
+/// ext4, XFS and btrfs. On these a writer who comes later does move the times, and a map counts as a writer.
+const STRICT_FILE_SYSTEMS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+const F_SETSIG: libc::c_int = 10;
+
+/// False only if every write from now on will move the file's times.
+pub(crate) fn are_possible(file: &File) -> bool {
+    !(is_strict(file) && has_no_writer(file))
+}
+
+fn is_strict(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|system| STRICT_FILE_SYSTEMS.contains(&(system.f_type as u32)))
+}
+
+/// The kernel gives a read lease only on a file that nobody has open to write, and only to its owner or to root.
+fn has_no_writer(file: &File) -> bool {
+    // Giving a lease back resets the signal, and threads may share the file.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _alone = lock(&ONE_AT_A_TIME);
+    // SAFETY: the descriptor is open, and each of these commands takes an integer.
+    let control = |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+    // A writer who comes in this instant sends a signal. The usual one would end the process, and this one is ignored.
+    control(F_SETSIG, libc::SIGURG)
+        && control(libc::F_SETLEASE, libc::F_RDLCK)
+        && control(libc::F_SETLEASE, libc::F_UNLCK)
+}
+
+#[cfg(test)]
+#[path = "unseen_writes_tests.rs"]
+mod tests;
