@@ -6,3 +6,5 @@ After a failure the buffer was dropped by a worker thread, since a user's `Drop`
 
 **We guessed that this was the cause, and it was at most a part.** The repeated audit had one overrun, but on faster VMs, and in a trial a call of 20 ms still took 341. No test covers the change.
 We suspect the bulk thread, which holds the buffer while a response arrives, and may wait long for a busy core. Taking the buffer from it would need a lock around each write, and was not tried.
+
+That suspicion was right, and [it has been mended](bug-lent-buffer-came-back-late.md).

@@ -29,7 +29,7 @@ pub(crate) fn wrap(method: Method, metadata: &[u8], body: &Payload) -> Payload {
     start.put_u32(metadata.len() as u32);
     start.put_slice(metadata);
     start.resize(body_offset(metadata.len()), 0);
-    [start.into()].into_iter().chain(body.pieces().iter().cloned()).collect::<Payload>()
+    [start.into()].into_iter().chain(body.pieces().iter().cloned()).collect::<Payload>().lent(body.is_lent())
 }
 
 /// Leaves the body in `request`, and gives the true method and the metadata.

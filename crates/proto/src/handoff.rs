@@ -21,6 +21,24 @@ use crate::wire::bulk::Layout;
 pub struct ToBulk(pub(crate) Order);
 
 impl ToBulk {
+    /// Whether it brings memory that a caller will wait to have back.
+    pub fn lends(&self) -> bool {
+        match &self.0 {
+            Order::Send(message, payload) => message.id.leg == Leg::Request && payload.is_lent(),
+            Order::Receive { into: Some(buffer), .. } => buffer.is_lent(),
+            _ => false,
+        }
+    }
+
+    /// Whether it has the lane let go of a caller's request, or of the room for its response.
+    pub fn stops_a_call(&self) -> bool {
+        match &self.0 {
+            Order::StopSending((_, id)) => id.leg == Leg::Request,
+            Order::StopReceiving((_, id)) => id.leg == Leg::Response,
+            _ => false,
+        }
+    }
+
     /// Which of `count` partitions it is for.
     pub fn partition(&self, count: usize) -> usize {
         match &self.0 {

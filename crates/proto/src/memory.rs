@@ -34,6 +34,11 @@ pub trait Buffer: Send {
         }
     }
 
+    /// Whether somebody waits for the lanes to drop it.
+    fn is_lent(&self) -> bool {
+        false
+    }
+
     /// The first `length` bytes now hold the whole message. What this returns is what the application gets.
     fn finish(self: Box<Self>, length: usize) -> Bytes;
 }

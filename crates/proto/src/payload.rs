@@ -11,7 +11,10 @@ use bytes::Bytes;
 /// Whatever converts into [`Bytes`] converts into this, and an iterator of such things collects into it.
 /// Clones are cheap.
 #[derive(Clone, Debug)]
-pub struct Payload(Kind);
+pub struct Payload {
+    kind: Kind,
+    is_lent: bool,
+}
 
 #[derive(Clone, Debug)]
 enum Kind {
@@ -22,7 +25,7 @@ enum Kind {
 impl Payload {
     /// The length of the whole message.
     pub fn len(&self) -> usize {
-        match &self.0 {
+        match &self.kind {
             Kind::One(bytes) => bytes.len(),
             Kind::Many(many) => many.1.total_bytes(),
         }
@@ -35,7 +38,7 @@ impl Payload {
 
     /// The buffers, in order. There is at least one.
     pub fn pieces(&self) -> &[Bytes] {
-        match &self.0 {
+        match &self.kind {
             Kind::One(bytes) => slice::from_ref(bytes),
             Kind::Many(many) => &many.0,
         }
@@ -43,15 +46,26 @@ impl Payload {
 
     /// The message in one buffer, which is a copy if it was in several.
     pub fn joined(self) -> Bytes {
-        match self.0 {
+        match self.kind {
             Kind::One(bytes) => bytes,
             Kind::Many(many) => many.0.concat().into(),
         }
     }
 
+    /// Says whether somebody waits for the lanes to drop it. If so, that must be quick and never block.
+    #[doc(hidden)]
+    pub fn lent(self, is_lent: bool) -> Self {
+        Self { is_lent, ..self }
+    }
+
+    #[doc(hidden)]
+    pub fn is_lent(&self) -> bool {
+        self.is_lent
+    }
+
     /// The bytes in `range`, as they lie in their pieces.
     pub(crate) fn runs(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
-        let (first, mut within) = match &self.0 {
+        let (first, mut within) = match &self.kind {
             Kind::One(_) => (0, range.start),
             Kind::Many(many) => many.1.find(range.start).unwrap_or_default(),
         };
@@ -76,7 +90,7 @@ impl Payload {
 
 impl<T: Into<Bytes>> From<T> for Payload {
     fn from(bytes: T) -> Self {
-        Self(Kind::One(bytes.into()))
+        Self { kind: Kind::One(bytes.into()), is_lent: false }
     }
 }
 
@@ -89,7 +103,7 @@ impl<T: Into<Bytes>> FromIterator<T> for Payload {
         }
         let pieces: Vec<_> = [first].into_iter().chain(pieces).collect();
         let ends = pieces.iter().map(Bytes::len).collect();
-        Self(Kind::Many(Arc::new((pieces, ends))))
+        Self { kind: Kind::Many(Arc::new((pieces, ends))), is_lent: false }
     }
 }
 

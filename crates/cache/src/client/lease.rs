@@ -21,6 +21,10 @@ impl<B: ReceiveBuffer> ReceiveBuffer for Lease<B> {
     fn run_at(&mut self, offset: usize) -> &mut [u8] {
         self.0.as_mut().map_or(&mut [], |(buffer, _)| buffer.run_at(offset))
     }
+
+    fn is_quick_to_drop(&self) -> bool {
+        self.0.as_ref().is_none_or(|(buffer, _)| buffer.is_quick_to_drop())
+    }
 }
 
 impl<B> Drop for Lease<B> {

@@ -23,7 +23,7 @@ pub(super) enum Mail {
     },
 }
 
-/// Any thread posts and one takes, in order.
+/// Any thread posts, and the one that has the partition takes, in order.
 pub(super) struct Mailbox {
     queue: SegQueue<Mail>,
     asleep: AtomicBool,
@@ -70,6 +70,15 @@ impl Mailbox {
             lanebreak_udp::wait(sockets.iter().map(AsFd::as_fd), full, &self.doorbell, timeout);
         }
         self.asleep.store(false, Relaxed);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Ends the thread's sleep, or its next one, though there is no mail.
+    pub fn ring(&self) {
+        self.doorbell.ring();
     }
 
     pub fn is_closed(&self) -> bool {

@@ -4,19 +4,21 @@
 
 mod mailbox;
 mod moderation;
+mod parking;
 mod thread;
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread::{JoinHandle, ThreadId};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Egress, PARTITION_BYTE, Scheduler, ToBulk, ToExpress, bulk_address};
+use lanebreak_proto::{Egress, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address};
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
+use self::parking::Parking;
 use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
@@ -58,6 +60,8 @@ struct Shared {
     /// What the express lane has put on the link since a bulk thread last looked.
     express_wire_bytes: CachePadded<AtomicUsize>,
     failed_sends: AtomicU64,
+    /// Whether the lane has ever been given memory that somebody waits to have back.
+    has_loans: AtomicBool,
 }
 
 /// When the scheduler is next due, and which thread wakes up for that. Written only while it is held.
@@ -69,6 +73,7 @@ struct Timer {
 /// The way to one thread.
 struct Shard {
     mailbox: Mailbox,
+    parking: Parking,
     /// The port is free once the thread has ended.
     sockets: Weak<[Socket]>,
     /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
@@ -123,7 +128,12 @@ impl BulkLane {
         let (sockets, control) =
             (Vec::from_iter(sockets.into_iter().map(Arc::<[_]>::from)), Arc::new(control));
         let shard = |sockets| {
-            Ok(Shard { mailbox: Mailbox::new()?, sockets: Arc::downgrade(sockets), stats: Mutex::default() })
+            Ok(Shard {
+                mailbox: Mailbox::new()?,
+                parking: Parking::default(),
+                sockets: Arc::downgrade(sockets),
+                stats: Mutex::default(),
+            })
         };
         let config = settings.config.clone();
         let shared = Arc::new(Shared {
@@ -137,6 +147,7 @@ impl BulkLane {
             egress: Arc::new(Egress::new(&config)),
             express_wire_bytes: CachePadded::default(),
             failed_sends: 0.into(),
+            has_loans: false.into(),
         });
         let (mut lane, report) = (
             Self { shared: shared.clone(), handles: Mutex::default(), threads: Vec::new() },
@@ -160,7 +171,16 @@ impl BulkLane {
 
     /// Takes an order from the express lane. Orders for one message are carried out in the order of their posting.
     pub fn post(&self, order: ToBulk) {
-        self.shared.post(order);
+        let Shared { shards, has_loans, clock, .. } = &*self.shared;
+        if order.lends() && !has_loans.load(Relaxed) {
+            has_loans.store(true, Relaxed);
+        }
+        let is_awaited = order.stops_a_call() && has_loans.load(Relaxed);
+        let shard = &shards[order.partition(shards.len())];
+        shard.mailbox.post(Mail::Order(order));
+        if is_awaited {
+            shard.carry_out_orders(*clock);
+        }
     }
 
     /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
@@ -219,6 +239,31 @@ impl BulkLane {
 impl Drop for BulkLane {
     fn drop(&mut self) {
         if self.has_this_thread() { self.ask_to_stop() } else { self.stop() }
+    }
+}
+
+impl Shard {
+    /// Does so in the thread's stead, unless that is at work and will do so in its next turn.
+    ///
+    /// The express lane's lock is held, so no more than a head may be written to a lent buffer: see `memory/lent.rs`.
+    fn carry_out_orders(&self, clock: Clock) {
+        let carry_out = |partition: &mut Partition| {
+            for mail in self.mailbox.take() {
+                match mail {
+                    Mail::Order(order) => partition.handle_handoff(clock.now(), order),
+                    // Opening one is the thread's work, and any packet may come late.
+                    packet @ Mail::Packet { .. } => self.mailbox.post(packet),
+                }
+            }
+        };
+        if self.parking.try_borrow(carry_out) {
+            // Once more, for whoever found the partition taken meanwhile.
+            if !self.mailbox.is_empty() {
+                self.parking.try_borrow(carry_out);
+            }
+            // What the orders have set going is left to the thread, which would otherwise sleep on.
+            self.mailbox.ring();
+        }
     }
 }
 

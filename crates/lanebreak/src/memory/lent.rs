@@ -82,6 +82,10 @@ impl<B: ReceiveBuffer> Buffer for Lent<B> {
         aside
     }
 
+    fn is_lent(&self) -> bool {
+        self.is_quick_to_drop
+    }
+
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {
         self.length = length;
         if let Some(slot) = self.slot.take() {

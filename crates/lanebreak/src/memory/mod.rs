@@ -52,7 +52,7 @@ impl Memory for BulkMemory {
     }
 
     fn release(&mut self, message: Payload) {
-        if message.len() >= LARGE_BYTES {
+        if message.len() >= LARGE_BYTES && !message.is_lent() {
             self.workers.run(move || drop(message));
         }
     }

@@ -12,7 +12,8 @@ pub trait ReceiveBuffer: Send + 'static {
     fn run_at(&mut self, offset: usize) -> &mut [u8];
 
     /// Whether dropping it is quick and never blocks. After a call has failed, a lane then drops it at once. Otherwise
-    /// a worker thread does, which on a busy host may be much later.
+    /// a worker thread does, which on a busy host may be much later. An endpoint that is lent such a buffer has its
+    /// bulk threads scheduled promptly from then on, so that they give way less to other threads.
     fn is_quick_to_drop(&self) -> bool {
         false
     }

@@ -44,7 +44,7 @@ impl<T> Shared<T> {
     /// Drops a message. A large one goes to the bulk lane for that, since freeing it can take milliseconds.
     pub fn discard(&mut self, message: impl Into<Payload>) {
         let message = message.into();
-        if message.len() > MAX_BATCH_BYTES {
+        if message.len() > MAX_BATCH_BYTES && !message.is_lent() {
             self.order(Order::Discard(message));
         }
     }
