@@ -20,10 +20,15 @@ pub fn of(headers: &HeaderMap) -> Option<Duration> {
 pub fn shorten_to(deadline: Option<Instant>, headers: &mut HeaderMap) {
     let Some(left) = deadline.map(|at| at.saturating_duration_since(Instant::now()) + MARGIN) else { return };
     if of(headers).is_some_and(|stated| left < stated) {
-        let counts = [(left.as_nanos().div_ceil(1_000_000), 'm'), (u128::from(left.as_secs()) + 1, 'S')];
-        if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count <= MAX_COUNT) {
-            headers.insert(KEY, format!("{count}{unit}").try_into().expect("digits and a letter are valid"));
-        }
+        set(headers, left);
+    }
+}
+
+/// Rounded up. One that is too long to be written changes nothing.
+pub fn set(headers: &mut HeaderMap, timeout: Duration) {
+    let counts = [(timeout.as_nanos().div_ceil(1_000_000), 'm'), (u128::from(timeout.as_secs()) + 1, 'S')];
+    if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count <= MAX_COUNT) {
+        headers.insert(KEY, format!("{count}{unit}").try_into().expect("digits and a letter are valid"));
     }
 }
 

@@ -5,6 +5,7 @@
 //! ```
 
 mod data;
+mod frame;
 mod inlet;
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,4 @@
-//! A response's body on its way to a gRPC client, in which a failure becomes trailers.
+//! A body on its way to a gRPC client or server, in which a failure becomes trailers.
 //!
 //! Trailers in the middle of a message make the client's library report a parse error of its own, and hide
 //! what is known about the call. So a message is held back until all of it is here.
@@ -39,18 +39,42 @@ pub struct WholeMessages<B> {
     held_bytes: usize,
     charge: Charge,
     released: VecDeque<Frame<Bytes>>,
+    /// The last that was released was part of a message that found no room.
+    has_released_part: bool,
+    has_failed: bool,
 }
 
 impl<B> WholeMessages<B> {
     pub fn new(body: Option<B>, budget: &Budget) -> Self {
         let (boundaries, held, joined, held_bytes, released) = Default::default();
-        Self { body, boundaries, held, joined, held_bytes, charge: budget.open(), released }
+        Self {
+            body,
+            boundaries,
+            held,
+            joined,
+            held_bytes,
+            charge: budget.open(),
+            released,
+            has_released_part: false,
+            has_failed: false,
+        }
+    }
+
+    /// Whether the data so far ends with the end of a message.
+    pub fn is_between_messages(&self) -> bool {
+        !self.has_released_part && !self.released.iter().any(Frame::is_data)
+    }
+
+    /// Whether the trailers stand for a failure.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     fn add_data(&mut self, mut data: Bytes) {
         if let Some(boundary) = self.boundaries.last_in(&data) {
             self.release();
             self.released.push_back(Frame::data(data.split_to(boundary)));
+            self.has_released_part = false;
         }
         self.held_bytes += data.len();
         if data.len() < JOINED_BYTES {
@@ -60,6 +84,7 @@ impl<B> WholeMessages<B> {
             self.held.push(data);
         }
         if !self.charge.raise_to(self.held_bytes) {
+            self.has_released_part = true;
             self.release();
         }
     }
@@ -101,6 +126,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
                 None => self.end(None),
                 Some(Err(status)) => {
                     (self.held, self.joined) = Default::default();
+                    self.has_failed = true;
                     self.end(Some(Frame::trailers(wire::trailers_of(&status))));
                 }
             }

@@ -14,11 +14,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::Limits;
-use super::frame::{
-    Breach, DATA, HEAD_BYTES, Head, MAX_PAYLOAD_BYTES, PREFACE_BYTES, RST_STREAM, WINDOW_UPDATE,
-};
 use super::ledger::Ledger;
 use super::screen::Screen;
+use crate::proxy::frame::{
+    Breach, DATA, HEAD_BYTES, Head, MAX_PAYLOAD_BYTES, PREFACE_BYTES, RST_STREAM, WINDOW_UPDATE,
+};
 use crate::proxy::lock;
 
 const FRAMES_PER_TURN: usize = 128;

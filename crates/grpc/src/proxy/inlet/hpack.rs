@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::frame::Breach;
+use crate::proxy::frame::Breach;
 use crate::wire::FIELD_OVERHEAD_BYTES;
 
 /// The default, which the inlet never changes.

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
-use super::frame::{
-    self, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEAD_BYTES, HEADERS, Head, RST_STREAM, StreamId,
-};
 use super::hpack;
 use crate::budget::Charge;
+use crate::proxy::frame::{
+    self, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEAD_BYTES, HEADERS, Head, RST_STREAM, StreamId,
+};
 use crate::{status, wire};
 
 /// Sets the dynamic table's size to nothing, which is valid whatever the client has asked for.

@@ -9,7 +9,6 @@
 
 mod call;
 mod connection;
-mod frame;
 mod gate;
 mod hpack;
 mod ledger;

@@ -6,12 +6,12 @@
 use tonic::Status;
 
 use super::Limits;
-use super::frame::{
-    self, Breach, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Head, RST_STREAM, StreamId,
-};
 use super::hpack::{Expander, Sink};
 use super::ledger::{Ledger, Place};
 use crate::budget::Charge;
+use crate::proxy::frame::{
+    self, Breach, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Head, RST_STREAM, StreamId,
+};
 use crate::status;
 use crate::wire::MAX_HEAD_BYTES;
 

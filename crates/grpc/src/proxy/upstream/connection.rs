@@ -21,6 +21,7 @@ use http::Request;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::socket::{Socket, Tap};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::wire::MAX_HEAD_BYTES;
 
@@ -34,6 +35,7 @@ const MAX_UNANSWERED_INTERVALS: u8 = 4;
 pub struct Connection {
     sender: SendRequest<Bytes>,
     probing: Arc<Probing>,
+    pub tap: Arc<Tap>,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +49,7 @@ impl Connection {
     pub async fn open(address: &str, descriptor: OwnedSemaphorePermit) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        let tap = Arc::<Tap>::default();
         let (sender, mut driver) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -56,7 +59,7 @@ impl Connection {
             // `data::receive` takes each frame as it comes.
             .data_frame_budget(usize::MAX)
             .enable_push(false)
-            .handshake(socket)
+            .handshake(Socket::new(socket, tap.clone()))
             .await
             .map_err(io::Error::other)?;
         poll_fn(|context| match Pin::new(&mut driver).poll(context) {
@@ -68,7 +71,7 @@ impl Connection {
         .await?;
         let probing = Arc::<Probing>::default();
         tokio::spawn(drive(driver, probing.clone()).map(|()| drop(descriptor)));
-        Ok(Self { sender, probing })
+        Ok(Self { sender, probing, tap })
     }
 
     pub fn start(&self, request: Request<()>) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
@@ -93,7 +96,7 @@ impl Connection {
 }
 
 /// Dropping `driver` closes the connection and fails its calls.
-async fn drive(mut driver: h2::client::Connection<TcpStream>, probing: Arc<Probing>) {
+async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>) {
     let mut unanswered = 0;
     while unanswered < MAX_UNANSWERED_INTERVALS {
         if tokio::time::timeout(PROBE_INTERVAL, &mut driver).await.is_ok() {

@@ -3,12 +3,17 @@
 //! It says "not executed" only of a request that was never written, or that the server refused unread. It never
 //! resets a stream with `CANCEL`, which a tonic server shows to its handler as the clean end of the requests.
 
+mod c_core;
 mod connection;
+mod peeked;
 mod pool;
+mod socket;
 
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -18,13 +23,16 @@ use h2::{Reason, SendStream};
 use http::uri::{InvalidUri, Scheme};
 use http::{Request, Response, Uri};
 use http_body::{Body as _, Frame};
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
+use self::peeked::Peeked;
 use self::pool::{Lease, Pool};
 use super::data::{self, Received};
+use super::whole_messages::{self, WholeMessages};
+use crate::budget::Budget;
 use crate::status::{self, Attempts};
 use crate::{timeout, wire};
 
@@ -36,12 +44,18 @@ const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
 /// Each call has a connection to itself, so that none can stall or end another. Calls share connections only when this
 /// process or the server has run out of file descriptors. Clones have the same connections.
 #[derive(Clone, Debug)]
-pub struct Upstream(Arc<Pool>);
+pub struct Upstream {
+    pool: Arc<Pool>,
+    long_messages: Budget,
+    /// Whether any response has shown it: see [`c_core::refuses_encoding`].
+    refuses_encoding: Arc<AtomicBool>,
+}
 
 impl Upstream {
     /// The server at `HOST:PORT`.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
-        Ok(Self(Arc::new(Pool::new(address.parse()?))))
+        let pool = Arc::new(Pool::new(address.parse()?));
+        Ok(Self { pool, long_messages: whole_messages::budget(), refuses_encoding: Arc::default() })
     }
 
     async fn forward(self, request: Request<Body>) -> Result<Response<Body>, Status> {
@@ -54,20 +68,39 @@ impl Upstream {
             attempts.count_refused();
             status::not_executed(format_args!(
                 "the gRPC server at {} cannot be reached: {why}",
-                self.0.address
+                self.pool.address
             ))
         };
 
+        let mut body = Peeked::new(body);
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
-            let lease = self.0.lend().await?;
+            let lease = self.pool.lend().await?;
             timeout::shorten_to(deadline, &mut head.headers);
-            Ok::<_, BoxError>((lease.connection().start(Request::from_parts(head, ()))?, lease))
+            let is_c_core_upload = lease.connection().tap.has_setting(c_core::SETTING)
+                && !self.refuses_encoding.load(Relaxed)
+                && !body.has_all_arrived();
+            if is_c_core_upload {
+                c_core::prepare(&mut head.headers, deadline);
+            }
+            Ok::<_, BoxError>((
+                lease.connection().start(Request::from_parts(head, ()))?,
+                lease,
+                is_c_core_upload,
+            ))
         };
-        let ((response, requests), lease) = starting.await.map_err(not_reached)?;
-        let (wanted, keeping) = oneshot::channel();
-        tokio::spawn(send_or_reset(body, requests, wanted));
-        match response.await {
+        let ((response, requests), lease, is_c_core_upload) = starting.await.map_err(not_reached)?;
+        let (wanted, keeping) = watch::channel(());
+        if is_c_core_upload {
+            let body = WholeMessages::new(Some(body), &self.long_messages);
+            tokio::spawn(c_core::send_or_cut(body, requests, wanted, lease.connection().tap.clone()));
+        } else {
+            tokio::spawn(send_or_reset(body, requests, wanted));
+        }
+        let note_encodings = |response: &Response<_>| {
+            self.refuses_encoding.fetch_or(c_core::refuses_encoding(response.headers()), Relaxed);
+        };
+        match response.await.inspect(note_encodings) {
             Ok(response) => Ok(response.map(|stream| {
                 let (received, filler) = data::receive(stream);
                 if !received.is_complete() {
@@ -87,7 +120,7 @@ impl Upstream {
     fn absolute(&self, uri: &Uri) -> Result<Uri, http::uri::InvalidUriParts> {
         let mut parts = uri.clone().into_parts();
         parts.scheme = Some(Scheme::HTTP);
-        parts.authority.get_or_insert_with(|| self.0.address.clone());
+        parts.authority.get_or_insert_with(|| self.pool.address.clone());
         Uri::from_parts(parts)
     }
 }
@@ -107,7 +140,7 @@ impl tower::Service<Request<Body>> for Upstream {
 }
 
 /// Holds `stream` for as long as its response is wanted, since h2 sends `CANCEL` for a stream that nobody holds.
-async fn send_or_reset(body: Body, mut stream: SendStream<Bytes>, mut wanted: oneshot::Sender<()>) {
+async fn send_or_reset(body: Peeked, mut stream: SendStream<Bytes>, wanted: watch::Sender<()>) {
     tokio::select! {
         Err(_) = send(body, &mut stream) => {}
         () = wanted.closed() => {}
@@ -117,7 +150,7 @@ async fn send_or_reset(body: Body, mut stream: SendStream<Bytes>, mut wanted: on
 }
 
 /// Fails only if `body` does. If the server stops reading, its response says why.
-async fn send(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
+async fn send(mut body: Peeked, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
     while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
         if let Ok(data) = frame?.into_data()
             && data::send(data, stream).await.is_none()
@@ -133,7 +166,7 @@ struct Responses {
     received: Received,
     lease: Lease,
     is_long: bool,
-    _keeping: oneshot::Receiver<()>,
+    _keeping: watch::Receiver<()>,
 }
 
 impl http_body::Body for Responses {

@@ -1,4 +1,4 @@
-//! The little of HTTP/2's framing that the gate needs: RFC 9113, sections 4.1 and 6.
+//! The little of HTTP/2's framing that the proxies do beside h2: RFC 9113, sections 4.1 and 6.
 
 use bytes::BufMut;
 
@@ -41,6 +41,13 @@ impl Head {
         Some(Self { length, kind, flags, stream: u32::from_be_bytes(*stream) & (u32::MAX >> 1) })
     }
 
+    pub fn put(self, payload: &[u8], out: &mut Vec<u8>) {
+        out.put_uint(self.length as u64, 3);
+        out.put_slice(&[self.kind, self.flags]);
+        out.put_u32(self.stream);
+        out.put_slice(payload);
+    }
+
     pub fn has(self, flag: u8) -> bool {
         self.flags & flag != 0
     }
@@ -61,10 +68,8 @@ pub fn put_block(out: &mut Vec<u8>, stream: StreamId, ends_stream: bool, mut blo
     let (mut kind, mut flags) = (HEADERS, if ends_stream { END_STREAM } else { 0 });
     loop {
         let (fragment, rest) = block.split_at(block.len().min(MAX_PAYLOAD_BYTES));
-        out.put_uint(fragment.len() as u64, 3);
-        out.put_slice(&[kind, flags | if rest.is_empty() { END_HEADERS } else { 0 }]);
-        out.put_u32(stream);
-        out.put_slice(fragment);
+        flags |= if rest.is_empty() { END_HEADERS } else { 0 };
+        Head { length: fragment.len(), kind, flags, stream }.put(fragment, out);
         if rest.is_empty() {
             return;
         }

@@ -1,0 +1,41 @@
+//! A request's body, of which the first frame can be read ahead to learn whether it is the last.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use http_body::{Body, Frame};
+use tonic::Status;
+
+type Next = Option<Result<Frame<Bytes>, Status>>;
+
+pub struct Peeked {
+    first: Option<Next>,
+    rest: tonic::body::Body,
+}
+
+impl Peeked {
+    pub fn new(body: tonic::body::Body) -> Self {
+        Self { first: None, rest: body }
+    }
+
+    /// It is so for most unary calls. This does not wait.
+    pub fn has_all_arrived(&mut self) -> bool {
+        if self.first.is_none()
+            && let Poll::Ready(first) =
+                Pin::new(&mut self.rest).poll_frame(&mut Context::from_waker(Waker::noop()))
+        {
+            self.first = Some(first);
+        }
+        !matches!(self.first, Some(Some(Err(_)))) && self.rest.is_end_stream()
+    }
+}
+
+impl Body for Peeked {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Next> {
+        self.first.take().map_or_else(|| Pin::new(&mut self.rest).poll_frame(context), Poll::Ready)
+    }
+}
