@@ -1,10 +1,12 @@
 //! Floods of junk and of hellos, while honest callers, old and new, go on calling (rules K7 and S4).
 
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lanebreak::{Key, Stats};
+use lanebreak::{Key, Lane, Stats};
 use lanebreak_proto::{Config, Express, MAX_BATCH_BYTES, Time, bulk_address};
 
 use super::*;
@@ -118,6 +120,33 @@ fn replayed_hellos(target: SocketAddr) -> Ammunition {
 fn fresh_hellos(target: SocketAddr) -> Ammunition {
     let mut hellos = (0..PACKETS).map(|_| hello(target)).collect::<Vec<_>>().into_iter().cycle();
     Box::new(move |_| (hellos.next().unwrap(), false))
+}
+
+/// The handler itself sends the hellos and counts their welcomes, so only the order of the server's work matters.
+#[test]
+fn a_server_that_is_behind_with_its_calls_still_welcomes_a_rush_of_callers() {
+    const HELLOS: usize = 120;
+    let _alone = alone();
+    let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket.set_nonblocking(true).unwrap();
+    let (hellos, welcomes) = (Arc::new(Mutex::new(Vec::<Vec<u8>>::new())), Arc::new(AtomicUsize::new(0)));
+    let slow = Handler::inline({
+        let (socket, hellos, welcomes) = (socket.clone(), hellos.clone(), welcomes.clone());
+        move |_| {
+            hellos.lock().unwrap().drain(..).for_each(|hello| _ = socket.send(&hello).unwrap());
+            thread::sleep(Duration::from_micros(500));
+            while socket.recv(&mut [0; 100]).is_ok() {
+                welcomes.fetch_add(1, SeqCst);
+            }
+            Ok(Bytes::new())
+        }
+    });
+    let builder = Endpoint::builder().keys(Key::from(KEY)).threads(Lane::Express, 1);
+    let (server, caller) = (builder.handle("slow", slow).bind("127.0.0.1:0").unwrap(), endpoint());
+    socket.connect(server.address()).unwrap();
+    hellos.lock().unwrap().extend((0..HELLOS).map(|_| hello(server.address())));
+    caller.step((0..1_000).map(|_| (server.address(), "slow", payload(2_000)))).wait();
+    assert_eq!(welcomes.load(SeqCst), HELLOS);
 }
 
 #[test]
