@@ -20,7 +20,7 @@ To one caller, loss behind a steady delay looks like a buffer that other callers
 
 ## Test
 
-Expected failures in `lab/sim/tests/sim/fitting.rs` and `swarm.rs`.
+An expected failure in `lab/sim/tests/sim/fitting.rs`. The seed in `swarm.rs` stopped showing it, by chance, when the retries changed.
 
     cargo test -p lanebreak-sim --test sim delay_that_is_not_the_callers_own_queue_only_slows_its_calls
     cargo test -p lanebreak-sim --test sim loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call

@@ -14,14 +14,19 @@ Under congestion the caller skips the handshake for a session that it no longer 
 
 ## What was tried
 
-No fix yet. One idea is to skip it only for a call that had to wait for the window, and never for one that bypasses it.
+The case that showed it is mended: a call to a peer that is clear of the bottleneck, or an urgent one, now gets its handshake (rule S5).
+What is left is a restarted server that itself lies behind the bottleneck for which calls are waiting.
+
+Removing the exception altogether cures that too, but did more harm. In `recovery relapse-small` it raised the errors of twelve seeds from at most 250 each to 1,165 to 3,053, since
+every call of a pair that seldom speaks then takes four packets. Judging a call that waited as of when it began still left 481 to 1,889.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+What is left is an expected failure in `crates/proto/src/tests/restarts.rs`: `a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck`.
+The mended case is `a_restart_costs_no_call_that_begins_seconds_later` in `lab/sim/tests/sim/fitting.rs`.
 
-    cargo test -p lanebreak-sim --test sim a_restart_costs_no_call_that_begins_seconds_later
+    cargo test -p lanebreak-proto --lib restarts
 
 ## Cost
 
-None yet.
+None known.

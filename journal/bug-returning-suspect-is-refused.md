@@ -2,7 +2,7 @@
 
 Found as: known-7, audit-4
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,22 @@ One swarm seed with paths in 10,000 to 30,000 fails so. On real processes with o
 
 A suspect is probed every 400 ms, and every other probe goes by the old path. So one new path is tried in 800 ms.
 
-## What was tried
+## Fix
 
-[More probes](many-paths.md#a-suspect-that-returns-behind-a-cut-path) cure it, but fail two tests that pin the old policy. Those must be replaced by tests as strict.
+Up to ten watched peers are each probed every 100 ms, and more share those probes (rule F2). Only one try in four goes back to the old path, however long the silence (P2).
+Two tests pinned the old policy, and were replaced. The limit of 26 probes in 10 s is now 101, however many calls fail, and 200 suspects get no more than ten do.
+The test of the order of paths now also demands every path in any ten tries.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`.
+`lab/sim/tests/sim/swarm.rs`: `a_suspect_that_returns_behind_a_cut_path_is_served_within_a_second`.
 
     cargo test -p lanebreak-sim --test sim a_suspect_that_returns_behind_a_cut_path_is_served_within_a_second
 
+`crates/proto/src/tests/failover.rs`: `a_suspect_that_returns_is_served_within_a_second_whichever_path_is_dead`.
+
+    cargo test -p lanebreak-proto --lib failover
+
 ## Cost
 
-None yet.
+A lone dead host gets ten probes a second from each caller, where it got 2.5. With more than 30 watched peers, one that returns behind a dead path can still need three probes, 400 ms apart.

@@ -2,7 +2,7 @@
 
 Found as: known-1, audit-1
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,16 +14,24 @@ On real processes, with 300 callers and a pause of 0.8 s, up to 598 calls ended 
 The retry budget bounds what a caller sends, not what a server gets. Each caller retries a silent peer 100 times a second, and the server reads and answers every copy.
 Once it is 750 ms behind, its sessions lapse, and it reads only 2 hellos for each 32 calls, so [no call leaves](bug-no-call-leaves-behind-a-long-queue.md).
 
-## What was tried
+## Fix
 
-An independent review's sketch backed off the retries to a silent peer, and left copies that lay in the socket together unanswered. That passed the test, but a healed path was noticed later. 32 hellos a turn cured the real case. Neither is finished.
+A caller backs off from a silent *peer*: the gap between its retries is as long as the silence, up to 200 ms (rule R5). It does not while many of its retries repair losses: without that,
+`recovery shallow-burst` stalled for 0.8 to 1.1 s in place of 0.4, which `a_burst_into_a_shallow_buffer_stalls_no_call` now guards. A server that is behind does not answer a retry that lay in its socket
+together with the frame before it (R3). An old welcome lets its calls leave (S5). And the endpoint's own thread gives hellos as much time as the rest of its turn took, in place of two a turn.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+`lab/sim/tests/sim/fitting.rs`: `a_server_with_many_callers_comes_back_from_a_pause`.
 
     cargo test -p lanebreak-sim --test sim a_server_with_many_callers_comes_back_from_a_pause
 
+`crates/lanebreak/tests/siege/flood.rs`: `a_server_that_is_behind_with_its_calls_still_welcomes_a_rush_of_callers`.
+
+    cargo test -p lanebreak --test siege rush_of_callers
+
 ## Cost
 
-None yet.
+A peer that returns after a long silence is noticed up to 200 ms later, where it was 40. A flood of hellos can take half of a busy thread's time.
+Together with the other changes to retries, probes and the window, these simulated scenarios got worse: `chaos` (longest stall 241 ms to 506), `steps-kill` (254 errors to 266),
+`steps-no-backups` (179 drops to 373), `backlog` (P99 of 3.8 ms to 4.4) and [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md).

@@ -1,8 +1,8 @@
 # With no fault at all, calls are shed because they take 30 ms
 
-Found as: known-2
+Found as: known-2, proto-4
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,21 @@ One caller makes 45,000 calls a second on an idle network. Handlers of 20 ms fai
 
 The window is 1,024 even with no congestion, and a call keeps its place while its handler runs, for up to 40 ms. The first probe of each slow call also holds one of 64 retry tokens for a round trip, and an empty budget counts as congestion.
 
-## What was tried
+## Fix
 
-An independent review's sketch grew the ceiling by slow start while nothing was congested, and made a slow call's first probe free. It passed the test, and is not finished.
+The 1,024 are only the first ceiling. It grows by slow start while calls wait for it and nothing is congested, and shrinks while it is half unused (rule R6).
+In a session whose last call was found with its handler, a call's first probe is a poll, and costs no token.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+`lab/sim/tests/sim/fitting.rs`: `calls_that_take_tens_of_milliseconds_are_not_shed`.
 
     cargo test -p lanebreak-sim --test sim calls_that_take_tens_of_milliseconds_are_not_shed
 
+`crates/proto/src/tests/slow_handlers.rs`: `a_steady_rate_of_calls_is_not_shed_because_their_handlers_are_slow`.
+
+    cargo test -p lanebreak-proto --lib slow_handlers
+
 ## Cost
 
-None yet.
+A caller whose ceiling has grown can send a larger burst into a port before its window binds. A server with slow handlers that falls silent gets one probe more for each call.

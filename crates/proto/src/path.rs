@@ -161,13 +161,9 @@ impl Steering {
     pub fn on_timeout(&mut self, now: Time, sent_at: Time, paths: &Paths) -> Path {
         if sent_at >= self.timed_out_at {
             (self.timed_out_at, self.timeouts) = (now, self.timeouts.saturating_add(1));
-            let draws = match self.timeouts {
-                nth if paths.seem_closed() => nth % 4 == 0,
-                // One sweep of the seven others. It goes back twice, in case it is they that are closed.
-                nth @ ..=9 => nth % 4 != 2,
-                // More likely the host is away, and will return on the path that it had.
-                nth => nth % 2 == 1,
-            };
+            // One try in four goes back, in case it is the others that are closed.
+            let draws =
+                if paths.seem_closed() { self.timeouts.is_multiple_of(4) } else { self.timeouts % 4 != 2 };
             self.current = draws.then(|| self.draw(Cause::Timeout, paths)).flatten().unwrap_or(self.settled);
         }
         self.current

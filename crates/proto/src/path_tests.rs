@@ -11,8 +11,10 @@ fn tries(steering: &mut Steering, paths: &Paths, timeouts: usize) -> Vec<u8> {
 
 #[test]
 fn timeouts_go_through_every_path_and_now_and_then_back_to_the_settled_one() {
-    let tries = tries(&mut Steering::new(Path(3)), &Paths::new(None), 13);
-    assert_eq!(tries, [4, 3, 5, 6, 7, 3, 0, 1, 2, 3, 4, 3, 5]);
+    let tries = tries(&mut Steering::new(Path(3)), &Paths::new(None), 40);
+    assert_eq!(tries[..13], [4, 3, 5, 6, 7, 3, 0, 1, 2, 3, 4, 5, 6]);
+    // So a suspect's probes try every path within a second, however long it has been away.
+    assert!(tries.windows(10).all(|second| (0..8).all(|path| second.contains(&path))));
 }
 
 #[test]

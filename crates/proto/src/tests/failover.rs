@@ -132,19 +132,48 @@ fn a_suspect_that_returns_is_served_within_a_second_even_if_nobody_calls_it_mean
 
 /// Rule F2.
 #[test]
-fn probes_back_off_however_many_calls_fail_and_stop_when_the_calls_have() {
+fn probes_keep_their_pace_however_many_calls_fail_and_stop_when_the_calls_have() {
     let mut network = with_a_suspect();
     network.sent.clear();
     for _ in 0..10_000 {
         fail_fast(&mut network, 1);
         network.run(MS);
     }
-    assert!((20..=26).contains(&network.sent.len()), "{} packets in 10 s", network.sent.len());
+    assert!((95..=101).contains(&network.sent.len()), "{} packets in 10 s", network.sent.len());
     network.run(31_000 * MS);
     network.sent.clear();
     network.run(60_000 * MS);
     assert!(network.sent.is_empty() && suspects(&network).is_empty());
     network.assert_nothing_is_left();
+}
+
+/// Rule F2.
+#[test]
+fn hundreds_of_suspects_get_no_more_probes_in_all_than_ten_do() {
+    for dead in [10, 200] {
+        let mut network = Network::new(1);
+        for second in 0..15 {
+            if second == 5 {
+                network.sent.clear();
+            }
+            (10..10 + dead).for_each(|host| _ = fail_fast(&mut network, host));
+            network.run(1_000 * MS);
+        }
+        assert!(network.sent.len() <= 1_040, "{} packets in 10 s", network.sent.len());
+    }
+}
+
+/// Rules F2 and P2.
+#[test]
+fn a_suspect_that_returns_is_served_within_a_second_whichever_path_is_dead() {
+    for (dead, idle) in Path::all().flat_map(|path| (0..1_000).step_by(100).map(move |idle| (path, idle))) {
+        let mut network = with_a_suspect();
+        network.script = Box::new(move |packet| if packet.path == dead { vec![] } else { on_time() });
+        network.run(idle * MS);
+        network.restart(1);
+        network.run(700 * MS);
+        assert_eq!(suspects(&network), [0; 0], "{dead:?} after {idle} ms");
+    }
 }
 
 /// Rule F2.

@@ -17,7 +17,11 @@ mod overload;
 #[cfg(test)]
 mod paths;
 mod recovery;
+#[cfg(test)]
+mod restarts;
 mod sessions;
+#[cfg(test)]
+mod slow_handlers;
 mod steps;
 #[cfg(test)]
 mod trickling;

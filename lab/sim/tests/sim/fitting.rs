@@ -1,6 +1,6 @@
 //! Loads of short calls that fit get no errors, and no message is starved (promise 5).
 
-use lanebreak_sim::{Options, simulate};
+use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Action, Host, MS, SECOND, Topology, US, recovery};
 use rayon::prelude::*;
@@ -12,44 +12,43 @@ use crate::loads::{
 /// Each server is at most 40% full, so the calls that were made during its pause need about 0.3 s more at most.
 #[test]
 fn a_server_with_many_callers_comes_back_from_a_pause() {
-    expect_failure("bug-server-does-not-come-back-from-a-pause", "calls failed", || {
-        let one_core = |hosts| Topology { host_cores: 1, packet_cost_ns: 130 * US, ..rack(hosts) };
-        let load = |name, topology: Topology, calls_per_s, pause_ms: u64| {
-            let steps = Steps::new(0..8_000, calls_per_s, 1..topology.hosts(), 0..1);
-            Load { options: COLD, ..Load::new(name, topology, steps) }.with(
-                Action::Pause,
-                0..1,
-                2_000..2_000 + pause_ms,
-                0.0,
-            )
-        };
-        assert_no_errors(&[
-            load("pause-200-callers", one_core(200), 1_000, 500),
-            load("pause-200-callers-longer", one_core(200), 1_500, 800),
-            load("pause-600-callers", one_core(600), 500, 700),
-            load("pause-slow-link", Topology { link_gbps: 0.004, ..rack(200) }, 500, 700),
-        ]);
-    });
+    let one_core = |hosts| Topology { host_cores: 1, packet_cost_ns: 130 * US, ..rack(hosts) };
+    let load = |name, topology: Topology, calls_per_s, pause_ms: u64| {
+        let steps = Steps::new(0..8_000, calls_per_s, 1..topology.hosts(), 0..1);
+        Load { options: COLD, ..Load::new(name, topology, steps) }.with(
+            Action::Pause,
+            0..1,
+            2_000..2_000 + pause_ms,
+            0.0,
+        )
+    };
+    assert_no_errors(&[
+        load("pause-200-callers", one_core(200), 1_000, 500),
+        load("pause-200-callers-longer", one_core(200), 1_500, 800),
+        load("pause-600-callers", one_core(600), 500, 700),
+        load("pause-slow-link", Topology { link_gbps: 0.004, ..rack(200) }, 500, 700),
+    ]);
+}
+
+/// Rule R5. Peers fall silent here because a port overflows, and that is no reason to back off from them.
+#[test]
+fn a_burst_into_a_shallow_buffer_stalls_no_call() {
+    let case = recovery::build("shallow-burst", 1, 1.0);
+    let hosts = if case.tuned { Hosts::Tuned } else { Hosts::Plain };
+    let options = Options { seed: 1, hosts, warm: case.warm, ..WARM };
+    assert_eq!(stall(&simulate(&case.workload, options, |_| ()).unwrap()), None);
 }
 
 /// No fault, and one caller at the rate that the design gives every host.
 #[test]
 fn calls_that_take_tens_of_milliseconds_are_not_shed() {
-    expect_failure("bug-slow-calls-are-shed", "calls failed", || {
-        let steps = |service_ms| Steps {
-            service_ns: service_ms * MS,
-            ..Steps::new(0..4_500, 45_000, 0..1, 1..4).of(36)
-        };
-        assert_no_errors(&[
-            Load::new("handlers-50-ms", rack(4), steps(50)),
-            Load::new("round-trip-45-ms", distant(4, 45), steps(0)),
-            Load::new(
-                "handlers-70-ms-behind-4-ms",
-                distant(4, 4),
-                Steps { calls_per_s: 20_000, ..steps(70) },
-            ),
-        ]);
-    });
+    let steps =
+        |service_ms| Steps { service_ns: service_ms * MS, ..Steps::new(0..4_500, 45_000, 0..1, 1..4).of(36) };
+    assert_no_errors(&[
+        Load::new("handlers-50-ms", rack(4), steps(50)),
+        Load::new("round-trip-45-ms", distant(4, 45), steps(0)),
+        Load::new("handlers-70-ms-behind-4-ms", distant(4, 4), Steps { calls_per_s: 20_000, ..steps(70) }),
+    ]);
 }
 
 /// The links are all but idle, or are filled by others.
@@ -102,10 +101,8 @@ fn delay_that_is_not_the_callers_own_queue_only_slows_its_calls() {
 /// A handshake and a call take 1.6 s together.
 #[test]
 fn a_welcome_that_took_800_ms_lets_calls_leave() {
-    expect_failure("bug-no-call-leaves-behind-a-long-queue", "calls failed", || {
-        let load = Load::new("round-trip-800-ms", distant(2, 800), Steps::new(0..3_000, 2, 0..1, 1..2));
-        assert_no_errors(&[Load { options: COLD, ..load }]);
-    });
+    let load = Load::new("round-trip-800-ms", distant(2, 800), Steps::new(0..3_000, 2, 0..1, 1..2));
+    assert_no_errors(&[Load { options: COLD, ..load }]);
 }
 
 /// Host 0's port is offered three times what it carries. The other ports are a fiftieth full.
@@ -154,13 +151,11 @@ fn thousands_of_messages_at_one_instant_all_keep_moving() {
 /// Host 4 restarts at 1.1 s and is next called at 5 s, by a caller whose calls to host 3 overload that.
 #[test]
 fn a_restart_costs_no_call_that_begins_seconds_later() {
-    expect_failure("bug-restart-costs-a-congested-caller-a-call", "calls failed", || {
-        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(5) };
-        let steps = Steps { request_bytes: 2_048, ..Steps::new(1_000..6_000, 4_000, 0..3, 3..4) };
-        let mut load = Load::new("restart", topology, steps).with(Action::Kill, 4..5, 1_000..1_100, 0.0);
-        load.steps.extend([400, 5_000].map(|ms| Steps::new(ms..ms + 1, 1_000, 0..1, 4..5)));
-        assert_no_errors(&[Load { is_owed: |row| row.dst == Host(4), ..load }]);
-    });
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(5) };
+    let steps = Steps { request_bytes: 2_048, ..Steps::new(1_000..6_000, 4_000, 0..3, 3..4) };
+    let mut load = Load::new("restart", topology, steps).with(Action::Kill, 4..5, 1_000..1_100, 0.0);
+    load.steps.extend([400, 5_000].map(|ms| Steps::new(ms..ms + 1, 1_000, 0..1, 4..5)));
+    assert_no_errors(&[Load { is_owed: |row| row.dst == Host(4), ..load }]);
 }
 
 /// 14,000 calls a second on idle links.

@@ -1,7 +1,6 @@
 //! A few thousand seeds, and every seed that has ever failed. `lanebreak swarm --seeds N --out DIR` shows one.
 
 use lanebreak_sim::swarm;
-use lanebreak_test_support::expect_failure;
 use rayon::prelude::*;
 
 use crate::loads::assert_none;
@@ -60,16 +59,12 @@ fn assert_pass(seeds: &[u64]) {
 /// 7% of loss and 1.5 ms of jitter at one caller, beside a neighbour at one of its peers.
 #[test]
 fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call() {
-    expect_failure("bug-ambient-delay-shuts-the-window", "may not be", || {
-        assert_pass(&[10_020_173_235]);
-    });
+    assert_pass(&[10_020_173_235]);
 }
 
 #[test]
 fn a_suspect_that_returns_behind_a_cut_path_is_served_within_a_second() {
-    expect_failure("bug-returning-suspect-is-refused", "may not be", || {
-        assert_pass(&[30_000_003_408, 30_000_020_011, 30_000_020_446, 30_000_020_489, 30_041_004_545]);
-    });
+    assert_pass(&[30_000_003_408, 30_000_020_011, 30_000_020_446, 30_000_020_489, 30_041_004_545]);
 }
 
 /// The receiver has memory for one message, and gives it to a sender that loses half of its packets.

@@ -13,6 +13,9 @@ const TOKEN: Duration = Duration::from_millis(10);
 const CAPACITY: u32 = 64;
 /// Silent peers may not take these, so that a dead rack does not slow the repair of others' losses.
 const RESERVE: u32 = CAPACITY / 2;
+/// The share of repairs is taken over about this many answers. Stray losses stay well under the heavy share.
+const ANSWERS: f32 = 64.0;
+const HEAVY_SHARE: f32 = 1.0 / 16.0;
 
 /// What an answer shows about the tries before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,16 +32,23 @@ pub(super) enum Earning {
 pub(super) struct Budget {
     /// When the bucket will be full if nothing is spent or earned.
     full_at: Time,
+    repair_share: f32,
 }
 
 impl Budget {
     pub fn earn(&mut self, earning: Earning) {
+        self.repair_share += (f32::from(earning == Earning::Repair) - self.repair_share) / ANSWERS;
         self.full_at = self.full_at
             - match earning {
                 Earning::FirstTry => TOKEN / 10,
                 Earning::StillWorking => TOKEN,
                 Earning::Repair => 2 * TOKEN,
             };
+    }
+
+    /// Whether so many retries turn out to be needed that loss may well explain a peer's silence.
+    pub fn repairs_often(&self) -> bool {
+        self.repair_share >= HEAVY_SHARE
     }
 
     /// When there will be a token for a retry, unless an answer earns one sooner.

@@ -169,12 +169,12 @@ impl<T> Caller<T> {
         }
         if now >= flight.probe_at(&self.rto, session) {
             self.window.release(&mut flight.slot);
-            if flight.may_poll() {
+            if flight.may_poll(session) {
                 flight.probe(now, session, shared);
             } else {
                 flight.is_overdue = true;
                 let (peer, sent_at) = (call.peer, flight.active_at);
-                self.peers.push_overdue(peer, call.deadline, Overdue::Call(handle));
+                self.peers.push_overdue(now, peer, call.deadline, Overdue::Call(handle));
                 self.watch(now, peer, sent_at);
             }
         }

@@ -35,6 +35,8 @@ pub(super) struct Session {
     sampled: (Time, Duration),
     /// How long the latest call that lost nothing took, with its handler.
     pub response_time: Duration,
+    /// That call was with its handler when it was probed, and the next is expected to be.
+    pub has_slow_handlers: bool,
     pub probation: Probation,
     pub queue: SocketQueue,
     pub due: Time,
@@ -58,6 +60,7 @@ impl Session {
             timed_at: hello_sent_at,
             sampled: (now, round_trip),
             response_time: Duration::ZERO,
+            has_slow_handlers: false,
             probation: Probation::default(),
             queue: SocketQueue::default(),
             due: Time::NEVER,
@@ -69,17 +72,24 @@ impl Session {
         }
     }
 
-    /// Whether a call may leave without a handshake first (rule S5). Handshakes would double the packets of a pair that
-    /// seldom speaks. So under congestion, last seen at `congested_at`, only a session with open calls can lapse.
-    pub fn is_trusted(&self, now: Time, congested_at: Option<Time>, keys: &Keys) -> bool {
+    /// Whether the server is likely to have known the session still at `time`, so that a call may leave (rule S5).
+    ///
+    /// Handshakes would double the packets of a pair that seldom speaks. So behind a bottleneck that was last congested at
+    /// `congested_at`, only a session with open calls can lapse.
+    pub fn is_trusted(&self, time: Time, congested_at: Option<Time>, keys: &Keys) -> bool {
         let since =
             self.proven_at.max(congested_at.filter(|_| self.proven_at.is_some() && self.open.is_empty()));
-        since.is_some_and(|at| now < at + TRUSTED_FOR) && self.channel.key == keys.first().id
+        since.is_some_and(|at| time < at + TRUSTED_FOR) && self.channel.key == keys.first().id
     }
 
-    /// The server has answered something that we sent at `sent_at`.
+    /// The server has welcomed a hello that we sent at `sent_at`.
     pub fn prove(&mut self, sent_at: Time) {
         self.proven_at = self.proven_at.max(Some(sent_at));
+    }
+
+    /// Likewise for a frame. An answer that comes after a reset may have left before it, so then only a welcome will do.
+    pub fn renew(&mut self, sent_at: Time) {
+        self.proven_at = self.proven_at.map(|at| at.max(sent_at));
     }
 
     /// Takes the answer to a frame that left at `sent_at`, and returns the round trip that a timeout must allow for.
@@ -100,7 +110,7 @@ impl Session {
             return self.rtt;
         }
         self.timed_at = sent_at;
-        self.prove(sent_at);
+        self.renew(sent_at);
         self.channel.on_round_trip(whole + drift_over(echo.held));
         self.rtt = whole.saturating_sub(echo.waited + waited.min(Echo::MAX_WAITED));
         whole.saturating_sub(waited)

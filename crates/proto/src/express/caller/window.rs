@@ -8,15 +8,22 @@
 //! alpha measures. It is then AIMD by the answer, until the congestion and the backlog are both gone. The target delay
 //! grows with the backlog's wait. Thus callers that share a bottleneck share its backlog, and a delay that a smaller
 //! window does not cure stops shrinking the window.
+//!
+//! While it does not bind there is only a ceiling, against a burst into a port that is not yet known to be full. Slow
+//! handlers and long paths reach that with no queue at all, so it grows by slow start while calls wait for it.
 
 use std::time::Duration;
 
 use super::overflow::Overflow;
 use crate::units::Time;
 
-/// The window while there is no congestion, which holds several of the widest steps, and the least window.
-const MAX_TRIES: f32 = 1_024.0;
+/// The ceiling at first, which holds several of the widest steps, and the least window.
+const INITIAL_TRIES: f32 = 1_024.0;
 const MIN_TRIES: f32 = 1.0;
+/// The highest ceiling: a quarter of a second of one partition's calls, at the most that it can make.
+const MAX_TRIES: f32 = 65_536.0;
+/// What an answer takes off a ceiling that is less than half used, so that no later burst finds it wide open (RFC 7661).
+const UNUSED_CUT: f32 = 0.125;
 /// An answer is late if it has queued for this long. Less may well be jitter, and does little harm.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The target while [`Overflow`] shows that the buffer is too shallow for that.
@@ -69,6 +76,8 @@ pub(super) struct Window {
     in_flight: u32,
     /// `None` while there is no congestion.
     limit: Option<f32>,
+    /// What slow start has added to [`INITIAL_TRIES`].
+    growth: f32,
     /// When it last began to bind.
     bound_at: Time,
     /// The share of recent answers that showed congestion.
@@ -82,12 +91,12 @@ pub(super) struct Window {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.in_flight < self.limit.unwrap_or(MAX_TRIES) as u32
+        self.in_flight < self.size()
     }
 
     /// A call that has left must not stall, so retries have over twice the room.
     pub fn has_room_to_retry(&self) -> bool {
-        self.in_flight < 2 * (self.limit.unwrap_or(MAX_TRIES) as u32 + 1)
+        self.in_flight < 2 * (self.size() + 1)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,7 +115,7 @@ impl Window {
 
     /// How long so many calls would take to leave.
     pub fn time_for(&self, calls: usize) -> Duration {
-        self.bottleneck_rtt * (calls as u32 / self.limit.unwrap_or(MAX_TRIES) as u32)
+        self.bottleneck_rtt * (calls as u32 / self.size())
     }
 
     pub fn take(&mut self, slot: &mut Slot) {
@@ -160,6 +169,7 @@ impl Window {
         }
         self.alpha += (f32::from(is_congested) - self.alpha) / GAIN_PARTS as f32;
         let binds = self.alpha >= CONGESTED_SHARE;
+        self.move_ceiling(is_congested, backlog.is_some());
         self.limit = match self.limit {
             None if binds => {
                 self.bound_at = now;
@@ -171,7 +181,19 @@ impl Window {
             Some(limit) if binds && is_late => Some(limit - LATE_CUT),
             limit => limit.filter(|_| binds || backlog.is_some()).map(|limit| limit + limit.recip()),
         }
-        .map(|limit| limit.clamp(MIN_TRIES, MAX_TRIES));
+        .map(|limit| limit.clamp(MIN_TRIES, INITIAL_TRIES + self.growth));
+    }
+
+    fn size(&self) -> u32 {
+        self.limit.unwrap_or(INITIAL_TRIES + self.growth) as u32
+    }
+
+    fn move_ceiling(&mut self, is_congested: bool, calls_wait: bool) {
+        if self.limit.is_none() && !is_congested && calls_wait && self.in_flight + 1 >= self.size() {
+            self.growth = (self.growth + 1.0).min(MAX_TRIES - INITIAL_TRIES);
+        } else if !calls_wait && 2 * self.in_flight < self.size() {
+            self.growth = (self.growth - UNUSED_CUT).max(0.0);
+        }
     }
 }
 

@@ -8,11 +8,14 @@ use super::calls::ENTRY_BYTES;
 use crate::express::head::{Incoming, Outgoing};
 use crate::failure::Verdict;
 use crate::units::{Method, Seq, Time};
-use crate::wire::frame::{Echo, Stamp};
+use crate::wire::frame::{Echo, Says, Stamp};
 
 /// Each unfinished call has room for an answer with a head of this length, which the heads of long responses fit. Room for
 /// the longest head would let in only a few thousand slow calls (rule O7).
 pub(super) const SMALL_ANSWER_BYTES: usize = 256;
+
+/// A server is behind if a frame has lain in its socket for this long, which is more than a thread waits for a core.
+const BEHIND_AFTER: Duration = Duration::from_millis(10);
 
 pub(super) struct Served {
     pub seq: Seq,
@@ -24,6 +27,17 @@ pub(super) struct Served {
     /// The caller has been told `Working`, so it will not notice soon if the answer is lost.
     pub told_working: bool,
     pub stage: Stage,
+}
+
+impl Served {
+    /// Whether a retry lay in the socket together with the last frame about its call. It then crossed whatever that frame
+    /// brought about, and to answer it would only put a server that is behind further behind (rule R3).
+    pub fn is_crossed_by(&self, says: Says, asked: Asked) -> bool {
+        matches!(says, Says::Request { .. } | Says::Probe(..))
+            && !matches!(self.stage, Stage::Arriving(..))
+            && asked.waited >= BEHIND_AFTER
+            && asked.read_at - asked.waited < self.asked.read_at
+    }
 }
 
 /// A frame of the caller's, as it is kept for the answer to echo.

@@ -41,9 +41,11 @@ impl Flight {
         !self.is_overdue
     }
 
-    /// Whether the probe that has fallen due is a poll, which is no retry and costs no token.
-    pub fn may_poll(&self) -> bool {
-        self.is_parked() && self.probes == 0
+    /// Whether the probe that has fallen due is a poll, which is no retry and costs no token. So is a call's first, if it
+    /// will most likely find a slow handler. Its token would be gone for a round trip, and a few thousand a second need them all.
+    pub fn may_poll(&self, session: &Session) -> bool {
+        self.probes == 0
+            && (self.is_parked() || session.has_slow_handlers && self.probed_at == self.started_at)
     }
 
     /// Asks how the call stands. Once it is cancelled the question is a CANCEL, until that is known to be too late.

@@ -49,7 +49,7 @@ impl Flight {
         let echo = says.echo().filter(|_| !is_later_piece);
         (self.active_at, self.probes, self.is_overdue) = (now, 0, false);
         self.put_off_to = now;
-        session.prove(self.started_at);
+        session.renew(self.started_at);
         if let Some(echo) = echo {
             let rtt = session.time_round_trip((now, waited), self.sent_at(now, echo), echo);
             self.ceiling = Rto::ceiling(rtt);
@@ -57,13 +57,14 @@ impl Flight {
         }
         if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
             session.response_time = now - waited - self.started_at;
+            session.has_slow_handlers = matches!(self.reply, Reply::Working);
         }
         earning
     }
 
-    /// When we sent the frame that `echo` answers.
+    /// When we sent the frame that `echo` answers. Stamps come round, and after a pause `now` may be any time later.
     fn sent_at(&self, now: Time, echo: Echo) -> Time {
-        echo.stamp.before(now).max(self.started_at)
+        echo.stamp.before(now.min(self.deadline)).max(self.started_at)
     }
 
     /// Takes one frame about this call. Returns the call's result if that is now known.

@@ -31,11 +31,9 @@ impl Session {
         }
     }
 
-    /// Counts the tables themselves, as they now are.
-    pub(super) fn count_tables<T>(&mut self, turn: &mut Turn<'_, T>) {
-        let new = self.seen.bytes() + self.calls.root_bytes();
-        let old = std::mem::replace(&mut self.table_bytes, new);
-        self.recount(Tally { bytes: old, unfinished: 0 }, Tally { bytes: new, unfinished: 0 }, turn);
+    /// What the tables themselves count for. Whoever may change them recounts this.
+    pub(super) fn tables(&self) -> Tally {
+        Tally { bytes: self.seen.bytes() + self.calls.root_bytes(), unfinished: 0 }
     }
 }
 

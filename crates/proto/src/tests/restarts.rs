@@ -1,0 +1,118 @@
+//! When a session is trusted with a new call, and when a request is too old to run (rules S5, D1 and D2).
+
+use std::time::Duration;
+
+use lanebreak_test_support::expect_failure;
+
+use super::network::*;
+use crate::wire::kind;
+use crate::*;
+
+/// Stamps come round after 4.3 s. The caller is not told how long the answer lay in its socket.
+#[test]
+fn a_restart_costs_no_call_of_a_caller_that_was_paused_with_an_answer_in_its_socket() {
+    for pause in (1_100..10_000).step_by(100).map(Duration::from_millis) {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.call(0, 1, ECHO, payload(10));
+        network.run(Duration::ZERO);
+        network.hosts[0].frozen = true;
+        network.run(MS);
+        network.restart(1);
+        network.run(pause);
+        network.hosts[0].frozen = false;
+        let answer = network.sent.last().unwrap();
+        assert_eq!(answer.bytes[0], kind::FROM_SERVER);
+        network.hosts[0].express.handle_packet(network.now, answer.from, answer.to, &answer.bytes);
+        network.run(MS);
+        let call = network.call(0, 1, ECHO, payload(10));
+        assert_eq!(network.finish(call), Ok(payload(10)), "after {pause:?}");
+    }
+}
+
+/// A reset has priority 7 and a response of over 2,048 bytes has 6, so the reset passes it wherever there is a queue.
+#[test]
+fn a_goodbye_that_passes_a_response_still_spares_the_next_call() {
+    let mut network = Network::new(2);
+    let last = network.call(0, 1, HOLD, payload(10));
+    network.run(60 * US);
+    network.script = Box::new(|packet| vec![20 * US * u32::from(packet.bytes[0] == kind::FROM_SERVER)]);
+    let (server, id) = (&mut network.hosts[1].express, network.executed[0].1.id);
+    server.answer(network.now, id, Answer::Response(payload(4_000).into()));
+    server.close(network.now);
+    network.run(Duration::ZERO);
+    network.hosts[1].frozen = true;
+    assert!(network.finish(last).is_ok());
+    network.run(100 * MS);
+    network.restart(1);
+    network.echo(0, 1, 10);
+}
+
+/// The welcome is from before the restart, and reaches the caller only after the second call has begun.
+#[test]
+fn a_late_welcome_lets_only_the_calls_leave_that_began_soon_after_its_hello() {
+    let mut network = Network::new(2);
+    network.script = Box::new(|packet| vec![1_200 * MS * u32::from(packet.bytes[0] == kind::WELCOME)]);
+    network.call(0, 1, ECHO, payload(10));
+    network.run(MS);
+    network.restart(1);
+    network.run(1_199 * MS);
+    network.script = Box::new(|_| on_time());
+    network.echo(0, 1, 10);
+}
+
+/// Both servers lie behind a queue, for which calls to the first keep waiting.
+#[test]
+fn a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
+    expect_failure("bug-restart-costs-a-congested-caller-a-call", "SessionLost", || {
+        for (one_way, gap) in [40, 60, 90].into_iter().flat_map(|ms| [10, 20, 30].map(|gap| (ms * MS, gap))) {
+            let mut network = Network::new(3);
+            network.echo(0, 1, 10);
+            network.echo(0, 2, 10);
+            network.script = Box::new(move |_| vec![one_way]);
+            network.echo(0, 2, 10);
+            network.run(300 * MS);
+            network.restart(2);
+            let mut calls = Vec::new();
+            for tick in 0..3_000 / gap {
+                network.call(0, 1, ECHO, payload(10));
+                calls.extend((tick == 1_050 / gap).then(|| network.call(0, 2, ECHO, payload(10))));
+                network.run(gap * MS);
+            }
+            assert_ne!(network.finish(calls[0]), Err(Failure::Unknown(Doubt::SessionLost)));
+        }
+    });
+}
+
+/// To the server this is the same as a caller that is paused between sealing a request and sending it.
+#[test]
+fn a_request_that_the_network_has_held_past_its_deadline_does_not_start() {
+    expect_failure("bug-a-held-request-starts-after-its-deadline", "a handler started", || {
+        for (timeout, held) in [(100, 1_000), (1_900, 3_000), (1_900, 4_400), (1_900, 45_000)] {
+            let mut network = Network::new(2);
+            network.echo(0, 1, 10);
+            network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
+            let call = NewCall { timeout: MS * timeout, ..network.new_call(1, HOLD, payload(10)) };
+            let (call, _) = network.start(0, call);
+            assert!(network.finish(call).is_err());
+            network.run(MS * held);
+            assert!(
+                network.executed.len() == 1,
+                "a handler started after {held} ms, of a call with {timeout}"
+            );
+        }
+    });
+}
+
+/// The other side of that: a quiet session or a slow path does not make a request late.
+#[test]
+fn a_request_that_is_delayed_within_its_deadline_does_start() {
+    let mut network = Network::new(2);
+    for held in [0, 1, 300, 0, 1_500, 0] {
+        network.script = Box::new(|_| on_time());
+        network.run(5_000 * MS);
+        network.echo(0, 1, 10);
+        network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
+        network.echo(0, 1, 10);
+    }
+}
