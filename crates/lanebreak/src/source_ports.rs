@@ -16,6 +16,10 @@ use lanebreak_udp::{Inert, Options, Socket};
 /// How often a port that is taken is tried again. A try costs some ten system calls.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
+/// Finding out whether its holders are only borrowers costs a millisecond, which short calls would wait for. So the
+/// express lane does that only once in so many tries.
+const LIST_HOLDERS_EVERY: u8 = 32;
+
 /// What a socket sends. Grants have their own on each port, so that they never wait for room behind data.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Traffic {
@@ -30,6 +34,7 @@ struct Slot {
     socket: OnceLock<Option<Socket>>,
     /// When the port was last found taken. Whoever sets `socket` holds this.
     failed_at: Mutex<Option<Instant>>,
+    tries: AtomicU8,
 }
 
 pub(crate) struct SourcePorts {
@@ -73,10 +78,12 @@ impl SourcePorts {
     }
 
     fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<&Socket> {
-        let Slot { socket, failed_at } = &self.slots[traffic as usize][path.index()];
+        let Slot { socket, failed_at, tries } = &self.slots[traffic as usize][path.index()];
         let mut failed_at = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
         if socket.get().is_none() && failed_at.is_none_or(|at| now >= at + RETRY_EVERY) {
-            match self.open(traffic, path) {
+            let lists_holders =
+                traffic != Traffic::Express || tries.fetch_add(1, Relaxed).is_multiple_of(LIST_HOLDERS_EVERY);
+            match self.open(traffic, path, lists_holders) {
                 Some(opened) => _ = socket.set(Some(opened)),
                 None => *failed_at = Some(now),
             }
@@ -84,11 +91,12 @@ impl SourcePorts {
         socket.get()?.as_ref()
     }
 
-    fn open(&self, traffic: Traffic, path: Path) -> Option<Socket> {
+    fn open(&self, traffic: Traffic, path: Path, lists_holders: bool) -> Option<Socket> {
         let lane = if traffic == Traffic::Express { self.address } else { bulk_address(self.address) };
         let options = Options { offloads: self.offloads, ..Options::default() };
         let source = path.source(lane).ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into());
-        let opened = source.and_then(|source| Socket::borrow_port(source, &options));
+        let borrow = if lists_holders { Socket::borrow_port } else { Socket::borrow_free_port };
+        let opened = source.and_then(|source| borrow(source, &options));
         let bit = u8::from(traffic == Traffic::Express) << path.index();
         if let Err(reason) = &opened {
             self.lacking.fetch_or(bit, Relaxed);
@@ -129,7 +137,7 @@ impl SourcePorts {
 
     /// Frees the ports, and opens no more.
     pub fn close(&self, inert: &Inert) {
-        for Slot { socket, failed_at } in self.slots.iter().flatten() {
+        for Slot { socket, failed_at, .. } in self.slots.iter().flatten() {
             let _not_opening = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
             socket.get_or_init(|| None).iter().for_each(|socket| socket.release_to(inert));
         }

@@ -107,8 +107,17 @@ impl Socket {
     /// It keeps the port neither from [`Self::bind_sorted`] nor from any program that sets `SO_REUSEADDR`, and takes
     /// none of their datagrams. It goes on sending from the port after they have bound it.
     pub fn borrow_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        Self::borrow(address, options, 1)
+    }
+
+    /// Like [`Self::borrow_port`], but only if nobody at all holds the port. That fails a millisecond sooner.
+    pub fn borrow_free_port(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        Self::borrow(address, options, 0)
+    }
+
+    fn borrow(address: SocketAddr, options: &Options, listings: usize) -> io::Result<Self> {
         let options = Options { receive_buffer_bytes: 0, ..options.clone() };
-        let mut socket = Self::bind_beside_borrowers(address, &options, true, 1)?;
+        let mut socket = Self::bind_beside_borrowers(address, &options, true, listings)?;
         socket.inner.set_reuse_address(true)?;
         // Connected to a port from which nothing is sent, it matches no datagram. That also ties it to one source
         // address, which only IPv4 lets a send undo. On `[::]` there is no need: any socket bound later is preferred.
