@@ -24,6 +24,10 @@ every 256 calls that no floor has covered, even if it has no further request to 
 
     cargo test -p lanebreak-proto --lib bounds
 
+For streams, `crates/stream/tests/streams/overloads.rs`: `idle_streams_live_beside_thousands_of_running_calls_from_their_thread`.
+
+    cargo test -p lanebreak-stream --test streams thousands
+
 ## Cost
 
 While a session holds its whole share, 32 MiB by default, an answer of over 256 bytes is not saved. If it is then lost, or dropped from a full send queue, its call ends

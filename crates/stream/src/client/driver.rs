@@ -202,8 +202,8 @@ impl Driver {
 async fn pause_after(failure: &Failure) -> Result<(), Failure> {
     let pause = match failure {
         Failure::NotExecuted(Refusal::Closed) => return Err(Failure::Unknown(Doubt::Closed)),
-        Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining | Refusal::TooLarge)
-        | Failure::Executed(Fault::Handler(_) | Fault::ResponseTooLarge) => {
+        Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining)
+        | Failure::Executed(Fault::Handler(_)) => {
             return Err(Failure::Unknown(Doubt::SessionLost));
         }
         Failure::NotExecuted(Refusal::Overloaded { retry_after }) => PING_AFTER.min(*retry_after),

@@ -63,7 +63,14 @@ impl Pace {
             failure,
             Failure::NotExecuted(Refusal::Overloaded { .. }) | Failure::Executed(Fault::ResponseRefused)
         );
-        if took > SLOW {
+        if matches!(
+            failure,
+            Failure::NotExecuted(Refusal::TooLarge) | Failure::Executed(Fault::ResponseTooLarge)
+        ) {
+            // One end has less memory than that.
+            self.ceiling = Some((bytes / 2, now + STALL_LIMIT));
+            self.resize(bytes / 2);
+        } else if took > SLOW {
             self.ceiling = Some((bytes / 2, now + RETRY_AFTER_LOSSES * took));
             self.resize(bytes / 8);
         } else if is_refusal {

@@ -38,3 +38,43 @@ async fn a_stream_waits_out_half_a_minute_in_which_its_server_has_no_memory_or_a
         outlast(builder().handler_queue(1), filling_the_queue, 0, LENGTH),
     );
 }
+
+/// Each idle stream keeps a `Pull` running. Slow calls stand in for those here, since thousands of real streams keep a core
+/// busy, and the result would depend on the machine. The streams that are watched are not read, and so only ping.
+#[tokio::test]
+async fn idle_streams_live_beside_thousands_of_running_calls_from_their_thread() {
+    const CALLS: u32 = 8_000;
+    const LENGTH: usize = 4 << 20;
+    let server = Server::new(async |mut stream: Exchange| Ok(stream.responses.send(vec![1; LENGTH]).await?));
+    // With eight serving partitions, as on any host of five cores or more, this is the default.
+    let partitions = std::thread::available_parallelism().unwrap().get().next_power_of_two().min(8);
+    let serving = builder().memory_bytes(partitions * (256 << 20)).handle("watch", server.handler());
+    let serving =
+        serving.handle("wait", Handler::tokio(|_| std::future::pending())).bind("127.0.0.1:0").unwrap();
+    let calling = builder().bind("127.0.0.1:0").unwrap();
+    let (client, mut streams) = (Client::new(&calling, serving.address(), "watch"), Vec::new());
+    for _ in 0..8 {
+        streams.push(client.stream("").await.unwrap());
+        sleep(Duration::from_millis(50)).await;
+    }
+    for nth in 0..CALLS {
+        let (calling, server) = (calling.clone(), serving.address());
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(300) * nth / CALLS).await;
+            let _ = calling.call(server, "wait", "").await;
+        });
+    }
+    sleep(LONG).await;
+    for mut stream in streams {
+        assert_eq!(stream.recv().await.expect("both ends lived").unwrap().len(), LENGTH);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part() {
+    let small = || builder().memory_bytes(1_000_000);
+    let serving = small().handle("talk", Server::new(repeat).handler()).bind("127.0.0.1:0").unwrap();
+    let client = Client::new(&small().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
+    let item = Bytes::from(vec![7; 10_000_000]);
+    assert!(client.call(item.clone()).await.unwrap() == item);
+}
