@@ -31,4 +31,5 @@ cargo test -p lanebreak-stream --test streams -- unread_requests_keep_none_of_th
 
 ## Cost
 
-One more copy of each byte received, and an allocation for each piece. The bounds on trailers and metadata are new. A chunk has a new ending, for metadata that is too large.
+One more copy of each byte received, and an allocation for each piece. With this and the other changes to streams since 416700f, one stream of 10 KB items on loopback
+moved 5.2 to 5.7 Gbit/s against 4.5 to 6.5, and a short stream took 41 and 49 µs against 41 and 43 (a test build, on four cores of a busy machine). The bounds on trailers and metadata are new. A chunk has a new ending, for metadata that is too large.

@@ -19,7 +19,7 @@ use crate::{status, wire};
 
 /// How long a head waits for the first message, so that they can travel together.
 const LINGER: Duration = Duration::from_millis(2);
-/// The most items that go with a head: what one Lanebreak call can hold of the longest.
+/// The most items that go with a head: what one chunk of a stream can hold of the longest.
 const FIRST_ITEMS: usize = 16;
 /// gRPC gives a request no trailers, so no budget is kept for them.
 const MAX_REQUEST_TRAILER_BYTES: usize = 8 << 10;
