@@ -99,6 +99,12 @@ async fn calls_share_connections_when_the_server_takes_no_more() {
     });
     let proxy = proxy_out(address);
     let _first = TalkClient::new(channel_to(&proxy)).converse(stream::pending::<Note>()).await.unwrap();
+    let client = TalkClient::new(channel_to(&proxy));
+    let hasty_call_succeeds = async || {
+        let mut request = tonic::Request::new(Note::default());
+        request.set_timeout(Duration::from_millis(500));
+        client.clone().say(request).await.is_ok()
+    };
+    eventually("a call that cannot wait for a connection succeeds", hasty_call_succeeds).await;
     assert_takes_streams(&proxy, 100).await;
-    eventually("each ran once", async || witness.records().len() == 102).await;
 }

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use http::uri::Authority;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, Semaphore};
@@ -25,14 +26,14 @@ const MAX_IDLE_CONNECTIONS: usize = 256;
 const MAX_CONNECTIONS: u64 = 20_000;
 /// For the rest of the process: its endpoint, its key file and its metrics.
 const SPARED_DESCRIPTORS: u64 = 128;
-/// After the server has not taken a connection, calls that can share one do not wait for it again for this long.
-const SHARE_FOR: Duration = Duration::from_secs(5);
+/// While the server is full, it is offered a connection this often. No call waits for that.
+const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Pool {
     pub address: Authority,
     descriptors: Arc<Semaphore>,
-    handshakes: Semaphore,
+    handshakes: Arc<Semaphore>,
     handshake_timed_out: Notify,
     connections: Mutex<Connections>,
 }
@@ -42,12 +43,13 @@ struct Connections {
     idle: Vec<Arc<Connection>>,
     /// In the order in which they are shared. Each call holds one strong reference.
     all: VecDeque<Weak<Connection>>,
-    shares_until: Option<Instant>,
+    /// Set while the server is full: it answers on its connections, and takes no new one.
+    next_offer: Option<Instant>,
 }
 
 impl Connections {
     fn reuse(&mut self, must_share: bool) -> Option<Arc<Connection>> {
-        let may_share = must_share || self.shares_until.is_some_and(|until| Instant::now() < until);
+        let may_share = must_share || self.next_offer.is_some();
         let idle = std::iter::from_fn(|| self.idle.pop()).find(|idle| idle.has_room_beside(0));
         idle.inspect(|idle| idle.set_idle(false)).or_else(|| may_share.then(|| self.share())?)
     }
@@ -62,7 +64,13 @@ impl Connections {
         self.all.pop_front()?.upgrade().inspect(|next| self.all.push_back(Arc::downgrade(next)))
     }
 
+    fn is_offer_due(&mut self) -> bool {
+        let due = self.next_offer.as_mut().filter(|at| **at <= Instant::now());
+        due.map(|at| *at = Instant::now() + OFFER_INTERVAL).is_some()
+    }
+
     fn add(&mut self, connection: Connection) -> Arc<Connection> {
+        self.next_offer = None;
         // Looking at two for each that is added keeps the closed ones from piling up.
         drop((self.next_in_turn(), self.next_in_turn()));
         let connection = Arc::new(connection);
@@ -78,51 +86,64 @@ impl Pool {
         Self {
             address,
             descriptors: Arc::new(Semaphore::new(descriptors as usize)),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
+            handshakes: Arc::new(Semaphore::new(MAX_HANDSHAKES)),
             handshake_timed_out: Notify::new(),
             connections: Mutex::default(),
         }
     }
 
     pub async fn lend(self: &Arc<Self>) -> io::Result<Lease> {
-        let connection = match self.reuse(false) {
-            Some(connection) => connection,
-            None => match self.connect().await {
-                Ok(connection) => connection,
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Err(error),
-                Err(error) => self.reuse(true).ok_or(error)?,
-            },
-        };
-        Ok(Lease { pool: self.clone(), connection, is_reusable: false })
+        if lock(&self.connections).is_offer_due() {
+            tokio::spawn(self.clone().open());
+        }
+        if let Some(lease) = self.reuse(false) {
+            return Ok(lease);
+        }
+        match self.connect().await {
+            Err(error) if error.kind() != ErrorKind::ConnectionRefused => self.reuse(true).ok_or(error),
+            result => result,
+        }
     }
 
-    fn reuse(&self, must_share: bool) -> Option<Arc<Connection>> {
-        lock(&self.connections).reuse(must_share)
+    fn reuse(self: &Arc<Self>, must_share: bool) -> Option<Lease> {
+        let connection = lock(&self.connections).reuse(must_share)?;
+        Some(Lease { pool: self.clone(), connection, is_reusable: false })
     }
 
     /// A call waits for its turn as long as the handshakes before it succeed.
-    async fn connect(&self) -> io::Result<Arc<Connection>> {
-        let timed_out = || io::Error::new(ErrorKind::TimedOut, "it does not answer a new connection");
-        let _turn = tokio::select! {
+    async fn connect(self: &Arc<Self>) -> io::Result<Lease> {
+        let turn = tokio::select! {
             biased;
             () = self.handshake_timed_out.notified() => return Err(timed_out()),
-            turn = self.handshakes.acquire() => turn,
+            turn = self.handshakes.clone().acquire_owned() => turn,
         };
         if let Some(freed_meanwhile) = self.reuse(false) {
             return Ok(freed_meanwhile);
         }
+        // It outlasts a call that gives up, since later calls need to know how it ended.
+        let mut lease = tokio::spawn(self.clone().open().inspect(|_| drop(turn))).await??;
+        lease.is_reusable = false;
+        Ok(lease)
+    }
+
+    /// If nobody takes the lease, the connection becomes idle.
+    async fn open(self: Arc<Self>) -> io::Result<Lease> {
         let no_descriptor = |_| io::Error::other("the proxy has too many connections; raise its `ulimit -n`");
         let descriptor = self.descriptors.clone().try_acquire_owned().map_err(no_descriptor)?;
-        let Ok(opened) = timeout(CONNECT_WITHIN, Connection::open(self.address.as_str(), descriptor)).await
-        else {
-            let mut connections = lock(&self.connections);
+        let opened = timeout(CONNECT_WITHIN, Connection::open(self.address.as_str(), descriptor)).await;
+        let mut connections = lock(&self.connections);
+        let Ok(opened) = opened else {
             // If the busy ones are silent too, the server is paused, and not full.
-            connections.shares_until = connections.share().map(|_| Instant::now() + SHARE_FOR);
+            connections.next_offer = connections.share().map(|_| Instant::now() + OFFER_INTERVAL);
             self.handshake_timed_out.notify_waiters();
             return Err(timed_out());
         };
-        opened.map(|connection| lock(&self.connections).add(connection))
+        Ok(Lease { connection: connections.add(opened?), pool: self.clone(), is_reusable: true })
     }
+}
+
+fn timed_out() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "it does not answer a new connection")
 }
 
 /// A call's hold on its connection.
