@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use memmap2::MmapMut;
 
+use crate::descriptors::busy_if_short;
 use crate::divided::{Divided, Window};
 use crate::error::AttemptError;
 use crate::file_draft::FileDraft;
@@ -167,7 +168,7 @@ impl Destination for File {
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
         self.close();
         let place = self.place.as_ref().map_err(|error| self.named(error))?;
-        let draft = FileDraft::open(place.clone(), length).map_err(|error| self.named(&error))?;
+        let draft = FileDraft::open(place.clone(), length).map_err(|error| self.named(&busy_if_short(error)))?;
         Ok(self.draft.insert(OnDisk(Box::new(draft))))
     }
 

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use lanebreak::{CallError, Status};
 
+use crate::descriptors::is_shortage;
+
 /// A transfer that did not finish. Its destination holds what it held before, or the whole object, and never
 /// a part. It holds the whole object only after [`Unsynced`](Self::Unsynced), or if a push's last answer never came.
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +93,7 @@ impl From<&Status> for ServerError {
 impl From<io::Error> for ServerError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
+            _ if is_shortage(&error) => Self::Busy,
             io::ErrorKind::NotFound => Self::NotFound,
             io::ErrorKind::StaleNetworkFileHandle => Self::Stale,
             io::ErrorKind::WouldBlock => Self::Busy,
@@ -109,7 +112,7 @@ pub(crate) enum AttemptError {
 impl AttemptError {
     /// For an error of a pull's draft, which may only have to be opened anew.
     pub fn of_draft(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StaleNetworkFileHandle { Self::Stale } else { error.into() }
+        if error.kind() == io::ErrorKind::StaleNetworkFileHandle || is_shortage(&error) { Self::Stale } else { error.into() }
     }
 }
 

@@ -13,6 +13,7 @@ use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 use rustix::fs::Advice;
 
 use crate::commit::{publish, start_again};
+use crate::descriptors::{check_spare, patiently};
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::message::Ticket;
 use crate::place::{Place, version_of};
@@ -34,6 +35,7 @@ pub(crate) struct FileDraft {
 impl FileDraft {
     pub fn open(place: Place, length: u64) -> io::Result<Self> {
         let folder = place.folder()?;
+        check_spare(&folder)?;
         place.replaceable_occupant(&folder)?;
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
@@ -58,7 +60,7 @@ impl FileDraft {
     /// Leaves nothing to resume from.
     fn discard(&self) {
         let _ = self.file.set_len(0);
-        let _ = self.folder().and_then(|folder| folder.remove_file(&self.hidden_name));
+        let _ = patiently(|| self.folder()).and_then(|folder| folder.remove_file(&self.hidden_name));
     }
 }
 
@@ -80,7 +82,7 @@ impl Draft for FileDraft {
     }
 
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.folder()?;
+        patiently(|| self.folder())?;
         self.file.write_all_at(piece, offset).inspect_err(|_| self.has_failed = true)?;
         self.held = self.held.max(offset + piece.len() as u64);
         Ok(())
@@ -90,22 +92,23 @@ impl Draft for FileDraft {
         if self.has_failed {
             return Err(start_again());
         }
-        let allowed = version_if_any(&self.place.occupant(&self.folder()?)?)?;
+        let allowed = patiently(|| version_if_any(&self.place.occupant(&self.folder()?)?))?;
         // The kernel's own times are coarse. Only the file's owner may set a finer one.
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
         sync(&self.file).inspect_err(|_| self.discard())?;
-        self.place.sync_folders_above(sync)?;
+        patiently(|| self.place.sync_folders_above(sync))?;
         let new = self.file.metadata()?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
             wait_out_tick(&self.file, new.mtime(), new.mtime_nsec());
         }
 
         // That may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
-        let folder = self.folder()?;
-        let folder_to_sync = folder.open(".")?.into_std();
-        // While it is held, the rename does not have to free its blocks, and so is quick.
-        let old = self.place.replaceable_occupant(&folder)?;
+        let (folder_to_sync, old, folder) = patiently(|| {
+            let folder = self.folder()?;
+            // While the old file is held, the rename does not have to free its blocks, and so is quick.
+            Ok((folder.open(".")?.into_std(), self.place.replaceable_occupant(&folder)?, folder))
+        })?;
         if self.place.is_served() && old.is_some() && version_if_any(&old)? != allowed {
             return Err(start_again());
         }

@@ -23,6 +23,7 @@
 
 mod buffers;
 mod commit;
+mod descriptors;
 mod destination;
 mod divided;
 mod error;

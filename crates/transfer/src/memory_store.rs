@@ -76,7 +76,14 @@ impl MemoryStore {
 
     /// Takes an object away, and so makes room for others.
     pub fn remove(&self, name: &str) -> Option<Bytes> {
-        lock(&self.0.objects).remove(name).map(|stored| stored.object)
+        let mut objects = lock(&self.0.objects);
+        let removed = objects.remove(name);
+        // Only objects pay for the table.
+        if objects.len() < objects.capacity() / 4 {
+            objects.shrink_to_fit();
+        }
+        drop(objects);
+        removed.map(|stored| stored.object)
     }
 
     /// Returns the old object, to be dropped outside any lock, since freeing a large one takes a while.
@@ -203,3 +210,7 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for Memory
         })
     }
 }
+
+#[cfg(test)]
+#[path = "memory_store_tests.rs"]
+mod tests;

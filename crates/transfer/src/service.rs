@@ -13,6 +13,7 @@ use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
 use crate::commit::Decision;
+use crate::descriptors::{is_shortage, patiently};
 use crate::error::ServerError;
 use crate::fence::{Admission, Claim, Fence};
 use crate::message::{Header, Inquiry, METHOD, OUTLOOK_METHOD, Offer, Ticket, Verb};
@@ -21,7 +22,7 @@ use crate::uploads::{Entry, State, Upload, Uploads};
 use crate::workload::Workload;
 use crate::{Draft, Source, Store, lock};
 
-/// Each draft in a folder takes two file descriptors, and a process may by default have 1,024.
+/// Each draft in a folder keeps a file descriptor, and a process may by default have 1,024.
 const MAX_DRAFTS: usize = 256;
 /// Each request takes a thread, and memory for a piece. This is enough for every draft to be in its commit,
 /// and for as many requests again.
@@ -179,10 +180,11 @@ impl Service {
     ) -> Result<(), ServerError> {
         let failed = |error: io::Error| match error.kind() {
             _ if decision.published().is_some() => ServerError::Unsynced(error.to_string()),
+            _ if is_shortage(&error) => ServerError::Stale,
             io::ErrorKind::StaleNetworkFileHandle => ServerError::Stale,
             _ => ServerError::Other(error.to_string()),
         };
-        if !admission.claim.may_replace(self.store.version(name).map_err(failed)?) {
+        if !admission.claim.may_replace(patiently(|| self.store.version(name)).map_err(failed)?) {
             return Err(ServerError::Superseded);
         }
         decision.commit(draft).map_err(failed)

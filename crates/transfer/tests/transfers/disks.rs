@@ -114,3 +114,52 @@ fn where_times_are_whole_seconds_no_version_of_a_file_comes_twice() {
         }
     });
 }
+
+#[test]
+fn a_pull_whose_own_disk_hangs_notices_silence_and_can_be_cancelled_and_resumed() {
+    struct Frozen<'a>(&'a Disk);
+    impl Drop for Frozen<'_> {
+        fn drop(&mut self) {
+            self.0.run("fsfreeze --unfreeze disk");
+        }
+    }
+    in_own_network(|| {
+        let Some(disk) = Disk::new("truncate -s 64M pool/image && mkfs.ext4 -q pool/image") else { return };
+        let (there, bytes, address) = (TempDir::new().unwrap(), object(5 * MB, 1), address::own_address());
+        fs::write(there.path().join("weights"), &bytes).unwrap();
+        let start = |gate: &Gate| builder().serve(gate.before(folder(&there))).bind(address).unwrap();
+        let gate = Gate::shut();
+        let server = start(&gate);
+        let mut pull = bind(builder()).pull_to_file(address, "weights", disk.path().join("copy"));
+        let result_within = |pull: &mut lanebreak_transfer::Transfer<()>, limit| {
+            let began = Instant::now();
+            while began.elapsed() < limit {
+                match pull.try_result() {
+                    None => std::thread::sleep(Duration::from_millis(5)),
+                    result => return result,
+                }
+            }
+            None
+        };
+        if !disk.run("fsfreeze --freeze disk") {
+            return skip("it needs fsfreeze");
+        }
+        let frozen = Frozen(&disk);
+        gate.open();
+        assert!(result_within(&mut pull, Duration::from_millis(500)).is_none());
+        drop(server);
+        // Two seconds, and one for a busy host. The disk would hold it up for ever.
+        let result = result_within(&mut pull, Duration::from_secs(3));
+        assert!(matches!(result, Some(Err(TransferError::Silent { .. }))), "{result:?}");
+
+        let _server = start(&gate);
+        pull.resume();
+        pull.cancel();
+        let result = result_within(&mut pull, Duration::from_secs(3));
+        assert!(matches!(result, Some(Err(TransferError::Cancelled))), "{result:?}");
+        pull.resume();
+        drop(frozen);
+        pull.wait().unwrap();
+        assert!(fs::read(disk.path().join("copy")).unwrap() == bytes);
+    });
+}

@@ -1,3 +1,5 @@
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use crate::*;
 
 #[test]
@@ -57,4 +59,43 @@ fn an_object_that_has_left_a_store_takes_up_room_while_it_is_still_being_sent() 
     assert_eq!(store.draft("b", 60).err().map(|error| error.kind()), Some(std::io::ErrorKind::WouldBlock));
     drop(being_sent);
     store.draft("b", 60).unwrap();
+}
+
+#[test]
+fn transfers_wait_for_file_descriptors_at_either_end() {
+    lanebreak_test_support::in_own_process(|| {
+        let (here, there, bytes) = (TempDir::new().unwrap(), TempDir::new().unwrap(), object(300_000, 1));
+        let (server, client) = (serve(folder(&there)), bind(builder()));
+        client.push(server.address(), "old", bytes.clone()).wait().unwrap();
+        client.pull(server.address(), "old").wait().unwrap();
+        let (usual, open) = (getrlimit(Resource::Nofile), std::fs::read_dir("/proc/self/fd").unwrap().count());
+        // Each endpoint may yet open 21 sockets.
+        setrlimit(Resource::Nofile, Rlimit { current: Some(open as u64 + 70), ..usual }).unwrap();
+
+        let name = |nth| format!("step/{}/{nth}", nth % 10);
+        let push = |nth| client.push(server.address(), &name(nth), bytes.clone());
+        let pull = |nth: usize| client.pull_to_file(server.address(), "old", here.path().join(nth.to_string()));
+        let transfers: Vec<_> = (0..100).flat_map(|nth| [push(nth), pull(nth)]).collect();
+        let errors: Vec<_> = transfers.into_iter().filter_map(|mut transfer| transfer.wait().err()).collect();
+        assert!(errors.is_empty(), "{} failed: {}", errors.len(), errors[0]);
+        for path in (0..100).flat_map(|nth| [there.path().join(name(nth)), here.path().join(nth.to_string())]) {
+            assert!(std::fs::read(path).unwrap() == bytes);
+        }
+    });
+}
+
+#[test]
+fn a_commit_waits_for_a_file_descriptor() {
+    lanebreak_test_support::in_own_process(|| {
+        let (there, gate, usual) = (TempDir::new().unwrap(), Gate::shut(), getrlimit(Resource::Nofile));
+        let (server, client) = (serve(gate.before(folder(&there))), bind(builder()));
+        let mut push = client.push(server.address(), "step/empty", "");
+        gate.wait_until_reached();
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+        gate.open();
+        std::thread::sleep(Duration::from_millis(200));
+        setrlimit(Resource::Nofile, usual).unwrap();
+        push.wait().unwrap();
+        assert!(there.path().join("step/empty").exists());
+    });
 }
