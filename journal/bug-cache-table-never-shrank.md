@@ -17,6 +17,8 @@ Each entry pays for its share of the table, and the table stayed when the entrie
 
 A store shrinks its table when it holds fewer than half of the most entries that the table has had, if that was over 50,000.
 
+A `MemoryStore` of transfers shrinks its table too, as objects are removed (`the_table_shrinks_as_objects_are_removed`).
+
 ## Test
 
 `the_table_gives_back_its_memory_when_many_small_values_make_way_for_a_few_large_ones` in `crates/cache/src/server/tests.rs`:

@@ -1,17 +1,27 @@
 //! File descriptors are shared with the whole process, so running out of them is load, and no error.
 //!
 //! A request that finds none is told "busy". A draft, which keeps its descriptor, is opened only while some are to spare.
-//! So a commit that finds none need only wait for requests that are under way.
+//! So a write or a commit that finds none need only wait for requests that are under way. If that is in vain, something
+//! else has taken the spare ones. The draft is then closed to free its own, and its transfer begins again from what it holds.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-/// What a commit needs, and one more.
-const SPARE: usize = 4;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
+
+/// For commits, and for the sockets that an endpoint opens when it first needs them.
+const SPARE: usize = 48;
+/// What a commit needs. Drafts then go one at a time.
+const SPARE_FOR_ONE: usize = 4;
 /// Sooner than refused requests come back.
 const TRY_EVERY: Duration = Duration::from_millis(2);
-const TRY_FOR: Duration = Duration::from_secs(10);
+const TRY_FOR: Duration = Duration::from_secs(2);
+
+/// How many this process has open, or is opening.
+static DRAFTS: AtomicUsize = AtomicUsize::new(0);
 
 pub(crate) fn is_shortage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
@@ -22,9 +32,25 @@ pub(crate) fn busy_if_short(error: io::Error) -> io::Error {
     if is_shortage(&error) { io::Error::new(io::ErrorKind::WouldBlock, error) } else { error }
 }
 
-/// Fails with a shortage unless there are some to spare. `any` is copied to find out.
-pub(crate) fn check_spare(any: impl AsFd) -> io::Result<()> {
-    (0..SPARE).map(|_| any.as_fd().try_clone_to_owned()).collect::<io::Result<Vec<_>>>().map(drop)
+/// A draft's leave to keep a descriptor.
+pub(crate) struct Allowance(());
+
+impl Allowance {
+    /// Fails with a shortage unless there are some to spare. It counts them by copying `any` to one after another.
+    pub fn take(any: impl AsFd) -> io::Result<Self> {
+        let (others, allowance) = (DRAFTS.fetch_add(1, Relaxed), Self(()));
+        let next_free = |from, _| fcntl_dupfd_cloexec(&any, from).map(|copy| copy.as_raw_fd() + 1);
+        (0..if others == 0 { SPARE_FOR_ONE } else { SPARE })
+            .try_fold(0, next_free)
+            .map_err(|_| Errno::MFILE)?;
+        Ok(allowance)
+    }
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        DRAFTS.fetch_sub(1, Relaxed);
+    }
 }
 
 /// Repeats `step` during a shortage. It holds nothing between tries, so that those who wait cannot block each other.

@@ -168,7 +168,8 @@ impl Destination for File {
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing> {
         self.close();
         let place = self.place.as_ref().map_err(|error| self.named(error))?;
-        let draft = FileDraft::open(place.clone(), length).map_err(|error| self.named(&busy_if_short(error)))?;
+        let draft =
+            FileDraft::open(place.clone(), length).map_err(|error| self.named(&busy_if_short(error)))?;
         Ok(self.draft.insert(OnDisk(Box::new(draft))))
     }
 

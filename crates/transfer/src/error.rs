@@ -112,7 +112,11 @@ pub(crate) enum AttemptError {
 impl AttemptError {
     /// For an error of a pull's draft, which may only have to be opened anew.
     pub fn of_draft(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StaleNetworkFileHandle || is_shortage(&error) { Self::Stale } else { error.into() }
+        if error.kind() == io::ErrorKind::StaleNetworkFileHandle || is_shortage(&error) {
+            Self::Stale
+        } else {
+            error.into()
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 use rustix::fs::Advice;
 
 use crate::commit::{publish, start_again};
-use crate::descriptors::{check_spare, patiently};
+use crate::descriptors::{Allowance, is_shortage, patiently};
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::message::Ticket;
 use crate::place::{Place, version_of};
@@ -30,12 +30,13 @@ pub(crate) struct FileDraft {
     held: u64,
     /// A write may report the loss of earlier ones, which a sync then does not report again.
     has_failed: bool,
+    _allowance: Allowance,
 }
 
 impl FileDraft {
     pub fn open(place: Place, length: u64) -> io::Result<Self> {
         let folder = place.folder()?;
-        check_spare(&folder)?;
+        let _allowance = Allowance::take(&folder)?;
         place.replaceable_occupant(&folder)?;
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
@@ -46,7 +47,7 @@ impl FileDraft {
         };
         let held = file.metadata()?.len().min(length);
         file.set_len(held)?;
-        Ok(Self { place, hidden_name, file, held, has_failed: false })
+        Ok(Self { place, hidden_name, file, held, has_failed: false, _allowance })
     }
 
     /// The folder to which the path leads now, if this draft is still in it.
@@ -82,7 +83,8 @@ impl Draft for FileDraft {
     }
 
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        patiently(|| self.folder())?;
+        patiently(|| self.folder())
+            .map_err(|error| if is_shortage(&error) { start_again() } else { error })?;
         self.file.write_all_at(piece, offset).inspect_err(|_| self.has_failed = true)?;
         self.held = self.held.max(offset + piece.len() as u64);
         Ok(())

@@ -15,6 +15,7 @@ use lanebreak::{Endpoint, Peer};
 
 use crate::commit::Decision;
 use crate::link::Link;
+use crate::stand_in::{Principal, StandIn};
 use crate::{TransferError, lock, park};
 
 /// How far a transfer has got.
@@ -39,12 +40,20 @@ pub struct Transfer<T> {
     failed: Option<bool>,
 }
 
+/// Where the object is on this host.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum End {
+    Memory,
+    File,
+}
+
 type Work<T> = Box<dyn FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send>;
 
 struct Job<T> {
     endpoint: Endpoint,
     peer: String,
     name: String,
+    end: End,
     work: Mutex<Work<T>>,
     controls: Controls,
     result: Mutex<Option<Result<T, TransferError>>>,
@@ -83,12 +92,14 @@ impl<T: Send + 'static> Transfer<T> {
         endpoint: &Endpoint,
         peer: Peer<'_>,
         name: &str,
+        end: End,
         work: impl FnMut(&mut Link<'_>) -> Result<T, TransferError> + Send + 'static,
     ) -> Self {
         let job = Arc::new(Job {
             endpoint: endpoint.clone(),
             peer: peer.to_string(),
             name: name.into(),
+            end,
             work: Mutex::new(Box::new(work)),
             controls: Controls::default(),
             result: Mutex::default(),
@@ -160,7 +171,11 @@ impl<T: Send + 'static> Job<T> {
     fn spawn(self: &Arc<Self>) {
         let (job, span) = (self.clone(), tracing::info_span!("transfer", peer = self.peer, name = self.name));
         let run = move || {
-            let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run())));
+            let stand_in = (job.end == End::File).then(|| StandIn::start(job.clone()));
+            let result = span.in_scope(|| catch_unwind(AssertUnwindSafe(|| job.run(stand_in.clone()))));
+            if stand_in.is_some_and(|stand_in| stand_in.dismiss()) {
+                return;
+            }
             job.end(result.unwrap_or_else(|_| Err(io::Error::other("the transfer panicked").into())));
         };
         if let Err(error) = std::thread::Builder::new().name("lb-transfer".into()).spawn(run) {
@@ -168,9 +183,11 @@ impl<T: Send + 'static> Job<T> {
         }
     }
 
-    fn run(&self) -> Result<T, TransferError> {
+    fn run(&self, stand_in: Option<Arc<StandIn>>) -> Result<T, TransferError> {
         let mut link = Link::new(&self.endpoint, &self.peer, &self.name, &self.controls)?;
-        let result = lock(&self.work)(&mut link);
+        link.stand_in = stand_in;
+        // An earlier run may still be at the disk.
+        let result = link.at_disk(|_| lock(&self.work))?(&mut link);
         let Progress { done_bytes, resumed_bytes, .. } = *self.controls.progress();
         tracing::debug!(
             done_bytes,
@@ -184,6 +201,20 @@ impl<T: Send + 'static> Job<T> {
     fn end(&self, result: Result<T, TransferError>) {
         *self.result() = Some(result);
         self.waiter.wake();
+    }
+}
+
+impl<T: Send + 'static> Principal for Job<T> {
+    fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.controls.is_cancelled()
+    }
+
+    fn fail(&self, error: TransferError) {
+        self.end(Err(error));
     }
 }
 

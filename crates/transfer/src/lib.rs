@@ -45,6 +45,7 @@ mod push;
 mod quota;
 mod service;
 mod source;
+mod stand_in;
 mod store;
 mod unseen_writes;
 mod uploads;
@@ -60,6 +61,7 @@ use lanebreak::{Builder, Endpoint, ToPeer};
 pub use self::commit::publish;
 pub use self::error::TransferError;
 pub use self::folder::Folder;
+use self::handle::End;
 pub use self::handle::{Progress, Transfer};
 pub use self::memory_store::MemoryStore;
 pub use self::source::Source;
@@ -112,13 +114,15 @@ impl EndpointExt for Endpoint {
     }
 
     fn push(&self, peer: impl ToPeer, name: &str, source: impl Into<Source>) -> Transfer<()> {
-        let mut push = push::Push::new(source.into());
-        Transfer::start(self, peer.to_peer(), name, move |link| push.run(link))
+        let source = source.into();
+        let end = if source.is_file() { End::File } else { End::Memory };
+        let mut push = push::Push::new(source);
+        Transfer::start(self, peer.to_peer(), name, end, move |link| push.run(link))
     }
 
     fn pull(&self, peer: impl ToPeer, name: &str) -> Transfer<Bytes> {
         let mut memory = destination::NewMemory::default();
-        Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut memory))
+        Transfer::start(self, peer.to_peer(), name, End::Memory, move |link| pull::run(link, &mut memory))
     }
 
     fn pull_into<B>(&self, peer: impl ToPeer, name: &str, buffer: B) -> Transfer<(B, usize)>
@@ -126,12 +130,12 @@ impl EndpointExt for Endpoint {
         B: AsMut<[u8]> + Send + 'static,
     {
         let mut buffer = destination::GivenMemory::new(buffer);
-        Transfer::start(self, peer.to_peer(), name, move |link| pull::run(link, &mut buffer))
+        Transfer::start(self, peer.to_peer(), name, End::Memory, move |link| pull::run(link, &mut buffer))
     }
 
     fn pull_to_file(&self, peer: impl ToPeer, name: &str, path: impl Into<PathBuf>) -> Transfer<()> {
         let mut file = destination::File::new(path.into());
-        Transfer::start(self, peer.to_peer(), name, move |link| {
+        Transfer::start(self, peer.to_peer(), name, End::File, move |link| {
             let result = pull::run(link, &mut file);
             file.close();
             result

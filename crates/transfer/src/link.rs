@@ -10,6 +10,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll, Waker};
 use std::thread;
@@ -26,6 +27,7 @@ use crate::handle::Controls;
 use crate::message::{
     Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb,
 };
+use crate::stand_in::{Duty, StandIn};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 
 /// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
@@ -62,6 +64,8 @@ pub(crate) struct Link<'a> {
     name: &'a str,
     pub controls: &'a Controls,
     waker: Waker,
+    /// Only a transfer to or from a file has one.
+    pub stand_in: Option<Arc<StandIn>>,
     heard_at: Instant,
     /// With when it was sent.
     ping: Option<(Call, Instant)>,
@@ -99,6 +103,7 @@ impl<'a> Link<'a> {
             name,
             controls,
             waker,
+            stand_in: None,
             heard_at: Instant::now(),
             ping: None,
             lost_since: None,
@@ -222,6 +227,16 @@ impl<'a> Link<'a> {
         self.wait(Some(until), |_| if Instant::now() < until { Poll::Pending } else { Poll::Ready(()) })
     }
 
+    /// Runs `work`, which may wait for this host's disk, while the stand-in minds the peer and the application.
+    pub fn at_disk<T>(&mut self, work: impl FnOnce(&Self) -> T) -> Result<T, TransferError> {
+        let Some(stand_in) = self.stand_in.clone() else { return Ok(work(self)) };
+        self.check_ping()?;
+        stand_in.take_over(Duty { peer: self.peer, heard_at: self.heard_at, ping: self.ping.take() });
+        let output = work(self);
+        Duty { heard_at: self.heard_at, ping: self.ping, .. } = stand_in.hand_back()?;
+        Ok(output)
+    }
+
     /// Before another try at something on this host that is `busy`.
     pub fn pause_for_local(&mut self, busy: &io::Error) -> Result<(), AttemptError> {
         if self.finished_at.elapsed() > MAX_WAIT {
@@ -260,30 +275,7 @@ impl<'a> Link<'a> {
     }
 
     fn check_ping(&mut self) -> Result<(), TransferError> {
-        if self.ping.is_none() && self.heard_at.elapsed() >= PING_AFTER {
-            // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
-            let ping = self.endpoint.with_timeout(PING_TIMEOUT).ping(self.peer, "").detached();
-            self.ping = Some((ping, Instant::now()));
-        }
-        let Some((ping, sent_at)) = &mut self.ping else { return Ok(()) };
-        let Poll::Ready(result) = Pin::new(ping).poll(&mut Context::from_waker(&self.waker)) else {
-            return Ok(());
-        };
-        match result.map_err(|error| error.failure) {
-            Err(
-                Failure::Unknown(Doubt::TimedOut)
-                | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
-            ) => Err(TransferError::Silent { peer: self.peer }),
-            Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress)) => {
-                Err(TransferError::Call(CallError { peer: Some(self.peer), failure }))
-            }
-            // The answer may have waited while this thread was at its disk. So it vouches only for the time of
-            // asking, and the next ping may be due already.
-            _ => {
-                (self.heard_at, self.ping) = (*sent_at, None);
-                self.check_ping()
-            }
-        }
+        check_ping((&self.endpoint, self.peer), &mut self.heard_at, &mut self.ping, &self.waker)
     }
 
     /// Only a result that `has_just_come` shows that the peer is still there. One that was ready when it was first
@@ -345,6 +337,35 @@ impl<'a> Link<'a> {
 
     fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
+    }
+}
+
+/// Pings a peer that has been quiet for a moment, and fails once a ping has gone unanswered.
+pub(crate) fn check_ping(
+    (endpoint, peer): (&Endpoint, SocketAddr),
+    heard_at: &mut Instant,
+    ping: &mut Option<(Call, Instant)>,
+    waker: &Waker,
+) -> Result<(), TransferError> {
+    if ping.is_none() && heard_at.elapsed() >= PING_AFTER {
+        // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
+        *ping = Some((endpoint.with_timeout(PING_TIMEOUT).ping(peer, "").detached(), Instant::now()));
+    }
+    let Some((call, sent_at)) = ping else { return Ok(()) };
+    let Poll::Ready(result) = Pin::new(call).poll(&mut Context::from_waker(waker)) else { return Ok(()) };
+    match result.map_err(|error| error.failure) {
+        Err(
+            Failure::Unknown(Doubt::TimedOut) | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
+        ) => Err(TransferError::Silent { peer }),
+        Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress)) => {
+            Err(TransferError::Call(CallError { peer: Some(peer), failure }))
+        }
+        // The answer may have waited while this thread was at its disk. So it vouches only for the time of
+        // asking, and the next ping may be due already.
+        _ => {
+            (*heard_at, *ping) = (*sent_at, None);
+            check_ping((endpoint, peer), heard_at, ping, waker)
+        }
     }
 }
 

@@ -105,7 +105,7 @@ impl<D: Direction> Pass<'_, '_, D> {
                 Task::Compare | Task::Confirm => {
                     self.link.call(&self.direction.hash_request(self.link, piece.clone()), Bytes::new())
                 }
-                Task::Move => self.direction.start_move(self.link, piece.clone())?,
+                Task::Move => self.link.at_disk(|link| self.direction.start_move(link, piece.clone()))??,
             };
             self.flights.push_back(Flight { task, piece, call, began: Instant::now() });
         }
@@ -130,10 +130,12 @@ impl<D: Direction> Pass<'_, '_, D> {
     fn accept(&mut self, task: Task, piece: Range<u64>, answer: &[u8]) -> Result<(), AttemptError> {
         let bytes = piece.end - piece.start;
         match task {
-            Task::Move => self.direction.moved(self.link, &piece, answer)?,
-            Task::Confirm if self.direction.own_hash(&piece)? == answer => return Ok(()),
+            Task::Move => self.link.at_disk(|link| self.direction.moved(link, &piece, answer))??,
+            Task::Confirm if self.link.at_disk(|_| self.direction.own_hash(&piece))?? == answer => {
+                return Ok(());
+            }
             Task::Confirm => return Err(TransferError::Changed.into()),
-            Task::Compare if self.direction.own_hash(&piece)? == answer => {
+            Task::Compare if self.link.at_disk(|_| self.direction.own_hash(&piece))?? == answer => {
                 self.link.controls.progress().resumed_bytes += bytes;
             }
             Task::Compare => {

@@ -20,7 +20,8 @@ pub(crate) fn run<D: Destination>(
     link.persist(TransferError::Changed, |link| {
         let object = link.find()?;
         let draft = loop {
-            match destination.draft(object.bytes) {
+            let destination = &mut *destination;
+            match link.at_disk(move |_| destination.draft(object.bytes))? {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => link.pause_for_local(&error)?,
                 draft => break draft?,
             }

@@ -64,21 +64,28 @@ fn an_object_that_has_left_a_store_takes_up_room_while_it_is_still_being_sent() 
 #[test]
 fn transfers_wait_for_file_descriptors_at_either_end() {
     lanebreak_test_support::in_own_process(|| {
-        let (here, there, bytes) = (TempDir::new().unwrap(), TempDir::new().unwrap(), object(300_000, 1));
-        let (server, client) = (serve(folder(&there)), bind(builder()));
-        client.push(server.address(), "old", bytes.clone()).wait().unwrap();
-        client.pull(server.address(), "old").wait().unwrap();
-        let (usual, open) = (getrlimit(Resource::Nofile), std::fs::read_dir("/proc/self/fd").unwrap().count());
-        // Each endpoint may yet open 21 sockets.
-        setrlimit(Resource::Nofile, Rlimit { current: Some(open as u64 + 70), ..usual }).unwrap();
+        let (here, there, bytes) = (TempDir::new().unwrap(), TempDir::new().unwrap(), object(200_000, 1));
+        let (memory, builder) = (store(), || builder().lane_threads(1));
+        memory.insert("old", bytes.clone());
+        std::fs::write(there.path().join("old"), &bytes).unwrap();
+        let [server, other, client] =
+            [builder().serve(folder(&there)), builder().serve(memory), builder()].map(bind);
+        let (usual, open) =
+            (getrlimit(Resource::Nofile), std::fs::read_dir("/proc/self/fd").unwrap().count());
+        // Each endpoint may yet open some 45 sockets.
+        setrlimit(Resource::Nofile, Rlimit { current: Some(open as u64 + 200), ..usual }).unwrap();
 
         let name = |nth| format!("step/{}/{nth}", nth % 10);
         let push = |nth| client.push(server.address(), &name(nth), bytes.clone());
-        let pull = |nth: usize| client.pull_to_file(server.address(), "old", here.path().join(nth.to_string()));
-        let transfers: Vec<_> = (0..100).flat_map(|nth| [push(nth), pull(nth)]).collect();
+        let pull =
+            |nth: usize| client.pull_to_file(other.address(), "old", here.path().join(nth.to_string()));
+        let reads: Vec<_> = (0..30).map(|_| client.pull(server.address(), "old")).collect();
+        let transfers: Vec<_> = (0..150).flat_map(|nth| [push(nth), pull(nth)]).collect();
         let errors: Vec<_> = transfers.into_iter().filter_map(|mut transfer| transfer.wait().err()).collect();
         assert!(errors.is_empty(), "{} failed: {}", errors.len(), errors[0]);
-        for path in (0..100).flat_map(|nth| [there.path().join(name(nth)), here.path().join(nth.to_string())]) {
+        reads.into_iter().for_each(|mut read| assert!(read.wait().unwrap() == bytes));
+        for path in (0..150).flat_map(|nth| [there.path().join(name(nth)), here.path().join(nth.to_string())])
+        {
             assert!(std::fs::read(path).unwrap() == bytes);
         }
     });

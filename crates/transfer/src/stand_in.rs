@@ -1,0 +1,105 @@
+//! Minds a transfer's peer and its application while the transfer's own thread is at its disk, which may hang.
+//!
+//! If it has to, it gives the transfer's result. The transfer's thread then does nothing more once its disk lets it go,
+//! and gives no result of its own.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::Waker;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lanebreak::{Call, Endpoint};
+
+use crate::link::check_ping;
+use crate::waiting::MAX_WAIT;
+use crate::{TransferError, lock};
+
+/// These two fit in what a ping leaves of the two seconds in which silence is noticed.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// Until then the result is left to the transfer's thread, which first lets go of its draft.
+const HELD_UP_AFTER: Duration = Duration::from_millis(100);
+
+/// The transfer, as its stand-in sees it.
+pub(crate) trait Principal: Send + Sync {
+    fn endpoint(&self) -> &Endpoint;
+    fn is_cancelled(&self) -> bool;
+    fn fail(&self, error: TransferError);
+}
+
+/// For one run of a transfer.
+pub(crate) struct StandIn {
+    principal: Arc<dyn Principal>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// With since when.
+    duty: Option<(Duty, Instant)>,
+    /// What it has found, and not yet reported.
+    failure: Option<TransferError>,
+    has_given_result: bool,
+}
+
+/// What is known of the peer.
+pub(crate) struct Duty {
+    pub peer: SocketAddr,
+    pub heard_at: Instant,
+    pub ping: Option<(Call, Instant)>,
+}
+
+impl StandIn {
+    /// Its thread ends when it is dropped. Without a thread, the transfer only waits for its disk.
+    pub fn start(principal: Arc<dyn Principal>) -> Arc<Self> {
+        let stand_in = Arc::new(Self { principal, state: Mutex::default() });
+        let weak = Arc::downgrade(&stand_in);
+        let _ = thread::Builder::new().name("lb-stand-in".into()).spawn(move || Self::run(&weak));
+        stand_in
+    }
+
+    pub fn take_over(&self, duty: Duty) {
+        lock(&self.state).duty = Some((duty, Instant::now()));
+    }
+
+    /// After an error the transfer must end.
+    pub fn hand_back(&self) -> Result<Duty, TransferError> {
+        let mut state = lock(&self.state);
+        let duty = state.duty.take().ok_or(TransferError::Cancelled)?.0;
+        state.failure.take().map_or(Ok(duty), Err)
+    }
+
+    /// It gives no result after this. Returns whether it has given one.
+    pub fn dismiss(&self) -> bool {
+        let mut state = lock(&self.state);
+        state.duty = None;
+        state.has_given_result
+    }
+
+    fn run(stand_in: &Weak<Self>) {
+        while stand_in.upgrade().is_some_and(|stand_in| stand_in.look()) {
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Returns whether to go on.
+    fn look(&self) -> bool {
+        let mut state = lock(&self.state);
+        let State { duty: Some((duty, since)), failure, .. } = &mut *state else { return true };
+        if failure.is_none() {
+            let peer = (self.principal.endpoint(), duty.peer);
+            *failure = check_ping(peer, &mut duty.heard_at, &mut duty.ping, Waker::noop()).err();
+        }
+        let error = match since.elapsed() {
+            held_up if held_up < HELD_UP_AFTER => None,
+            _ if self.principal.is_cancelled() => Some(TransferError::Cancelled),
+            held_up if held_up < MAX_WAIT => failure.take(),
+            _ => Some(std::io::Error::new(std::io::ErrorKind::TimedOut, "this host's disk hangs").into()),
+        };
+        let Some(error) = error else { return true };
+        (state.duty, state.has_given_result) = (None, true);
+        drop(state);
+        self.principal.fail(error);
+        false
+    }
+}

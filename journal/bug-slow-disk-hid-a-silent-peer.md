@@ -1,0 +1,30 @@
+# A transfer whose own disk was slow did not notice that its peer had gone
+
+Found as: W16
+
+Status: mended
+
+## How it showed
+
+A pull to a frozen file system neither failed when its server died, nor ended when it was cancelled.
+
+## Cause
+
+One thread read or wrote the file, and between those minded the peer and the application.
+
+## Fix
+
+A transfer to or from a file has a second thread, which takes over the ping while the first is at the disk. If the disk holds that one for
+over 0.1 s, the second gives the result, and the first does nothing more when it comes back. A pull's last sync is not watched, since it
+needs no peer.
+
+## Test
+
+`a_pull_whose_own_disk_hangs_notices_silence_and_can_be_cancelled_and_resumed` in `crates/transfer/tests/transfers/disks.rs`, which needs
+root and a loop device:
+
+    cargo test -p lanebreak-transfer --test transfers own_disk
+
+## Cost
+
+One more thread for each transfer to or from a file, which wakes 40 times a second. Not measured.
