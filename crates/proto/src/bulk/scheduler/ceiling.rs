@@ -21,11 +21,17 @@ pub(super) struct Ceiling {
     /// When the cap last held a grant back.
     reached_at: Time,
     lowered_at: Time,
+    has_overflowed: bool,
 }
 
 impl Ceiling {
     pub fn bytes(&self) -> Option<usize> {
         self.window.map(|window| window.bytes())
+    }
+
+    /// Whether the port has been found too small for what was aimed at, since there was last no ceiling.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
     }
 
     pub fn on_reached(&mut self, now: Time) {
@@ -47,7 +53,9 @@ impl Ceiling {
         marked_bytes: usize,
         chunk_bytes: usize,
     ) {
-        self.window.take_if(|_| now > self.lowered_at + LIFTED_AFTER);
+        if now > self.lowered_at + LIFTED_AFTER {
+            (self.window, self.has_overflowed) = (None, false);
+        }
         let Some(window) = &mut self.window else { return };
         window.on_arrival(now, issued, bytes, marked_bytes, chunk_bytes);
         if self.reached_at >= issued {
@@ -57,6 +65,7 @@ impl Ceiling {
 
     /// Takes the loss in a full port of `chunks` that were granted at `issued` or before.
     pub fn on_overflow(&mut self, now: Time, issued: Time, chunks: usize, least_bytes: usize) {
+        self.has_overflowed = true;
         self.window.iter_mut().for_each(|window| window.on_loss(now, issued, chunks, least_bytes));
     }
 }

@@ -113,7 +113,7 @@ impl Pacer {
     /// The cap for hosts that are never late, with time to spare. The ceiling takes away only what lies above it.
     pub fn least_cap_bytes(&self) -> usize {
         let time = self.base + self.bottleneck.ambient() + self.bottleneck.margin_with(Duration::ZERO);
-        let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting())];
+        let gain = CAP_GAINS[usize::from(self.bottleneck.is_starting() && !self.ceiling.has_overflowed())];
         self.estimate().map_or(0, |rate| rate.times(gain).bytes_in(time)) + HEADROOM_BYTES
     }
 
@@ -157,7 +157,10 @@ impl Pacer {
         if let Some(pace) = self.bottleneck.pace(self.delay()).filter(|_| self.fixed_cap_bytes.is_none()) {
             // While time is short, a burst costs less than an idle link.
             let least = if self.is_laxity_low { INTERVAL } else { CATCH_UP };
-            let catch_up = self.round_trip().max(least).max(pace.time_for(CATCH_UP_BYTES));
+            // A port that has overflowed may not take at once all that the path holds.
+            let in_path = if self.ceiling.has_overflowed() { self.base } else { Duration::ZERO };
+            let catch_up =
+                self.round_trip().saturating_sub(in_path).max(least).max(pace.time_for(CATCH_UP_BYTES));
             self.shaper.charge(now, pace.time_for(bytes), catch_up);
         }
     }
@@ -216,9 +219,10 @@ impl Pacer {
         let (rate, base, delay) = (Rate::of(bytes, length), sum.base / count, sum.queued / count);
         self.base = base;
         let unqueued = *self.unqueued.insert((sum.whole / count - delay).min(base + MAX_IN_HOSTS));
-        // When time is short, the queue may be a whole round trip, with its time in hosts.
+        // When time is short, the queue may be a whole round trip, with its time in hosts, unless the port is too small.
         let is_laxity_low = self.is_laxity_low;
-        let cushion = self.cushion().max(if is_laxity_low { unqueued } else { base / 4 });
+        let may_deepen = is_laxity_low && !self.ceiling.has_overflowed();
+        let cushion = self.cushion().max(if may_deepen { unqueued } else { base / 4 });
         self.bottleneck.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle });
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {

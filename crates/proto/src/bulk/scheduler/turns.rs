@@ -129,9 +129,11 @@ impl Scheduler {
         }
         self.turns.count(now, lasting_gap(self.pacer.estimate(), message.chunk_bytes()));
         self.turns.next.charge(now, gap, catch_up);
-        // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again.
+        // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again. So they count
+        // against it only beside scheduled ones, and for no more than half of it.
         if self.credit_bytes > 0 {
-            self.pacer.on_grant(now, message.chunk_bytes());
+            let half = self.pacer.estimate().map_or(0, |rate| rate.bytes_in(gap) / 2);
+            self.pacer.on_grant(now, message.chunk_bytes().min(half));
         }
         self.counters.fairness_grants_sent += 1;
         let path = match message.unanswered_turns {
