@@ -23,8 +23,10 @@ The work for a message no longer grows with the backlog (rules G3, G6 and G7):
 - Once a backlog has stood for 300 ms, turns are spread over 200 ms. A message that has waited 250 ms speeds them up again, and a late
   turn that is lost is repeated first.
 
-Simulated, with one core and 80% of the link, none of 53,000 calls fails, for 17,436. On four cores in all, the kernel's rack at
-1.5 Gbit/s failed none in seven runs of drafts of this, for 16,363 in one before. At 3 Gbit/s those four cores are too few for Lanebreak, though not for TCP.
+Simulated, with one core and 80% of the link, none of 53,000 calls fails, for 17,436. On real processes, with four cores of a busy machine
+for all hosts, pages at 1.5 Gbit/s on the kernel's rack failed 16,363 calls in one run before, and none in most runs since. But a run in which the machine was
+at its busiest still failed thousands, and the process rack often fails a long call. At 3 Gbit/s those cores are too few for Lanebreak, though not for TCP.
+What is left is [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md).
 Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
 ## Test
@@ -37,5 +39,5 @@ Behind a lasting backlog of hundreds of messages or more, one gets a packet ever
 plain hosts the longest stall is 130 ms for 94. A send of grants may exceed the cap by two quanta. The wire is unchanged.
 
 The fixes of the bulk lane together moved the table of simulated scenarios. Worse by over 3%: `backlog` (short P99 3,757 us for 3,592, and 3,668 drops
-for 3,167), `incast-loss` (418 us for 389), `machines-incast-pull` (839 us for 807), `steps-path-cut` (step P99 1,903 us for 1,780, and a stall
-of 377 ms for 96, which was 379 at 416700f), `steps-path-loss` (2,682 us for 2,550), and the fullest port of five `steps` scenarios, by up to 55 KB. `chaos` has 727 errors for 720.
+for 3,167), `incast-loss` (405 us for 389), `machines-incast-pull` (839 us for 807), `steps-path-cut` (step P99 1,903 us for 1,780, and a stall
+of 377 ms for 96, which was 379 at 416700f), `steps-path-loss` (2,682 us for 2,550), `uplink-path-loss` (a stall of 141 ms for 95), and the fullest port of five `steps` scenarios, by up to 55 KB. `chaos` has 727 errors for 720.

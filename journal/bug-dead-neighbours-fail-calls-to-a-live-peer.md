@@ -16,7 +16,7 @@ what is for live peers is dropped too.
 
 ## What was tried
 
-Nothing yet.
+Nothing yet. Tries to silent peers need sockets of their own, or must back off while sends are refused.
 
 ## Test
 

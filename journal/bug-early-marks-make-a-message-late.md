@@ -25,4 +25,4 @@ In `lab/sim/tests/sim/swarm.rs`.
 ## Cost
 
 Where jitter delivers packets in bunches larger than the port, far more are dropped. The simulated `starve` with 1 ms of jitter drops about
-140,000 packets for 2,455, and fails no call for 1,187.
+165,000 packets for 2,455, and fails no call for 1,187.

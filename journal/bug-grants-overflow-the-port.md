@@ -16,9 +16,9 @@ and all of that credit lands in one port. While time is short the queue that is 
 
 ## What was tried
 
-The cap now has a ceiling, which marks and bursts of loss lower (rule B4), and the drops no longer cost calls. On four cores, pages at 1.5 Gbit/s
-on the kernel's rack lose 300 to 1,500 packets, for 24,000 to 26,000 without the ceiling. Steady pushes of 128 KB lose none, for 9,000 to 31,000.
-Simulated, on a path that holds more than the port, it is 3,000 to 4,500 for 17,000.
+The cap now has a ceiling, which marks and bursts of loss lower, and a port that has overflowed is not aimed at with a deeper queue (rule B4).
+On four cores of a busy machine, pages at 1.5 Gbit/s on the kernel's rack lose 650 to 2,000 packets, for 24,000 to 26,000 without the ceiling. Steady pushes of
+128 KB lose 0 to 64, for 9,000 to 31,000. Simulated, on a path that holds more than the port, it is 500 to 850 for 17,000.
 
 That is not yet the 400 that the test asks for. The ceiling acts only after the first sign, and never goes under what the network itself holds.
 
@@ -32,3 +32,4 @@ That is not yet the 400 that the test asks for. The ceiling acts only after the 
 ## Cost
 
 Hosts that are often late may leave a link with a small port idle for part of the time. Not measured on quiet cores.
+Time now counts as short sooner, so on a long path the first overflow can be worse: with a round trip of 10 ms, one simulated load drops 5,265 packets for 302.

@@ -17,7 +17,7 @@ of lost chunks. So the window stays at its floor.
 ## Fix
 
 While time is short, loss that brings no marks cuts nothing as long as it is under a twelfth of the flow's latest chunks (rule B1).
-The simulated pull takes 0.9 to 1.2 s, and the overload finishes 6 of 20. That is no error, but still three times what TCP takes,
+The simulated pull takes 0.9 to 1.2 s, and the overload finishes 5 or 6 of 20. That is no error, but still three times what TCP takes,
 since the window stays at its floor until time is short.
 
 ## Test

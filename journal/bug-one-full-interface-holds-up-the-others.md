@@ -16,7 +16,7 @@ its sending.
 
 ## What was tried
 
-Nothing yet.
+Nothing yet. It needs a data socket, a limit and a blocked batch for each outgoing interface.
 
 ## Test
 

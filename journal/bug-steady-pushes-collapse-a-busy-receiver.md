@@ -2,7 +2,7 @@
 
 Found as: pages-4
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -14,14 +14,18 @@ where TCP failed none. Simulated, with one core for each host, 14,114 of 27,000 
 Once messages waited, each got a fairness grant every 47 ms, and the cap grew to many times the port. Both are more work for whatever is
 behind already, so that it fell further behind.
 
-## Fix
+## What was tried
 
-Those of [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md). The
-simulated run fails no call. On four real cores, the same load at 3 Gbit/s failed 1,162 of 8,311 calls before, and none since.
+The fixes for [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md). The
+simulated run now fails no call. On four real cores of a busy machine, the same load at 3 Gbit/s failed 1,162 of 8,311 calls in one run before, and
+none in two since. But at 5 Gbit/s it still fails 376 to 9,600 of 13,811, where TCP fails none and takes 1.1 to 1.3 s. There the measured rate falls
+to a few percent of the link while chunks wait over 8 ms in hosts. Why was not found. The whole scenario has not been run on quiet cores.
 
 ## Test
 
-`lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_receiver_that_falls_behind`
+Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_receiver_that_falls_behind`
+
+Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab steady_pushes`
 
 ## Cost
 

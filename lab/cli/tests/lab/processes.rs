@@ -96,3 +96,16 @@ fn a_call_that_does_not_end_fails_the_run_rather_than_hang_it() {
     children.iter().for_each(|&pid| signal(pid, Signal::STOP));
     assert_eq!(lab.wait().unwrap().code(), Some(1));
 }
+
+/// The whole scenario, which is at the edge of what the lab's switch carries.
+#[test]
+fn steady_pushes_beside_a_long_one_fail_no_call() {
+    lanebreak_test_support::may_fail("bug-steady-pushes-collapse-a-busy-receiver", || {
+        let workload = lanebreak_workload::scenarios::find("starve").unwrap().build(1, 1.0);
+        let folders = Folders::new(&workload);
+        folders.lab().output().unwrap();
+        let calls = lanebreak_workload::History::read(&folders.out(), &workload).unwrap().calls;
+        let failed = calls.iter().filter(|call| call.outcome.is_error()).count();
+        assert!(failed == 0, "{failed} of {} calls failed", calls.len());
+    });
+}
