@@ -7,7 +7,7 @@ Status: open
 ## How it showed
 
 At a twentieth of its size the scenario passed only on some seeds, its own among them. The [backoff from silent peers](bug-server-does-not-come-back-from-a-pause.md) ended that luck.
-Of 26,508 calls on each of seeds 1 to 20, 1,566 failed in all before, and at most 342 on one seed. Now 2,250 do, and at most 409.
+Of 26,508 calls on each of seeds 1 to 20, 1,566 failed in all before, and at most 342 on one seed. Now 2,621 do, and at most 419.
 
 ## Cause
 
@@ -25,4 +25,4 @@ Nothing. No constant was fitted to the seed. The table of scenarios still has it
 
 ## Cost
 
-None.
+The rise may be more than chance: it was there in each of three versions of the change.

@@ -20,6 +20,8 @@ A caller backs off from a silent *peer*: the gap between its retries is as long 
 `recovery shallow-burst` stalled for 0.8 to 1.1 s in place of 0.4, which `a_burst_into_a_shallow_buffer_stalls_no_call` now guards. A server that is behind does not answer a retry that lay in its socket
 together with the frame before it (R3). An old welcome lets its calls leave (S5). And the endpoint's own thread gives hellos as much time as the rest of its turn took, in place of two a turn.
 
+The first version let a peer that was spared its backoff keep the head of the line, which two swarm seeds in 14,500 found. `peers_tests.rs` guards that.
+
 ## Test
 
 `lab/sim/tests/sim/fitting.rs`: `a_server_with_many_callers_comes_back_from_a_pause`.
@@ -33,5 +35,5 @@ together with the frame before it (R3). An old welcome lets its calls leave (S5)
 ## Cost
 
 A peer that returns after a long silence is noticed up to 200 ms later, where it was 40. A flood of hellos can take half of a busy thread's time.
-Together with the other changes to retries, probes and the window, these simulated scenarios got worse: `chaos` (longest stall 241 ms to 506), `steps-kill` (254 errors to 266),
+Together with the other changes to retries, probes and the window, these simulated scenarios got worse: `chaos` (727 errors to 729), `steps-kill` (254 errors to 266),
 `steps-no-backups` (179 drops to 373), `backlog` (P99 of 3.8 ms to 4.4) and [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md).
