@@ -30,6 +30,8 @@ Milliseconds late, with timeouts of 20 ms on two cores that have four busy loops
 | Before | 10, 8 | 66, 58 | 92, 89 |
 | After | 6, 8 | 23, 20 | 24, 41 |
 
+The audit's scene `python`, on four cores, had 3, 5 and 6 late calls on seeds 1, 2 and 5 without this change. With it there were none, on those seeds and on 11, 12 and 13.
+
 ## Test
 
 `crates/python/tests/test_busy_hosts.py`, which holds the bulk threads up with a signal: `scripts/test-python -k test_busy_hosts`.
