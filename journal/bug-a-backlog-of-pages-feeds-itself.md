@@ -36,7 +36,7 @@ Larger grants at a low measured rate were tried too, and made sixty receivers be
 ## Cost
 
 Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50. In the simulated `starve` on
-plain hosts the longest stall is 130 ms for 94. A send of grants may exceed the cap by two quanta. The wire is unchanged.
+plain hosts the longest stall is 145 ms for 94, and for those pages on four cores 129 for 51. A send of grants may exceed the cap by two quanta. The wire is unchanged.
 
 The fixes of the bulk lane together moved the table of simulated scenarios. Worse by over 3%: `backlog` (short P99 3,757 us for 3,592, and 3,668 drops
 for 3,167), `incast-loss` (405 us for 389), `machines-incast-pull` (839 us for 807), `steps-path-cut` (step P99 1,903 us for 1,780, and a stall

@@ -26,4 +26,5 @@ together (rules G3 and B1). In the simulated `starve`, on plain hosts, 64 MB now
 
 ## Cost
 
-The shorter messages wait for the long one sooner. In that `starve` their median is about 160 ms for 120, and the slowest 340 for 260.
+The shorter messages wait for the long one sooner. In that `starve` their median is about 180 ms for 120, and the slowest 365 for 260.
+Pages at 80% of a link, beside two messages of 48 MB, have a median of 44 ms for 16, and the slowest takes 142 for 59.

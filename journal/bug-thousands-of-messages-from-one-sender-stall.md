@@ -17,7 +17,7 @@ no rate took its link for 1 Gbit/s for ever.
 
 The count is of all threads' messages, and the rate is the most that the sender has lately sent. Once a fairness grant has waited 23 ms,
 such chunks take up to half of the link, since a receiver would otherwise take the sender for absent and grant nothing else (rule G7).
-The longest waits are now 125 to 237 ms; 187 to 254 for 20,000 of 50 KB; and 349 to 368 for 10,000 of 10 KB at 1 Gbit/s.
+The longest waits are now 125 to 237 ms; 182 to 293 for 20,000 of 50 KB; and 349 to 430 for 10,000 of 10 KB at 1 Gbit/s.
 
 ## Test
 
