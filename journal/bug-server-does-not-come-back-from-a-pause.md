@@ -39,4 +39,5 @@ Together with the other changes to retries, probes and the window, these simulat
 `steps-no-backups` (179 drops to 373), `backlog` (P99 of 3.8 ms to 4.4) and [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md).
 
 **`lanebreak recovery paused-200` is much worse.** Its hosts' cores are full, and it never came back before either. But on seeds 1 to 3 it fails 16,463 to 23,074 calls, where it failed 7,410 to 9,326.
-The handshakes for peers that are clear of the bottleneck are not the cause. Which of the other changes is has not been traced.
+The cause is the server's skipping of retries: without that alone, seed 2 fails 8,898 in place of 21,408. Probably their answers were what told callers of the queue in its socket (R5).
+Answering one such retry now and then has not been tried.
