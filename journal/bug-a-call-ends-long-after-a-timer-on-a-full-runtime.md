@@ -14,7 +14,7 @@ A waking from the endpoint's own thread goes to the end of Tokio's global queue.
 
 ## Fix
 
-While the global queue is deep, wakers are handed to a task that the runtime's I/O driver wakes (`express/relay.rs`). If that has not run after 80 ms, the own thread calls them.
+While the global queue is deep, wakers are handed to a task that the runtime's I/O driver wakes (`express/relay.rs`). If that has not run after 80 ms, the watchdog calls them.
 
 ## Test
 
@@ -25,3 +25,8 @@ While the global queue is deep, wakers are handed to a task that the runtime's I
 ## Cost
 
 Two descriptors and a task for each runtime that calls, and a lookup for each call that a task sleeps on. Not measured. It needs a runtime that is known to have I/O, and does nothing for the future of `block_on`, which is in no queue.
+
+## Review
+
+An independent review found a lost waking. The fallback was the own thread's, so while that thread was stopped, a call on another executor inside a full runtime never ended, though the guard had filled its slot. The fallback is now a deadline of the watchdog's. `a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped` (`express/deadlines_tests.rs`) hung without that.
+The earlier test of the fallback slept while its waiter was still polling the socket, and so need not have reached the relay. It now waits that out.

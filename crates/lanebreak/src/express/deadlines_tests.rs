@@ -146,3 +146,29 @@ fn a_call_on_a_closed_endpoint_ends_while_its_stats_are_read() {
     let result = client.call(dead, "echo", "").try_result().expect("the call is left to hang");
     assert_eq!(result.unwrap_err().failure, Failure::NotExecuted(Refusal::Closed));
 }
+
+#[test]
+fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped() {
+    struct Tell(mpsc::Sender<()>);
+    impl Wake for Tell {
+        fn wake(self: Arc<Self>) {
+            let _ = self.0.send(());
+        }
+    }
+    let (client, (_socket, dead), (tell, told)) = (endpoint(), silent_peer(), mpsc::channel());
+    let (_kept, _stopped) = (client.clone(), stop_own_thread(&client));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let handle = runtime.handle().clone();
+    let waiter = runtime.spawn(async move {
+        thread::spawn(move || (0..100).for_each(|_| drop(handle.spawn(async {})))).join().unwrap();
+        let mut call = pin!(client.with_timeout(Duration::from_millis(200)).call(dead, "echo", ""));
+        let (waker, began) = (Arc::new(Tell(tell)).into(), Instant::now());
+        while call.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+            // Only a waiter that has stopped polling the socket is woken by way of the relay.
+            if began.elapsed() > Duration::from_millis(20) {
+                told.recv_timeout(HUNG_AFTER / 3).expect("it was never woken");
+            }
+        }
+    });
+    runtime.block_on(waiter).unwrap();
+}

@@ -2,8 +2,8 @@
 //!
 //! A waking from another thread puts a task at the end of Tokio's global queue. One from the driver, as a timer's is,
 //! goes to a worker's own queue. So the wakers are left here, and a task that waits only for a pipe calls them.
-//! What must stay true: a waker that is left here is called, by that task, by the endpoint's own thread after
-//! [`MAX_DELAY`], or when the runtime or the endpoint goes.
+//! What must stay true: a waker that is left here is called, by that task, by the [watchdog](super::watchdog)
+//! after [`MAX_DELAY`], or when the runtime or the endpoint goes.
 
 use std::io::{self, PipeWriter, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
@@ -15,14 +15,12 @@ use tokio::net::unix::pipe;
 use tokio::runtime::Handle;
 
 use super::Partition;
-use super::presence::VISITED;
 use crate::callbacks::{self, Guarded};
 use crate::lanes::Lanes;
 
 /// A busy worker looks for I/O about as often as it takes two tasks from the global queue, so a short one is no slower.
 const BACKLOG_TASKS: usize = 4;
-/// After this long the runtime is blocked, and the waiter may be another executor inside it. It is shorter than the
-/// own thread's [lease](super::own_thread::LEASE), so that thread is still looking.
+/// After this long the runtime is blocked, and the waiter may be another executor inside it.
 const MAX_DELAY: Duration = Duration::from_millis(80);
 /// An endpoint has relays on so many runtimes at once, each with two descriptors.
 const MAX_RELAYS: usize = 16;
@@ -42,17 +40,15 @@ struct Pending {
     /// Dropping it ends the task.
     bell: PipeWriter,
     wakers: Vec<Guarded<Waker>>,
-    /// When the first of them was left.
-    since: Time,
+    /// When the first of them has waited too long.
+    due: Time,
 }
 
 impl Relays {
-    /// Calls the wakers that a runtime has left lying.
-    pub fn flush_neglected(&self, now: Time) {
-        let relays = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        let wakers = Vec::from_iter(relays.iter().flat_map(|relay| relay.take_left_before(now - MAX_DELAY)));
-        drop(relays);
-        wake_all(wakers);
+    /// Calls the wakers that a runtime has left lying. Returns when to do so again at the latest.
+    pub fn flush_neglected(&self, now: Time) -> Time {
+        let relays = self.0.read().unwrap_or_else(PoisonError::into_inner).clone();
+        relays.iter().map(|relay| relay.flush_if_due(now)).min().unwrap_or(Time::NEVER)
     }
 
     pub fn dismiss(&self) {
@@ -90,7 +86,7 @@ impl Relay {
         let _entered = runtime.enter();
         let (bell, ear) = pipe::pipe()?;
         let bell = bell.into_nonblocking_fd()?.into();
-        let pending = Some(Pending { bell, wakers: Vec::new(), since: Time(0) }).into();
+        let pending = Some(Pending { bell, wakers: Vec::new(), due: Time::NEVER }).into();
         let relay = Arc::new(Self { runtime: runtime.clone(), lanes: Arc::downgrade(lanes), pending });
         Ok((relay.clone(), RelayTask { relay, ear }))
     }
@@ -108,19 +104,26 @@ impl Relay {
             return wake_all([waker]);
         };
         if pending.wakers.is_empty() {
-            pending.since = lanes.clock.now();
+            pending.due = lanes.clock.now() + MAX_DELAY;
+            lanes.express.threads.watchdog.on_deadline(pending.due);
             // If the pipe is full, the bell is ringing already.
             let _ = pending.bell.write(&[0]);
         }
         pending.wakers.push(waker);
-        drop(guard);
-        lanes.partition(0).leave_signs(VISITED);
     }
 
-    fn take_left_before(&self, time: Time) -> Vec<Guarded<Waker>> {
-        let mut pending = self.pending();
-        let due = pending.as_mut().filter(|pending| pending.since <= time);
-        due.map(|pending| std::mem::take(&mut pending.wakers)).unwrap_or_default()
+    /// Calls the wakers if they are due by `time`. Otherwise returns when they will be.
+    fn flush_if_due(&self, time: Time) -> Time {
+        let wakers = match &mut *self.pending() {
+            Some(pending) if time < pending.due => return pending.due,
+            Some(pending) => {
+                pending.due = Time::NEVER;
+                std::mem::take(&mut pending.wakers)
+            }
+            None => Vec::new(),
+        };
+        wake_all(wakers);
+        Time::NEVER
     }
 
     fn dismiss(&self) {
@@ -146,7 +149,7 @@ struct RelayTask {
 impl RelayTask {
     async fn run(self) {
         while self.ear.readable().await.is_ok() && !matches!(self.ear.try_read(&mut [0; 64]), Ok(0)) {
-            wake_all(self.relay.take_left_before(Time::NEVER));
+            self.relay.flush_if_due(Time::NEVER);
         }
     }
 }

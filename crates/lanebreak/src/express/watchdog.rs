@@ -1,6 +1,6 @@
-//! A thread that takes no turns, and only sweeps the [deadlines](super::deadlines).
+//! A thread that takes no turns, and only sweeps the [deadlines](super::deadlines) and the wakers that a relay has left lying.
 //!
-//! The endpoint's own thread sweeps them too, but it also takes turns, and so may be the very thread that has stopped
+//! The endpoint's own thread sweeps deadlines too, but it also takes turns, and so may be the very thread that has stopped
 //! in the middle of one. What must stay true: the watchdog sweeps no later than any watched call is overdue, until
 //! every partition has closed. It sleeps until then, and only a deadline that is earlier still wakes it.
 
@@ -49,7 +49,7 @@ impl Watchdog {
         Ok(())
     }
 
-    /// A call that is overdue `at` has just been added.
+    /// A call or a waker that is overdue `at` has just been added.
     pub fn on_deadline(&self, at: Time) {
         if at.0 < self.sweep_at.load(SeqCst) && at.0 < self.sweep_at.fetch_min(at.0, SeqCst) {
             self.wake();
@@ -77,6 +77,8 @@ impl Watchdog {
             for caller in lanes.callers() {
                 self.sweep_at.fetch_min(caller.shared().deadlines.sweep(now).0, SeqCst);
             }
+            #[cfg(feature = "tokio")]
+            self.sweep_at.fetch_min(lanes.express.relays.flush_neglected(now).0, SeqCst);
         }
         (!self.is_stopped.load(SeqCst)).then(|| Time(self.sweep_at.load(SeqCst)) - lanes.clock.now())
     }

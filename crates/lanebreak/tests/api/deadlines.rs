@@ -111,9 +111,12 @@ fn a_call_ends_on_another_executor_inside_a_runtime_with_a_backlog() {
     let waiter = runtime.spawn(async move {
         thread::spawn(move || (0..100).for_each(|_| drop(handle.spawn(async {})))).join().unwrap();
         let mut call = std::pin::pin!(client.with_timeout(Duration::from_millis(50)).call(dead, "echo", ""));
-        let waker = Arc::new(Tell(done)).into();
+        let (waker, began) = (Arc::new(Tell(done)).into(), Instant::now());
         while call.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending() {
-            is_done.recv_timeout(Duration::from_secs(20)).expect("it was never woken");
+            // Only a waiter that has stopped polling the socket is woken by way of the relay.
+            if began.elapsed() > Duration::from_millis(10) {
+                is_done.recv_timeout(Duration::from_secs(20)).expect("it was never woken");
+            }
         }
     });
     runtime.block_on(waiter).unwrap();
