@@ -26,4 +26,8 @@ Never asking would have taken the sockets from every Tokio program.
 
 ## Cost
 
-A program with `panic = "abort"` wakes one more thread for each call, and has no relay for a full runtime, until it says `tokio_has_io`. Not measured. The hook cannot be swapped atomically: another thread that panics or sets a hook in that very instant can meet the default one.
+A program with `panic = "abort"` wakes one more thread for each call, and has no relay for a full runtime, until it says `tokio_has_io`. Not measured. The first call on a runtime starts a thread and waits for it. The hook [cannot be swapped atomically](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md).
+
+## Review
+
+An independent review found that the fix could hang. A hook cannot be swapped while it runs, so a hook that waited for a call on a new runtime, as a reporter of crashes may, never returned. A thread of its own now asks, and a call waits for that at most 50 ms. `a_panic_hook_may_wait_for_a_call_on_a_new_runtime` hung without that.

@@ -2,62 +2,103 @@
 //!
 //! What must stay true: asking does the application no harm. So nobody asks where a panic would abort, and a runtime
 //! is then taken to have no I/O. Elsewhere each runtime is asked once, and the panic is kept from the application's hook.
+//! The hook cannot be changed while it runs, and it may be waiting for a call. So a thread of its own does the asking.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::os::fd::BorrowedFd;
 use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Handle, Id};
 
+/// How long a call waits for the answer. It goes on without, and asks again when it is next polled.
+pub(super) const CALLS_PATIENCE: Duration = Duration::from_millis(50);
+/// A handler's runtime is offered the sockets only once, when the handler is added.
+pub(super) const HANDLERS_PATIENCE: Duration = Duration::from_secs(1);
 /// The answers of so many runtimes are remembered.
 const MAX_RUNTIMES: usize = 256;
 
 type Hook = Box<dyn Fn(&PanicHookInfo<'_>) + Send + Sync>;
 
-static ANSWERS: Mutex<VecDeque<(Id, bool)>> = Mutex::new(VecDeque::new());
+struct Question {
+    runtime: Id,
+    at: Instant,
+    answer: Option<bool>,
+}
+
+static QUESTIONS: Mutex<VecDeque<Question>> = Mutex::new(VecDeque::new());
+static ANSWERED: Condvar = Condvar::new();
 thread_local! {
     /// Spares calls the lock above, which a `fork` could catch held.
     static LAST_ANSWER: Cell<Option<(Id, bool)>> = const { Cell::new(None) };
     static IS_ASKING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Asks by giving `runtime` a copy of `socket` for a moment.
-pub(super) fn is_enabled(runtime: &Handle, socket: BorrowedFd<'_>) -> bool {
+/// Asks by giving `runtime` a copy of `socket` for a moment. Until the answer has come, that is no.
+pub(super) fn is_enabled(runtime: &Handle, socket: BorrowedFd<'_>, patience: Duration) -> bool {
     let known = LAST_ANSWER.get().filter(|(id, _)| *id == runtime.id()).map(|(_, answer)| answer);
-    // A thread that is panicking may not change the hook.
     let ask_now = || {
-        let copy = socket.try_clone_to_owned().ok().filter(|_| !std::thread::panicking())?;
+        let copy = socket.try_clone_to_owned().ok()?;
         let register = || drop(tokio::net::UdpSocket::from_std(copy.into()));
-        let answer = ask(runtime, cfg!(panic = "unwind"), register);
+        let answer = ask(runtime, cfg!(panic = "unwind"), patience, register)?;
         LAST_ANSWER.set(Some((runtime.id(), answer)));
         Some(answer)
     };
     known.or_else(ask_now).unwrap_or(false)
 }
 
-/// Whether `register`, which gives a socket to the current runtime, returns.
-fn ask(runtime: &Handle, panics_unwind: bool, register: impl FnOnce()) -> bool {
-    let mut answers = ANSWERS.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(&(_, answer)) = answers.iter().find(|(id, _)| *id == runtime.id()) {
-        return answer;
+/// Whether `register`, which gives a socket to the current runtime, returns. Nobody waits to learn that for longer
+/// than `patience` from when the runtime was first asked.
+fn ask(
+    runtime: &Handle,
+    panics_unwind: bool,
+    patience: Duration,
+    register: impl FnOnce() + Send + 'static,
+) -> Option<bool> {
+    let mut questions = QUESTIONS.lock().unwrap_or_else(PoisonError::into_inner);
+    if !questions.iter().any(|question| question.runtime == runtime.id()) {
+        let (asked, question) =
+            (runtime.clone(), Question { runtime: runtime.id(), at: Instant::now(), answer: None });
+        let find_out = move || {
+            let _entered = asked.enter();
+            answer(asked.id(), panics_unwind && unheard(register).is_some(), panics_unwind);
+        };
+        thread::Builder::new().name("lb-ask-tokio".into()).spawn(find_out).ok()?;
+        questions.truncate(MAX_RUNTIMES - 1);
+        questions.push_front(question);
     }
-    let _entered = runtime.enter();
-    let answer = panics_unwind && unheard(register).is_some();
-    answers.truncate(MAX_RUNTIMES - 1);
-    answers.push_front((runtime.id(), answer));
-    drop(answers);
-    if !answer {
+    loop {
+        let question = questions.iter().find(|question| question.runtime == runtime.id())?;
+        if question.answer.is_some() {
+            return question.answer;
+        }
+        let left = patience.checked_sub(question.at.elapsed())?;
+        questions = ANSWERED.wait_timeout(questions, left).unwrap_or_else(PoisonError::into_inner).0;
+    }
+}
+
+fn answer(runtime: Id, has_io: bool, panics_unwind: bool) {
+    let mut questions = QUESTIONS.lock().unwrap_or_else(PoisonError::into_inner);
+    questions
+        .iter_mut()
+        .filter(|question| question.runtime == runtime)
+        .for_each(|it| it.answer = Some(has_io));
+    drop(questions);
+    ANSWERED.notify_all();
+    if !has_io {
         let advice =
             if panics_unwind { "use `enable_io`" } else { "if it can, say so with `Builder::tokio_has_io`" };
         tracing::warn!("a Tokio runtime is not known to wait for sockets, so calls will be slower: {advice}");
     }
-    answer
 }
 
 /// Runs `work`, or gives `None` if it panics. Meanwhile the hook hears only of other threads' panics.
 fn unheard<T>(work: impl FnOnce() -> T) -> Option<T> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _alone = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
     let theirs = Arc::new(Mutex::new(None::<Hook>));
     let passed_on = theirs.clone();
     let ours: Hook = Box::new(move |info| {

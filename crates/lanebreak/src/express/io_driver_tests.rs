@@ -3,15 +3,17 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::*;
 
+const PATIENCE: Duration = Duration::from_secs(30);
+
 fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().build().unwrap()
 }
 
 #[test]
 fn no_runtime_is_asked_where_a_panic_would_abort() {
-    let was_asked = Cell::new(false);
-    assert!(!ask(runtime().handle(), false, || was_asked.set(true)));
-    assert!(!was_asked.get());
+    let (tell, told) = std::sync::mpsc::channel();
+    assert_eq!(ask(runtime().handle(), false, PATIENCE, move || _ = tell.send(())), Some(false));
+    assert!(told.recv().is_err());
 }
 
 #[test]
@@ -20,12 +22,28 @@ fn the_applications_hook_hears_every_panic_but_the_answer() {
     lanebreak_test_support::in_own_process(|| {
         panic::set_hook(Box::new(|_| _ = HEARD.fetch_add(1, SeqCst)));
         let panic_elsewhere = || _ = std::thread::spawn(|| panic!("the application's")).join();
-        let answer = ask(runtime().handle(), true, || {
+        let answer = ask(runtime().handle(), true, PATIENCE, move || {
             panic_elsewhere();
             panic!("no I/O")
         });
         panic_elsewhere();
         drop(panic::take_hook());
-        assert_eq!((answer, HEARD.load(SeqCst)), (false, 2));
+        assert_eq!((answer, HEARD.load(SeqCst)), (Some(false), 2));
+    });
+}
+
+#[test]
+fn a_hook_that_is_set_while_a_runtime_is_asked_stays() {
+    static HEARD: AtomicUsize = AtomicUsize::new(0);
+    lanebreak_test_support::may_fail("bug-a-panic-hook-is-lost-while-a-runtime-is-asked", || {
+        for round in 1..=5_000 {
+            let asking = thread::spawn(|| (0..100).for_each(|_| _ = unheard(|| ())));
+            (0..round).for_each(|_| std::hint::spin_loop());
+            panic::set_hook(Box::new(move |_| HEARD.store(round, SeqCst)));
+            asking.join().unwrap();
+            panic::catch_unwind(|| panic!("the application's")).unwrap_err();
+            drop(panic::take_hook());
+            assert!(HEARD.load(SeqCst) == round, "the hook was lost in round {round}");
+        }
     });
 }

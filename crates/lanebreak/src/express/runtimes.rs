@@ -78,7 +78,9 @@ impl Partition {
 
     /// Whether `runtime` is known to have an I/O driver.
     pub(super) fn can_wait_on(&self, runtime: &Handle) -> bool {
-        self.lanes().settings.tokio_has_io || io_driver::is_enabled(runtime, self.lanes().inert.as_fd())
+        let patience = if self.serves() { io_driver::HANDLERS_PATIENCE } else { io_driver::CALLS_PATIENCE };
+        self.lanes().settings.tokio_has_io
+            || io_driver::is_enabled(runtime, self.lanes().inert.as_fd(), patience)
     }
 
     /// Whether this thread should leave its sends to the runtime's task here.

@@ -151,3 +151,23 @@ fn a_runtime_that_cannot_wait_for_sockets_is_harmless_where_a_panic_ends_the_pro
         runtime.block_on(endpoint.call(endpoint.address(), "async", payload(1_000_000))).unwrap();
     });
 }
+
+#[test]
+fn a_panic_hook_may_wait_for_a_call_on_a_new_runtime() {
+    lanebreak_test_support::in_own_process(|| {
+        let (endpoint, (tell, told)) = (bind(builder()), mpsc::channel());
+        // As a reporter of crashes does, since the thread that panics may be a runtime's.
+        std::panic::set_hook(Box::new(move |_| {
+            let (endpoint, (_socket, dead), (done, is_done)) =
+                (endpoint.clone(), silent_peer(), mpsc::channel());
+            let call = endpoint.with_timeout(Duration::from_millis(200)).ping(dead, "");
+            thread::spawn(move || done.send(runtime(1).block_on(call)));
+            let _ = tell.send(is_done.recv_timeout(Duration::from_secs(10)).is_ok());
+        }));
+        thread::spawn(|| panic!("as the test intends")).join().unwrap_err();
+        if !told.recv().unwrap() {
+            eprintln!("the call hung");
+            std::process::exit(1);
+        }
+    });
+}
