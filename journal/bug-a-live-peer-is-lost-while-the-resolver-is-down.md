@@ -24,4 +24,8 @@ A name keeps its last answer. If the new lookup fails, or takes 200 ms or half o
 
 ## Cost
 
-With a resolver that takes over 200 ms, a call after a failure can go to an address that has moved. A denial is known by the C library's English text.
+With a resolver that takes over 200 ms, a call after a failure can go to an address that has moved.
+
+## Review
+
+An independent review found that a denial was known only by its English text. In another locale, calls went on to the old address of a name that was gone. The text now comes from the C library (`udp/src/resolver.rs`). The tests' resolver speaks German, and `an_address_that_has_failed_is_not_used_again_once_its_name_is_gone` failed without that.

@@ -14,7 +14,7 @@ A name heard of a failure only when somebody took the result. And the address af
 
 ## Fix
 
-The slot tells the name as it is filled. A lookup lists each address once. A call that is cancelled before it fails still says nothing about its address.
+The slot tells the name as it is filled. A lookup lists each address once. A call that is cancelled before it leaves counts as failed if its peer is suspect.
 
 ## Test
 
@@ -25,3 +25,7 @@ The slot tells the name as it is filled. A lookup lists each address once. A cal
 ## Cost
 
 None known.
+
+## Review
+
+An independent review found that a replica behind a dead first address was never reached while a quorum of others cancelled each call to it. That is the last sentence of the fix. `calls_that_a_quorum_cancels_move_on_from_a_dead_address` failed without it.

@@ -25,3 +25,7 @@ The watcher has its own thread. A name has one lookup, which calls and `resolve`
 ## Cost
 
 Up to 4,096 threads while lookups hang, where there were 512. The system's resolver cannot be interrupted, so while that many different names hang at once, a new one still waits for the first of them to end.
+
+## Review
+
+An independent review read the watcher and the queue for lost waiters, and found none. It added a test of the bound on names (`names/known_tests.rs`), and one of [what is left](bug-a-new-name-waits-while-4096-lookups-hang.md).

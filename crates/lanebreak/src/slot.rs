@@ -87,6 +87,14 @@ impl Slot {
         self.report(&contents);
     }
 
+    /// Tells the call's name, if it has one, that its peer has long answered nothing.
+    pub fn report_suspect(&self) {
+        let name = self.contents().name.upgrade();
+        if let (Some(name), Some(&peer)) = (name, self.peer.get()) {
+            name.report(peer, &Failure::NotExecuted(Refusal::Unreachable));
+        }
+    }
+
     fn report(&self, contents: &Contents) {
         if let (Some(Err(failure)), Some(&peer)) = (&contents.result, self.peer.get()) {
             contents.name.upgrade().inspect(|name| name.report(peer, failure));

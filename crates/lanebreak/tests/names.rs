@@ -1,6 +1,6 @@
 //! Calls by name while the resolver hangs, a thread cannot be started, or one of a name's addresses is dead.
 //!
-//! This program has a `getaddrinfo` and a `pthread_create` of its own, in front of the C library's:
+//! This program has a `getaddrinfo`, a `gai_strerror` and a `pthread_create` of its own, in front of the C library's:
 //!
 //! | Name | |
 //! |---|---|
@@ -10,7 +10,7 @@
 //! | `once-hangs*.test`, `once-fails*.test`, `once-denied*.test` | 127.0.0.1 the first time. Then it hangs, fails at once, or has no such name |
 //! | any other `*.test` | 127.0.0.1 |
 
-#![allow(unsafe_code, reason = "it stands in for two functions of the C library")]
+#![allow(unsafe_code, reason = "it stands in for three functions of the C library")]
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -88,6 +88,16 @@ unsafe extern "C" fn getaddrinfo(
         } else {
             real(if name.ends_with(".test") { c"127.0.0.1".as_ptr() } else { node }, service, hints, found)
         }
+    }
+}
+
+/// The C library words its errors in the language of the program's locale.
+#[unsafe(no_mangle)]
+extern "C" fn gai_strerror(error: c_int) -> *const c_char {
+    match error {
+        libc::EAI_NONAME => c"Der Name oder der Dienst ist nicht bekannt".as_ptr(),
+        libc::EAI_NODATA => c"Zu diesem Hostnamen gibt es keine Adresse".as_ptr(),
+        _ => c"Fehler bei der Namenssuche".as_ptr(),
     }
 }
 
@@ -235,4 +245,27 @@ fn a_name_that_is_longer_than_any_can_be_is_refused_and_not_repeated() {
         let error = error.expect("it was looked up");
         assert!(error.outcome() == Outcome::NotExecuted && error.to_string().len() < 500);
     }
+}
+
+#[test]
+fn calls_that_a_quorum_cancels_move_on_from_a_dead_address() {
+    let (quick, replica, client) = (bind(builder()), bind(builder()), bind(builder()));
+    let peers = [name("quick.test", &quick), name("two.test", &replica)];
+    eventually("the replica hears of its caller", || {
+        lanebreak::Step::from_iter(peers.iter().map(|peer| client.ping(peer, ""))).quorum(1).wait().unwrap();
+        thread::sleep(ms(20));
+        replica.stats().sessions > 0
+    });
+}
+
+#[test]
+fn a_good_name_does_not_wait_while_every_lookup_hangs() {
+    const MAX_LOOKUPS: usize = 4_096;
+    lanebreak_test_support::may_fail("bug-a-new-name-waits-while-4096-lookups-hang", || {
+        let (server, client) = (bind(builder()), bind(builder()).with_timeout(ms(500)));
+        let hang = |nth| client.with_timeout(ms(1_900)).send(format!("hang-{nth}.test:7400"), "note", "");
+        (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
+        eventually("all of them hang", || HANGING.load(SeqCst) == MAX_LOOKUPS);
+        client.ping(name("good.test", &server), "").wait().unwrap();
+    });
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{
-    Answer, CallHandle, Event, Express, Failure, Keys, Method, NewCall, Read, RequestId, Sends, Sink, Time,
-    ToBulk, ToExpress, Verdict,
+    Answer, CallHandle, Event, Express, Failure, Keys, Method, NewCall, Read, Refusal, RequestId, Sends,
+    Sink, Time, ToBulk, ToExpress, Verdict,
 };
 
 use super::Partition;
@@ -147,6 +147,14 @@ impl State {
             &mut Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted },
             sends,
         );
+        // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
+        for (ending, result) in &*ended {
+            if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
+                && ending.slot().peer.get().is_some_and(|&peer| express.is_suspect(peer))
+            {
+                ending.slot().report_suspect();
+            }
+        }
         ended
             .extend(drain.check(now, express.unfinished_requests()).map(|waiter| (waiter, Ok(Bytes::new()))));
         more

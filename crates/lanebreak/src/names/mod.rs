@@ -118,3 +118,7 @@ impl Names {
         Ok(known.entry(text.into()).or_insert_with_key(|text| Name::new(text.clone())).clone())
     }
 }
+
+#[cfg(test)]
+#[path = "known_tests.rs"]
+mod tests;

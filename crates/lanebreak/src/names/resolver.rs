@@ -7,14 +7,6 @@ use lanebreak_proto::{Failure, Refusal};
 
 use crate::lanes::Lanes;
 
-/// How glibc and musl say `EAI_NONAME` and `EAI_NODATA`. The standard library passes on only the text.
-const DENIALS: [&str; 4] = [
-    "Name or service not known",
-    "No address associated with hostname",
-    "Name does not resolve",
-    "Name has no usable address",
-];
-
 /// A lookup that gave no address.
 pub(super) struct Miss {
     pub failure: Failure,
@@ -30,9 +22,9 @@ impl Miss {
 
 /// The addresses of a name that this endpoint can reach, IPv4 first: at least one, and each once.
 pub(super) fn look_up(text: &str, lanes: &Lanes) -> Result<Vec<SocketAddr>, Miss> {
-    let found = text.to_socket_addrs().map_err(|error| {
-        let why = format!("{error}; give HOST:PORT");
-        Miss { is_denial: DENIALS.iter().any(|denial| why.contains(denial)), ..Miss::for_now(text, &why) }
+    let found = text.to_socket_addrs().map_err(|error| Miss {
+        failure: unresolved(text, &format!("{error}; give HOST:PORT")),
+        is_denial: lanebreak_udp::is_denial(&error),
     })?;
     let mut seen = HashSet::new();
     let (mut addresses, others): (Vec<_>, Vec<_>) =

@@ -229,6 +229,11 @@ impl<T> Express<T> {
         self.caller.suspects()
     }
 
+    /// Whether `peer` is among the [suspects](Self::suspects).
+    pub fn is_suspect(&self, peer: SocketAddr) -> bool {
+        self.caller.is_suspect(peer)
+    }
+
     /// Takes a suspect from another partition of the same endpoint. From then on this one probes it too.
     pub fn adopt_suspect(&mut self, now: Time, peer: SocketAddr) {
         self.caller.adopt_suspect(now, peer, &self.shared);
