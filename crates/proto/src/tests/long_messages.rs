@@ -219,6 +219,22 @@ fn the_heads_of_many_waiting_messages_do_not_keep_them_all_out_of_memory() {
     network.assert_nothing_is_left();
 }
 
+/// Rule A5.
+#[test]
+fn the_turns_of_thousands_of_waiting_messages_stay_within_the_memory_and_leave_room_for_another_peers() {
+    const MEMORY_BYTES: usize = 16_000_000;
+    let mut network = Network::with(3, Config { memory_bytes: MEMORY_BYTES, ..Config::default() });
+    let shard = payload(5_000_000);
+    (0..3_000).for_each(|_| _ = network.call(1, 0, SINK, shard.clone()));
+    for _ in 0..100 {
+        network.run(10 * MS);
+        let held = network.hosts[0].bulk.held_bytes();
+        assert!(held <= MEMORY_BYTES, "one peer holds {held} bytes");
+    }
+    let other = network.call(2, 0, SINK, payload(1_000_000));
+    assert_eq!(network.finish(other).err(), None);
+}
+
 /// Rule G7.
 #[test]
 fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {

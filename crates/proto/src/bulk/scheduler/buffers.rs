@@ -7,6 +7,9 @@ use rustc_hash::FxHashMap;
 use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
 
+/// Messages that wait may have staged this much in turns even while buffers fill the limit, and one peer's half of it.
+const STAGING_BYTES: usize = 8 << 20;
+
 #[derive(Debug)]
 pub(super) struct Buffers {
     limit_bytes: usize,
@@ -20,6 +23,8 @@ struct Held {
     bytes: usize,
     /// How many messages have their whole buffer.
     buffers: usize,
+    /// What the others have been allowed beyond their heads.
+    staged_bytes: usize,
 }
 
 impl Buffers {
@@ -52,13 +57,31 @@ impl Buffers {
         fits
     }
 
+    /// Allows a message's first `bytes`, for a turn, if there is room of both kinds.
+    pub fn stage(&mut self, message: &Identity, allowance: &Allowance, bytes: usize) -> bool {
+        let more_bytes = bytes.saturating_sub(allowance.bytes());
+        let of_peer = self.by_peer.get(&message.peer).copied().unwrap_or_default();
+        let has_room = |held: Held, parts: usize| {
+            held.bytes + more_bytes <= self.limit_bytes / parts
+                || held.staged_bytes + more_bytes <= STAGING_BYTES / parts
+        };
+        let fits = more_bytes == 0 || has_room(self.total, 1) && has_room(of_peer, 2);
+        if fits {
+            self.set(message, allowance, allowance.bytes() + more_bytes);
+        }
+        fits
+    }
+
     /// Allows so many `bytes` of a message, whatever the limit.
     pub fn set(&mut self, message: &Identity, allowance: &Allowance, bytes: usize) {
         let (before, length) = (allowance.bytes(), message.layout.length);
+        let staged =
+            |bytes: usize| if bytes < length { bytes.saturating_sub(message.layout.head_bytes) } else { 0 };
         let of_peer = self.by_peer.entry(message.peer).or_default();
         for held in [&mut self.total, &mut *of_peer] {
             held.bytes = held.bytes + bytes - before;
             held.buffers = held.buffers + usize::from(bytes == length) - usize::from(before == length);
+            held.staged_bytes = held.staged_bytes + staged(bytes) - staged(before);
         }
         if *of_peer == Held::default() {
             self.by_peer.remove(&message.peer);

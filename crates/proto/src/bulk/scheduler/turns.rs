@@ -123,9 +123,9 @@ impl Scheduler {
         self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
         let chunk = message.board.any_missing().filter(|_| is_starved)?;
 
-        if let Some(allowance) = message.staged() {
-            let end = message.identity.layout.bytes(chunk).end;
-            self.buffers.set(&message.identity, allowance, end.max(allowance.bytes()));
+        let end = message.identity.layout.bytes(chunk).end;
+        if message.staged().is_some_and(|allowance| !self.buffers.stage(&message.identity, allowance, end)) {
+            return None;
         }
         self.turns.count(now, lasting_gap(self.pacer.estimate(), message.chunk_bytes()));
         self.turns.next.charge(now, gap, catch_up);
