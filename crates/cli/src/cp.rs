@@ -2,12 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use lanebreak_transfer::{EndpointExt, Progress, Source, Transfer, TransferError};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::log::say;
 use crate::network::{ClientArguments, resolve};
 
 const REDRAW_EVERY: Duration = Duration::from_millis(10);
@@ -30,7 +35,7 @@ impl Arguments {
             (Some((peer, name)), None) => self.pull(peer, name)?,
             _ => bail!("give one path here and one as HOST:PORT/PATH, such as 10.0.0.7:7400/weights.bin"),
         };
-        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer)?;
+        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer, &*catch_signals()?)?;
         let (sent, seconds) = (done_bytes - resumed_bytes, began.elapsed().as_secs_f64());
         print!(
             "copied {} in {seconds:.2} s at {:.2} Gbit/s",
@@ -70,12 +75,41 @@ fn file_name(path: &str) -> &str {
     path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
 
+/// Gives the number of the first SIGTERM or Ctrl-C, or 0 until then. A second ends the process at once.
+fn catch_signals() -> std::io::Result<Arc<AtomicUsize>> {
+    let (caught, stopping) = (Arc::<AtomicUsize>::default(), Arc::<AtomicBool>::default());
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
+        signal_hook::flag::register(signal, stopping.clone())?;
+        signal_hook::flag::register_usize(signal, caught.clone(), signal as usize)?;
+    }
+    Ok(caught)
+}
+
+/// Dies of `signal`, but first tells a peer that may be in the last sync, and would replace its file after that.
+fn stop(mut transfer: Transfer<()>, signal: usize) -> ! {
+    transfer.cancel();
+    if transfer.may_have_committed() {
+        match transfer.wait() {
+            Ok(()) => say("lanebreak: it was too late to stop, and the copy is complete"),
+            Err(TransferError::Cancelled) => {}
+            Err(error) => say(format_args!("lanebreak: {error}")),
+        }
+    }
+    let _ = signal_hook::low_level::emulate_default_handler(signal as i32);
+    std::process::abort()
+}
+
 /// Draws a bar, on a terminal, until the transfer ends.
-fn follow(mut transfer: Transfer<()>) -> Result<Progress, TransferError> {
+fn follow(mut transfer: Transfer<()>, signal: &AtomicUsize) -> Result<Progress, TransferError> {
     let template = "{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
     let bar =
         ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("it is valid"));
     loop {
+        if let signal @ 1.. = signal.load(SeqCst) {
+            bar.finish_and_clear();
+            stop(transfer, signal);
+        }
         if let Some(result) = transfer.try_result() {
             bar.finish_and_clear();
             return result.map(|()| transfer.progress());

@@ -1,6 +1,11 @@
-use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use lanebreak_transfer::{BuilderExt, Draft, Folder, Source, Store};
 use rustix::process::Signal;
 
 use crate::address::own_address;
@@ -107,4 +112,57 @@ fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
     let (_server, peer) = site.serve("127.0.0.1:0", "");
     assert_says(&site.run(&format!("cp {peer}/file file"), 0), "had arrived before");
     assert!(fs::read(site.path("file")).unwrap() == sent);
+}
+
+/// A store or a draft whose commit counts one step as it begins, waits for the test's, and counts a third as it ends.
+struct InSteps<T>(Arc<AtomicUsize>, T);
+
+impl Store for InSteps<Folder> {
+    fn source(&self, name: &str) -> io::Result<Source> {
+        self.1.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        Ok(Box::new(InSteps(self.0.clone(), self.1.draft(name, length)?)))
+    }
+}
+
+impl Draft for InSteps<Box<dyn Draft>> {
+    fn held(&self) -> u64 {
+        self.1.held()
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.1.read_at(offset, into)
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.1.write_at(offset, piece)
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        let Self(steps, draft) = *self;
+        steps.store(1, SeqCst);
+        eventually("the commit may go on", || steps.load(SeqCst) == 2);
+        let result = draft.commit();
+        steps.store(3, SeqCst);
+        result
+    }
+}
+
+#[test]
+fn a_push_that_is_interrupted_in_its_commit_replaces_nothing_afterwards() {
+    for signal in [Signal::INT, Signal::TERM] {
+        let (site, steps) = (Site::new(), Arc::<AtomicUsize>::default());
+        let (old, _) = (site.write_random("served/file", 10), site.write_random("file", 20));
+        let store = InSteps(steps.clone(), Folder::open(site.path("served")).unwrap());
+        let server = site.builder().serve(store).bind("127.0.0.1:0").unwrap();
+        let mut copy = site.start(&format!("cp file {}/file", server.address()));
+        eventually("the commit begins", || steps.load(SeqCst) == 1);
+        copy.signal(signal);
+        assert_eq!(copy.wait().signal(), Some(signal.as_raw()));
+        steps.store(2, SeqCst);
+        eventually("the commit ends", || steps.load(SeqCst) == 3);
+        assert!(fs::read(site.path("served/file")).unwrap() == old, "it was replaced afterwards");
+    }
 }
