@@ -5,7 +5,8 @@ import contextlib
 import os
 import sys
 from collections.abc import Callable, Iterator
-from typing import Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
+from functools import partial
+from typing import Any, Generic, NamedTuple, TypeAlias, TypedDict, TypeVar
 
 from . import _native
 from ._reactor import wait
@@ -96,13 +97,8 @@ async def _outcome_despite(
 ) -> T:
     """If the destination has been replaced, says so, and leaves the cancellation for the task's next `await`."""
     task = asyncio.current_task()
-
-    def cancel_again() -> None:
-        # A timeout around the transfer has taken its cancellation back by now.
-        if sys.version_info >= (3, 11) and task and not task.done() and task.cancelling() > cancellations:
-            task.uncancel()
-            task.cancel(*cancelled.args)
-
+    assert task
+    cancel_again = partial(_cancel_again, task, cancelled, cancellations, _cancelled_parents(task))
     await wait(operation)
     try:
         result = operation.result()
@@ -113,3 +109,31 @@ async def _outcome_despite(
         raise cancelled from None
     asyncio.get_running_loop().call_soon(cancel_again)
     return result
+
+
+def _cancelled_parents(task: "asyncio.Task[Any]") -> "list[asyncio.Task[Any]]":
+    """A task that awaits another leaves its own cancellation to that one. Only a private attribute says which."""
+    for parent in asyncio.all_tasks():
+        if (
+            sys.version_info >= (3, 11)
+            and getattr(parent, "_fut_waiter", None) is task
+            and parent.cancelling()
+        ):
+            return [parent, *_cancelled_parents(parent)]
+    return []
+
+
+def _cancel_again(
+    task: "asyncio.Task[Any]",
+    cancelled: asyncio.CancelledError,
+    cancellations: int,
+    parents: "list[asyncio.Task[Any]]",
+) -> None:
+    # A timeout around the transfer has taken its cancellation back by now.
+    if sys.version_info >= (3, 11) and task.cancelling() > cancellations:
+        if not task.done():
+            task.uncancel()
+            task.cancel(*cancelled.args)
+        elif parents:
+            # This runs once the parent has had the result.
+            task.get_loop().call_soon(_cancel_again, parents[0], cancelled, 0, parents[1:])

@@ -70,6 +70,26 @@ async def cancelled_after_the_rename(pull, path):
     assert task.cancelled(), "the cancellation was lost"
 
 
+async def cancelled_through_its_parents_after_the_rename(pull, path):
+    async def in_a_task(work):
+        await asyncio.create_task(work)
+
+    async def pull_and_go_on():
+        await in_a_task(in_a_task(pull()))
+        await asyncio.sleep(2)
+
+    task = asyncio.create_task(pull_and_go_on())
+    await until(path.exists)
+    task.cancel()
+    await asyncio.wait([task])
+    assert task.cancelled(), "the cancellation was lost"
+
+
+async def timed_out_through_its_parent_after_the_rename(pull, path):
+    assert not await times_out_when(path.exists, lambda: asyncio.create_task(pull()))
+    await asyncio.sleep(0.01)
+
+
 async def given_up_after_the_rename(pull, path):
     def give_up(_):
         if path.exists():
@@ -92,6 +112,8 @@ async def failed_after_the_rename(pull, path):
         (timed_out_in_the_last_sync, f"{SLOW}:when=1"),
         (timed_out_after_the_rename, f"{SLOW}:when=2"),
         (cancelled_after_the_rename, f"{SLOW}:when=2"),
+        (cancelled_through_its_parents_after_the_rename, f"{SLOW}:when=2"),
+        (timed_out_through_its_parent_after_the_rename, f"{SLOW}:when=2"),
         (given_up_after_the_rename, f"{SLOW}:when=2"),
         (failed_after_the_rename, "error=EIO:when=2"),
     ],
@@ -101,6 +123,35 @@ def test_a_pull_tells_the_truth_about_its_file(scene, fault, tmp_path):
     command = [*strace, sys.executable, __file__, scene.__name__, tmp_path / "file"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
     assert done.returncode == 0, done.stderr
+
+
+INTERRUPTED_PUSH = """
+import lanebreak, os, pathlib, signal, sys
+
+def interrupt(progress):
+    if progress.done_bytes:
+        os.kill(os.getpid(), signal.SIGINT)
+
+with lanebreak.Endpoint() as client:
+    client.push_file(sys.argv[1], "file", sys.argv[2], progress=interrupt)
+"""
+
+
+def test_a_push_that_is_interrupted_in_its_commit_replaces_nothing_once_its_process_has_gone(tmp_path):
+    test_a_pull_tells_the_truth_about_its_file(
+        interrupted_in_another_process, "delay_enter=2s:when=1", tmp_path
+    )
+
+
+async def interrupted_in_another_process(_, path):
+    async with lanebreak.AsyncEndpoint("127.0.0.1:0") as server:
+        server.serve_folder(path.parent)
+        command = [sys.executable, "-c", INTERRUPTED_PUSH, server.address, __file__]
+        said = subprocess.run(command, capture_output=True, text=True, check=False).stderr
+        assert "KeyboardInterrupt" in said, said
+        was_too_late = path.exists()
+        await asyncio.sleep(2.5)
+        assert path.exists() == was_too_late, "it made the file afterwards"
 
 
 async def main(scene, path):
