@@ -33,3 +33,18 @@ And `crates/python/tests/test_transfer_commits.py`, by `scripts/test-python -k t
 ## Cost
 
 A new request, `Withdraw`. `cancel` and `drop` may wait for one rename. The result of a push that is cancelled in its commit may take 1.2 s.
+
+## Review
+
+An independent review found five holes in the fix, and mended them. It saw each test fail first.
+
+| What happened | Now | Test |
+|---|---|---|
+| With 32 commits of one peer under way, `Withdraw` was refused as busy. All 32 pushes said `Cancelled`, and then made their objects | It is a method of its own, `lanebreak.transfer.withdraw`, as short as a heartbeat. It needs no worker and no quota | `pushes_whose_commits_take_all_of_their_peers_requests_can_still_be_cancelled` |
+| A push that met silence in its commit, was resumed and then cancelled did not tell its peer | It keeps the ticket of its last commit across `resume` | `a_push_that_was_resumed_while_its_commit_went_on_can_still_be_cancelled` |
+| `lanebreak cp` died of Ctrl-C or SIGTERM without telling its peer | It tells it first, for up to a second, and then dies of the signal. It says so if that was too late | `a_push_that_is_interrupted_in_its_commit_replaces_nothing_afterwards` |
+| After Ctrl-C in Python's `push_file`, the endpoint closed before the peer was told | Giving up a transfer in its commit waits up to a second for it | `test_a_push_that_is_interrupted_in_its_commit_replaces_nothing_once_its_process_has_gone` |
+| A cancellation that came too late was lost if the task then ended, so a parent that awaited it ran on | It goes on to that parent, which only asyncio's private `_fut_waiter` names | `cancelled_through_its_parents_after_the_rename` |
+
+Run them by `cargo test -p lanebreak-transfer --test transfers cancels::`, `cargo test -p lanebreak-lab --test operating interrupted_in_its_commit` and
+`scripts/test-python -k transfer_commits`.

@@ -32,3 +32,9 @@ In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transf
 ## Cost
 
 A look-up of the path for each piece; not measured. What had arrived is sent again, and the old draft stays in the moved folder.
+
+## Review
+
+An independent review renamed a folder 12 times in 70 s under three pushing processes and two servers that it killed and paused. No moved folder's file was replaced.
+It found that a push was refused if a folder further up its path was moved in its last sync. That now starts again too:
+`a_push_starts_again_if_a_folder_further_up_is_moved_away_in_its_last_sync`, in `file_draft_tests.rs`.

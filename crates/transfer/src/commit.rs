@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use crate::{Draft, Version, lock};
+use crate::{Draft, Version, lock, try_lock};
 
 thread_local!(static COMMITTING: RefCell<Option<Arc<Decision>>> = const { RefCell::new(None) });
 
@@ -23,14 +23,24 @@ enum Verdict {
     Published(Version),
 }
 
+impl Verdict {
+    fn withdraw(&mut self) -> bool {
+        if *self == Self::Open {
+            *self = Self::Withdrawn;
+        }
+        *self == Self::Withdrawn
+    }
+}
+
 impl Decision {
     /// Returns whether that was in time. It waits for a rename at most, and never for a sync.
     pub fn withdraw(&self) -> bool {
-        let mut verdict = lock(&self.0);
-        if *verdict == Verdict::Open {
-            *verdict = Verdict::Withdrawn;
-        }
-        *verdict == Verdict::Withdrawn
+        lock(&self.0).withdraw()
+    }
+
+    /// The same, but `None` instead of a wait.
+    pub fn try_withdraw(&self) -> Option<bool> {
+        try_lock(&self.0).map(|mut verdict| verdict.withdraw())
     }
 
     pub fn published(&self) -> Option<Version> {
@@ -60,7 +70,8 @@ impl Decision {
 /// For [`Draft::commit`] to call, on its own thread, with the quick step that makes the object visible. The step gives
 /// the [version](crate::Store::version) that it has made. If the transfer has been cancelled, it is not run.
 ///
-/// A draft that wraps one of a [`Folder`](crate::Folder) or a [`MemoryStore`](crate::MemoryStore) need not call this.
+/// A draft that wraps one of a [`Folder`](crate::Folder) or a [`MemoryStore`](crate::MemoryStore) need not call this, if it
+/// commits that one on the same thread.
 pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
     // Taken, so that a step which commits a draft within it does not wait for its own lock.
     let Some(decision) = COMMITTING.take() else { return step().map(drop) };

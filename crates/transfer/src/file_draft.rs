@@ -99,7 +99,7 @@ impl Draft for FileDraft {
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
         sync(&self.file).inspect_err(|_| self.discard())?;
-        patiently(|| self.place.sync_folders_above(sync))?;
+        if_found(patiently(|| self.place.sync_folders_above(sync)))?.ok_or_else(start_again)?;
         let new = self.file.metadata()?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
             wait_out_tick(&self.file, new.mtime(), new.mtime_nsec());

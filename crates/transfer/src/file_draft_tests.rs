@@ -270,6 +270,17 @@ fn a_transfer_whose_folder_is_exchanged_in_its_last_sync_lands_under_its_own_nam
 }
 
 #[test]
+fn a_push_starts_again_if_a_folder_further_up_is_moved_away_in_its_last_sync() {
+    let [copy, _] = Copy::both();
+    let ([client, server], folder) = (&copy.endpoints, copy.folder());
+    fs::create_dir(folder.join("deeper")).unwrap();
+    let archive = copy.served.path().join("archive");
+    at_next_sync(&folder.join("deeper"), Synced::Draft, || fs::rename(folder, archive));
+    client.push(server.address(), "inner/deeper/file", "new").wait().unwrap();
+    assert_eq!(fs::read(copy.folder().join("deeper/file")).unwrap(), b"new");
+}
+
+#[test]
 fn a_push_does_not_replace_what_the_servers_own_host_wrote_during_its_last_sync() {
     let [copy, _] = Copy::both();
     let path = copy.folder().join("file");

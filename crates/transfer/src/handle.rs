@@ -67,7 +67,7 @@ pub(crate) struct Controls {
     pub cancelled: AtomicBool,
     /// Of a pull to a file. Each run has its own.
     decision: Mutex<Arc<Decision>>,
-    /// Whether this run of a push has asked its peer to commit.
+    /// Whether a push has asked its peer to commit, in this run or an earlier one.
     pub has_asked_to_commit: AtomicBool,
     /// The transfer's thread.
     pub worker: AtomicWaker,
@@ -115,7 +115,6 @@ impl<T: Send + 'static> Transfer<T> {
     pub fn resume(&mut self) {
         if self.failed.take_if(|failed| *failed).is_some() {
             self.job.controls.cancelled.store(false, SeqCst);
-            self.job.controls.has_asked_to_commit.store(false, SeqCst);
             *lock(&self.job.controls.decision) = Arc::default();
             self.job.spawn();
         }

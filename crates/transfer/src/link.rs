@@ -171,9 +171,14 @@ impl<'a> Link<'a> {
     }
 
     /// Asks once, though the transfer has been cancelled. `None` if the peer has not answered by `deadline`.
-    pub fn ask_by(&self, request: Vec<u8>, deadline: Instant) -> Option<Result<Bytes, ServerError>> {
+    pub fn ask_by(
+        &self,
+        method: &str,
+        request: &[u8],
+        deadline: Instant,
+    ) -> Option<Result<Bytes, ServerError>> {
         let timeout = deadline.checked_duration_since(Instant::now())?;
-        match self.endpoint.with_timeout(timeout).call(self.peer, METHOD, request).wait() {
+        match self.endpoint.urgent().with_timeout(timeout).call(self.peer, method, request.to_vec()).wait() {
             Ok(answer) => Some(Ok(answer)),
             Err(CallError { failure: Failure::Executed(Fault::Handler(status)), .. }) => {
                 Some(Err((&status).into()))

@@ -88,13 +88,21 @@ impl Place {
     pub fn replaceable_occupant(&self, folder: &Dir) -> io::Result<Option<File>> {
         let Some(occupant) = self.occupant(folder)? else { return Ok(None) };
         let kind = occupant.metadata()?.file_type();
-        if kind.is_dir() || folder.is_dir(&self.name) {
+        if kind.is_dir() || self.leads_to_a_folder(folder) {
             Err(io::ErrorKind::IsADirectory.into())
         } else if kind.is_file() || kind.is_symlink() && (self.is_served() || self.is_plain_link(folder)) {
             Ok(Some(occupant))
         } else {
             let reason = "it is not a regular file, and a transfer would replace it; give the path of a file";
             Err(io::Error::new(io::ErrorKind::InvalidInput, reason))
+        }
+    }
+
+    /// A link is followed only within the handle that it is looked up from, and one in a served folder may go up.
+    fn leads_to_a_folder(&self, folder: &Dir) -> bool {
+        match &self.base {
+            Base::Served(root) => root.is_dir(self.path.join(&self.name)),
+            Base::Local(_) => folder.is_dir(&self.name),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::buffers::Buffers;
 use crate::error::{AttemptError, ServerError};
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
-use crate::message::{Offer, Ticket, Verb};
+use crate::message::{METHOD, Offer, Ticket, Verb, WITHDRAW_METHOD};
 use crate::pass::{self, Direction};
 use crate::{Source, TransferError};
 
@@ -24,20 +24,20 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
-    /// Whether the peer's object may be this push's own work, done with no answer.
-    has_asked_to_commit: bool,
+    /// The last for which it has asked to commit. That may be done with no answer, or be going on even after a `resume`.
+    committed_ticket: Option<Ticket>,
 }
 
 impl Push {
     pub fn new(source: Source) -> Self {
-        Self { source, claim: None, has_asked_to_commit: false }
+        Self { source, claim: None, committed_ticket: None }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
-        link.persist(TransferError::Restarting { peer: link.peer }, |link| {
+        let result = link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             let draft = match self.begin(link) {
-                Err(AttemptError::Failed(TransferError::Superseded)) if self.has_asked_to_commit => {
-                    self.claim_identical_object(link)?;
+                Err(AttemptError::Failed(TransferError::Superseded)) if self.committed_ticket.is_some() => {
+                    self.claim_identical_object(link).map_err(again_if_removed)?;
                     self.begin(link)?
                 }
                 draft => draft?,
@@ -54,7 +54,11 @@ impl Push {
                 self.source.hash(&(0..0))?;
             }
             self.commit(link, draft.ticket)
-        })
+        });
+        match (result, self.committed_ticket) {
+            (Err(TransferError::Cancelled), Some(ticket)) => withdraw(link, ticket),
+            (result, _) => result,
+        }
     }
 
     fn commit(&mut self, link: &mut Link<'_>, ticket: Ticket) -> Result<(), AttemptError> {
@@ -63,11 +67,8 @@ impl Push {
         if link.controls.is_cancelled() {
             return Err(TransferError::Cancelled.into());
         }
-        self.has_asked_to_commit = true;
-        match link.ask(&link.header(Verb::Commit, ticket, 0..0)) {
-            Err(AttemptError::Failed(TransferError::Cancelled)) => Ok(withdraw(link, ticket)?),
-            answer => answer.map(drop),
-        }
+        self.committed_ticket = Some(ticket);
+        link.ask(&link.header(Verb::Commit, ticket, 0..0)).map(drop)
     }
 
     fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {
@@ -102,20 +103,30 @@ impl Push {
 /// The peer may be in a sync of minutes, and would replace the object after it. If it has already, this gives the
 /// result of the commit.
 fn withdraw(link: &Link<'_>, ticket: Ticket) -> Result<(), TransferError> {
-    let ask = |verb, limit| {
+    let ask = |method, request: &[u8], limit| {
         let deadline = Instant::now() + limit;
         loop {
-            match link.ask_by(link.header(verb, ticket, 0..0), deadline) {
+            match link.ask_by(method, request, deadline) {
                 Some(Err(ServerError::Busy)) => std::thread::sleep(ASK_AGAIN_AFTER),
                 answer => break answer,
             }
         }
     };
-    let is_too_late = matches!(ask(Verb::Withdraw, WITHDRAW_WITHIN), Some(Ok(in_time)) if *in_time == [0]);
-    match is_too_late.then(|| ask(Verb::Commit, RESULT_WITHIN)).flatten() {
+    let answer = ask(WITHDRAW_METHOD, &ticket.0.to_le_bytes(), WITHDRAW_WITHIN);
+    let is_too_late = matches!(answer, Some(Ok(in_time)) if *in_time == [0]);
+    match is_too_late.then(|| ask(METHOD, &link.header(Verb::Commit, ticket, 0..0), RESULT_WITHIN)).flatten()
+    {
         Some(Ok(_)) => Ok(()),
         Some(Err(ServerError::Unsynced(reason))) => Err(TransferError::Unsynced { reason }),
         _ => Err(TransferError::Cancelled),
+    }
+}
+
+/// A push goes on if the object is removed, whenever that is.
+fn again_if_removed(error: AttemptError) -> AttemptError {
+    match error {
+        AttemptError::Failed(TransferError::NotFound { .. }) => AttemptError::Stale,
+        error => error,
     }
 }
 

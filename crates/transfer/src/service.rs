@@ -16,7 +16,7 @@ use crate::commit::Decision;
 use crate::descriptors::{is_shortage, patiently};
 use crate::error::ServerError;
 use crate::fence::{Admission, Claim, Fence};
-use crate::message::{Header, Inquiry, METHOD, OUTLOOK_METHOD, Offer, Ticket, Verb};
+use crate::message::{Header, Inquiry, METHOD, OUTLOOK_METHOD, Offer, Ticket, Verb, WITHDRAW_METHOD};
 use crate::quota::Quota;
 use crate::uploads::{Entry, State, Upload, Uploads};
 use crate::workload::Workload;
@@ -30,7 +30,7 @@ const MAX_REQUESTS: usize = 2 * MAX_DRAFTS;
 /// The pieces of eight transfers.
 const MAX_REQUESTS_A_PEER: usize = 32;
 
-pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 2] {
+pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
     let service = Arc::new(Service {
         store: Box::new(store),
         buffers: Buffers::default(),
@@ -42,9 +42,12 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 2] {
     });
     let observed = service.clone();
     let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
+    let told = service.clone();
+    let withdraw = move |request: Request| Ok(told.withdraw(&request).map_err(Status::from)?);
     [
         (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
         (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
+        (WITHDRAW_METHOD, Handler::inline(withdraw.clone()).with_heartbeats(withdraw)),
     ]
 }
 
@@ -67,6 +70,12 @@ impl Service {
         // A push that waits its turn is not dead, and keeps its draft.
         self.uploads.keep(name, Instant::now());
         Ok(self.workload.outlook(name, Instant::now()).encode())
+    }
+
+    fn withdraw(&self, request: &Request) -> Result<Bytes, ServerError> {
+        let ticket = Ticket(u64::from_le_bytes(request.body()[..].try_into().map_err(|_| malformed())?));
+        let decision = self.uploads.decision(ticket).ok_or(ServerError::Stale)?;
+        Ok(vec![decision.try_withdraw().ok_or(ServerError::Busy)?.into()].into())
     }
 
     fn answer(&self, request: &Request) -> Result<Bytes, ServerError> {
@@ -97,13 +106,6 @@ impl Service {
                 let _committing = entry.exclude_commits()?;
                 let decision = lock(&entry.decision).1.clone();
                 as_holder(&entry, &header, |upload| self.commit(header.name, upload, &decision))
-            }
-            Verb::Withdraw => {
-                let (ticket, decision) = lock(&entry()?.decision).clone();
-                if ticket != header.ticket {
-                    return Err(ServerError::Stale);
-                }
-                Ok(vec![decision.withdraw().into()].into())
             }
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use crate::error::ServerError;
 use crate::fence::Admission;
 use crate::message::{NameHash, Ticket};
 use crate::quota::Permit;
-use crate::{Draft, lock};
+use crate::{Draft, lock, try_lock};
 
 /// Several times as many as can have a draft or a request, so that there is always one to forget.
 const MAX_NAMES: usize = 2_048;
@@ -63,11 +63,7 @@ pub(crate) enum State {
 impl Entry {
     /// A commit can take minutes. Callers ask again meanwhile, and must not each take a thread to wait for it.
     pub fn exclude_commits(&self) -> Result<MutexGuard<'_, ()>, ServerError> {
-        match self.committing.try_lock() {
-            Ok(guard) => Ok(guard),
-            Err(TryLockError::Poisoned(poisoned)) => Ok(poisoned.into_inner()),
-            Err(TryLockError::WouldBlock) => Err(ServerError::Busy),
-        }
+        try_lock(&self.committing).ok_or(ServerError::Busy)
     }
 }
 
@@ -78,6 +74,14 @@ impl Uploads {
 
     pub fn get(&self, name: &str, now: Instant) -> Option<Arc<Entry>> {
         lock(&self.0).touch(name, now)
+    }
+
+    /// Of the push that holds `ticket`. It waits for no upload.
+    pub fn decision(&self, ticket: Ticket) -> Option<Arc<Decision>> {
+        lock(&self.0).by_name.values().find_map(|(entry, _)| {
+            let (holder, decision) = &*lock(&entry.decision);
+            (*holder == ticket).then(|| decision.clone())
+        })
     }
 
     /// Puts off the forgetting of `name`.

@@ -131,6 +131,18 @@ fn a_transfer_replaces_nothing_but_a_file_or_a_plain_link_to_one() {
 }
 
 #[test]
+fn a_push_does_not_replace_a_link_to_a_folder_beside_its_own() {
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+    let server = serve(folder(&there));
+    client.push(server.address(), "steps/100/weights", "saved").wait().unwrap();
+    fs::create_dir(there.path().join("links")).unwrap();
+    symlink("../steps/100", there.path().join("links/latest")).unwrap();
+    let result = client.push(server.address(), "links/latest", "with the slash forgotten").wait();
+    assert!(matches!(result, Err(TransferError::Refused { .. })), "{result:?}");
+    assert_eq!(client.pull(server.address(), "links/latest/weights").wait().unwrap(), "saved");
+}
+
+#[test]
 fn a_file_that_is_longer_than_it_says_is_neither_sent_nor_served() {
     let (server, client) = (serve(Folder::open("/proc").unwrap().read_only()), bind(builder()));
     let pulled = client.pull(server.address(), "version").wait().unwrap_err();

@@ -15,6 +15,7 @@ struct State {
     waiting: bool,
     broken: bool,
     shuts_after_commit: bool,
+    commits_under_way: usize,
 }
 
 impl Gate {
@@ -33,7 +34,12 @@ impl Gate {
 
     /// From now on it is like a new one.
     pub fn shut_part_way(&self) {
-        *self.0.0.lock().unwrap() = State { passes: 14, ..State::default() };
+        self.shut_after(14);
+    }
+
+    pub fn shut_after(&self, passes: usize) {
+        let mut state = self.0.0.lock().unwrap();
+        *state = State { passes, commits_under_way: state.commits_under_way, ..State::default() };
     }
 
     /// Holds the next commit once its object is in place.
@@ -47,6 +53,10 @@ impl Gate {
 
     pub fn wait_until_reached(&self) {
         crate::eventually("the transfer reaches the gate", || self.0.0.lock().unwrap().waiting);
+    }
+
+    pub fn wait_for_commits_under_way(&self, count: usize) {
+        crate::eventually("the commits begin or end", || self.0.0.lock().unwrap().commits_under_way == count);
     }
 
     pub fn open(&self) {
@@ -101,11 +111,14 @@ impl Draft for Gated<Box<dyn Draft>> {
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        self.0.pass()?;
-        self.1.commit()?;
-        if self.0.0.0.lock().unwrap().shuts_after_commit {
-            self.0.0.0.lock().unwrap().passes = 0;
-            self.0.pass()?;
+        let Self(gate, draft) = *self;
+        gate.0.0.lock().unwrap().commits_under_way += 1;
+        let result = gate.pass().and_then(|()| draft.commit());
+        gate.0.0.lock().unwrap().commits_under_way -= 1;
+        result?;
+        if gate.0.0.lock().unwrap().shuts_after_commit {
+            gate.0.0.lock().unwrap().passes = 0;
+            gate.pass()?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 #[path = "../../../lanebreak/tests/common/address.rs"]
 mod address;
+mod cancels;
 mod disks;
 mod folders;
 mod gate;

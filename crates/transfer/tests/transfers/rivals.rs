@@ -193,6 +193,21 @@ fn a_push_whose_commit_was_never_answered_does_not_take_a_later_object_for_its_o
 }
 
 #[test]
+fn a_push_whose_commit_was_never_answered_goes_on_if_its_object_is_removed_as_it_is_compared() {
+    let store = store();
+    let served = store.clone();
+    let mut site = Site::new(move || served.clone(), None);
+    let mut push = site.unconfirmed_push();
+    site.gate.shut_after(0);
+    push.resume();
+    site.gate.wait_until_reached();
+    store.remove("a");
+    site.gate.open();
+    push.wait().unwrap();
+    assert!(site.object() == object(MB, 1));
+}
+
+#[test]
 fn a_push_goes_on_if_the_old_object_is_removed_and_fails_if_the_server_itself_replaces_it() {
     for is_replaced in [false, true] {
         let (store, gate, client) = (store(), Gate::new(), bind(builder()));

@@ -1,0 +1,26 @@
+# A push failed because its peer had no object of that name
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+A push's commit was done and not answered. As it compared the object with its own bytes, the object was removed. The push failed as `NotFound`, though a removal is no reason to fail.
+
+## Cause
+
+The comparison reads as a pull does, and had a pull's error.
+
+## Fix
+
+The push begins again.
+
+## Test
+
+`a_push_whose_commit_was_never_answered_goes_on_if_its_object_is_removed_as_it_is_compared` in `crates/transfer/tests/transfers/rivals.rs`:
+`cargo test -p lanebreak-transfer --test transfers as_it_is_compared`.
+
+## Cost
+
+None known.
