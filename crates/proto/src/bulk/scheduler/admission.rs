@@ -1,5 +1,6 @@
 //! Which messages wait, which are refused, and which get memory (rules A1 to A3, and A5).
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -101,15 +102,16 @@ impl Scheduler {
         has_room
     }
 
-    /// Gives memory to those that wait for it, best first, until the endpoint has none left.
+    /// Gives memory to those that wait for it, best first, until the endpoint has none left. It runs whenever a message
+    /// ends, so it passes over a flow that is over its peer's half in one step, however many messages that has.
     pub(super) fn offer_memory(&mut self) {
         let mut next = self.waiting_for_memory.first().copied();
         while let Some(rank) = next {
             if self.lacks_room(&self.messages[&rank.tag]) {
                 return;
             }
-            next = self.waiting_for_memory.range(rank..).nth(1).copied();
             self.find_memory(rank.tag);
+            next = self.waiting_for_memory.range((Excluded(rank), Unbounded)).next().copied();
         }
     }
 }
