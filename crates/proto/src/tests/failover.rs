@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
+use lanebreak_test_support::expect_failure;
+
 use super::network::*;
 use crate::wire::kind;
 use crate::*;
@@ -161,6 +163,25 @@ fn hundreds_of_suspects_get_no_more_probes_in_all_than_ten_do() {
         }
         assert!(network.sent.len() <= 1_040, "{} packets in 10 s", network.sent.len());
     }
+}
+
+/// Rule F2.
+#[test]
+fn a_suspect_that_returns_is_served_within_a_second_beside_hundreds_of_others() {
+    expect_failure("bug-hundreds-of-suspects-are-probed-slowly", "still suspect", || {
+        for idle in (0..2_000).step_by(400) {
+            let mut network = with_a_suspect();
+            for _ in 0..4 {
+                (10..250).for_each(|host| _ = fail_fast(&mut network, host));
+                network.run(1_000 * MS);
+            }
+            network.run(idle * MS);
+            assert_eq!(suspects(&network).len(), 241);
+            network.restart(1);
+            network.run(1_000 * MS);
+            assert!(!network.hosts[0].express.suspects().any(|it| it == address(1)), "still suspect");
+        }
+    });
 }
 
 /// Rules F2 and P2.

@@ -48,6 +48,24 @@ fn a_goodbye_that_passes_a_response_still_spares_the_next_call() {
     network.echo(0, 1, 10);
 }
 
+/// Rule S3.
+#[test]
+fn a_goodbye_that_is_lost_once_still_spares_the_next_call() {
+    expect_failure("bug-a-lost-goodbye-costs-the-next-call", "SessionLost", || {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        let mut is_first = true;
+        network.script = Box::new(move |packet| {
+            if packet.bytes[0] == kind::RESET && std::mem::take(&mut is_first) { vec![] } else { on_time() }
+        });
+        network.hosts[1].express.close(network.now);
+        network.run(100 * MS);
+        network.restart(1);
+        let call = network.call(0, 1, ECHO, payload(10));
+        assert_eq!(network.finish(call), Ok(payload(10)));
+    });
+}
+
 /// The welcome is from before the restart, and reaches the caller only after the second call has begun.
 #[test]
 fn a_late_welcome_lets_only_the_calls_leave_that_began_soon_after_its_hello() {
