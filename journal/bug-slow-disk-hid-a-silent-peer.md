@@ -28,3 +28,10 @@ root and a loop device:
 ## Cost
 
 One more thread for each transfer to or from a file, which wakes 40 times a second. Not measured.
+
+## Review
+
+An independent review read each place where a thread that comes back late goes on, and found none from which it can commit. It did find that
+a pull which was cancelled in a last sync that hung gave no result until the disk let go. The second thread now watches that sync too, for a
+cancellation alone, and gives the result only if the commit can still be withdrawn.
+`a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed` in `crates/transfer/src/file_draft_tests.rs` failed before that.

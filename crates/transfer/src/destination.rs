@@ -11,7 +11,6 @@ use crate::descriptors::busy_if_short;
 use crate::divided::{Divided, Window};
 use crate::error::AttemptError;
 use crate::file_draft::FileDraft;
-use crate::handle::Controls;
 use crate::link::{Link, Pending};
 use crate::message::hash;
 use crate::pages::{allocate, fault_in_to_write};
@@ -26,7 +25,7 @@ pub(crate) trait Destination {
     fn draft(&mut self, length: u64) -> io::Result<&mut dyn Landing>;
 
     /// Called once, after the last `draft` has been filled.
-    fn finish(&mut self, length: u64, controls: &Controls) -> Result<Self::Output, AttemptError>;
+    fn finish(&mut self, length: u64, link: &mut Link<'_>) -> Result<Self::Output, AttemptError>;
 }
 
 /// A pull's draft.
@@ -88,7 +87,7 @@ impl Destination for NewMemory {
         Ok(self.0.insert(kept.map_or_else(|| allocate(length).map(InPlace::new), Ok)?))
     }
 
-    fn finish(&mut self, _: u64, _: &Controls) -> Result<Bytes, AttemptError> {
+    fn finish(&mut self, _: u64, _: &mut Link<'_>) -> Result<Bytes, AttemptError> {
         Ok(Bytes::from_owner(self.0.take().expect(HAS_DRAFT).buffer.into_inner()))
     }
 }
@@ -115,7 +114,7 @@ impl<B: AsMut<[u8]> + Send + 'static> Destination for GivenMemory<B> {
         Ok(draft)
     }
 
-    fn finish(&mut self, length: u64, _: &Controls) -> Result<(B, usize), AttemptError> {
+    fn finish(&mut self, length: u64, _: &mut Link<'_>) -> Result<(B, usize), AttemptError> {
         Ok((self.0.take().expect(HAS_DRAFT).buffer.into_inner(), length as usize))
     }
 }
@@ -173,11 +172,11 @@ impl Destination for File {
         Ok(self.draft.insert(OnDisk(Box::new(draft))))
     }
 
-    fn finish(&mut self, _: u64, controls: &Controls) -> Result<(), AttemptError> {
-        let decision = controls.decision();
-        decision.commit(self.draft.take().expect(HAS_DRAFT).0).map_err(|error| match decision.published() {
+    fn finish(&mut self, _: u64, link: &mut Link<'_>) -> Result<(), AttemptError> {
+        let (decision, draft) = (link.controls.decision(), self.draft.take().expect(HAS_DRAFT).0);
+        link.at_commit(&decision, || decision.commit(draft))?.map_err(|error| match decision.published() {
             Some(_) => TransferError::Unsynced { reason: self.named(&error).to_string() }.into(),
-            None if controls.is_cancelled() => TransferError::Cancelled.into(),
+            None if link.controls.is_cancelled() => TransferError::Cancelled.into(),
             None => AttemptError::of_draft(error),
         })
     }

@@ -116,6 +116,28 @@ impl Copy {
 }
 
 #[test]
+fn a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed() {
+    for resumes in [false, true] {
+        let [_, copy] = Copy::both();
+        let (is_reached, release) = hold_next_sync(&copy.folder(), Synced::Draft);
+        let mut pull = copy.start();
+        is_reached.recv().unwrap();
+        pull.cancel();
+        let mut looks = (0..1_000).inspect(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+        let result = looks.find_map(|_| pull.try_result());
+        assert!(matches!(result, Some(Err(TransferError::Cancelled))), "{result:?}");
+        if resumes {
+            pull.resume();
+        }
+        drop(release);
+        if resumes {
+            pull.wait().unwrap();
+        }
+        assert_eq!(copy.final_contents(), if resumes { "new" } else { "old" });
+    }
+}
+
+#[test]
 fn a_commit_syncs_the_file_and_every_folder_on_its_path_whichever_push_made_them() {
     for was_tried_before in [false, true] {
         let root = TempDir::new().unwrap();

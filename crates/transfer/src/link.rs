@@ -21,6 +21,7 @@ use lanebreak::internal::EndpointExt;
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
 use crate::TransferError;
+use crate::commit::Decision;
 use crate::divided::Window;
 use crate::error::{AttemptError, ServerError};
 use crate::handle::Controls;
@@ -234,9 +235,28 @@ impl<'a> Link<'a> {
 
     /// Runs `work`, which may wait for this host's disk, while the stand-in minds the peer and the application.
     pub fn at_disk<T>(&mut self, work: impl FnOnce(&Self) -> T) -> Result<T, TransferError> {
+        if self.stand_in.is_some() {
+            self.check_ping()?;
+        }
+        self.stand_aside(None, work)
+    }
+
+    /// The same for a commit on this host, in which only the application is minded.
+    pub fn at_commit<T>(
+        &mut self,
+        decision: &Arc<Decision>,
+        work: impl FnOnce() -> T,
+    ) -> Result<T, TransferError> {
+        self.stand_aside(Some(decision.clone()), |_| work())
+    }
+
+    fn stand_aside<T>(
+        &mut self,
+        commit: Option<Arc<Decision>>,
+        work: impl FnOnce(&Self) -> T,
+    ) -> Result<T, TransferError> {
         let Some(stand_in) = self.stand_in.clone() else { return Ok(work(self)) };
-        self.check_ping()?;
-        stand_in.take_over(Duty { peer: self.peer, heard_at: self.heard_at, ping: self.ping.take() });
+        stand_in.take_over(Duty { peer: self.peer, heard_at: self.heard_at, ping: self.ping.take(), commit });
         let output = work(self);
         Duty { heard_at: self.heard_at, ping: self.ping, .. } = stand_in.hand_back()?;
         Ok(output)

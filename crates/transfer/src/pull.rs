@@ -37,7 +37,7 @@ pub(crate) fn run<D: Destination>(
         {
             return Err(AttemptError::Stale);
         }
-        destination.finish(object.bytes, link.controls)
+        destination.finish(object.bytes, link)
     })
 }
 

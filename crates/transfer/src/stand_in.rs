@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak::{Call, Endpoint};
 
+use crate::commit::Decision;
 use crate::link::check_ping;
 use crate::waiting::MAX_WAIT;
 use crate::{TransferError, lock};
@@ -47,6 +48,8 @@ pub(crate) struct Duty {
     pub peer: SocketAddr,
     pub heard_at: Instant,
     pub ping: Option<(Call, Instant)>,
+    /// Set if the work is a commit on this host. That needs no peer, and is given up only if it can still be withdrawn.
+    pub commit: Option<Arc<Decision>>,
 }
 
 impl StandIn {
@@ -86,7 +89,7 @@ impl StandIn {
     fn look(&self) -> bool {
         let mut state = lock(&self.state);
         let State { duty: Some((duty, since)), failure, .. } = &mut *state else { return true };
-        if failure.is_none() {
+        if failure.is_none() && duty.commit.is_none() {
             let peer = (self.principal.endpoint(), duty.peer);
             *failure = check_ping(peer, &mut duty.heard_at, &mut duty.ping, Waker::noop()).err();
         }
@@ -96,7 +99,8 @@ impl StandIn {
             held_up if held_up < MAX_WAIT => failure.take(),
             _ => Some(std::io::Error::new(std::io::ErrorKind::TimedOut, "this host's disk hangs").into()),
         };
-        let Some(error) = error else { return true };
+        let may_end = |_: &_| duty.commit.as_ref().is_none_or(|commit| commit.withdraw());
+        let Some(error) = error.filter(may_end) else { return true };
         (state.duty, state.has_given_result) = (None, true);
         drop(state);
         self.principal.fail(error);
