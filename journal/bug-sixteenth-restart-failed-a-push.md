@@ -26,3 +26,8 @@ as `Restarting` (in Python, `Stalled`), and a pull as `Changed`.
 ## Cost
 
 A pull whose object keeps changing takes 30 s to fail.
+
+## Review
+
+An independent review added `a_push_that_gets_further_each_time_rides_out_any_number_of_restarts` to
+`crates/transfer/tests/transfers/restarts.rs`, with twenty real restarts. With attempts counted as before, both tests fail.

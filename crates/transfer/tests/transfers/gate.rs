@@ -21,7 +21,11 @@ struct State {
 impl Gate {
     /// Several megabytes get through, and fewer than twenty.
     pub fn new() -> Self {
-        Self(Arc::new((Mutex::new(State { passes: 14, ..State::default() }), Condvar::new())))
+        Self::after(14)
+    }
+
+    pub fn after(passes: usize) -> Self {
+        Self(Arc::new((Mutex::new(State { passes, ..State::default() }), Condvar::new())))
     }
 
     pub fn shut() -> Self {
@@ -29,7 +33,7 @@ impl Gate {
     }
 
     pub fn opened() -> Self {
-        Self(Arc::new((Mutex::new(State { passes: usize::MAX, ..State::default() }), Condvar::new())))
+        Self::after(usize::MAX)
     }
 
     /// From now on it is like a new one.

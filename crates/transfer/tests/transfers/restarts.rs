@@ -25,6 +25,21 @@ fn a_push_rides_out_a_quick_restart_of_its_server() {
 }
 
 #[test]
+fn a_push_that_gets_further_each_time_rides_out_any_number_of_restarts() {
+    let (there, client, address) = (TempDir::new().unwrap(), bind(builder()), own_address());
+    let start = |gate: &Gate| builder().serve(gate.before(folder(&there))).bind(address).unwrap();
+    let mut push = client.push(address, "a", object(LENGTH, 1));
+    for _ in 0..20 {
+        // One more piece, of at most 2 MiB.
+        let gate = Gate::after(1);
+        crash(start(&gate), &gate);
+    }
+    let _server = start(&Gate::opened());
+    push.wait().unwrap();
+    assert!(fs::read(there.path().join("a")).unwrap() == object(LENGTH, 1));
+}
+
+#[test]
 fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new_server() {
     let (gate, client) = (Gate::new(), bind(builder()));
     let [old, new] = [store(), store()];
