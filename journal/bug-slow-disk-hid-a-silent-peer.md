@@ -15,7 +15,7 @@ One thread read or wrote the file, and between those minded the peer and the app
 ## Fix
 
 A transfer to or from a file has a second thread, which takes over the ping while the first is at the disk. If the disk holds that one for
-over 0.1 s, the second gives the result, and the first does nothing more when it comes back. A pull's last sync is not watched, since it
+over 0.1 s, the second gives the result, and the first does nothing more when it comes back. In a pull's last sync the peer is not watched, since that
 needs no peer.
 
 ## Test

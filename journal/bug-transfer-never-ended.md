@@ -38,3 +38,18 @@ A new method, `lanebreak.transfer.outlook`; against a server without it, a refus
 ends its push as `Stalled`. A transfer whose path is broken waits for up to 10 minutes while others crowd its server. One that is crowded
 out for 30 s by traffic other than that server's transfers ends as `Stalled`, where it might have waited. Each request takes one more lock
 twice; not measured.
+
+## Review
+
+An independent review found that one slow request ended every transfer that had waited 30 s at that server, even one that only waited for a
+draft while others were served. An overdue request now counts against another name only if no bytes have moved past it: those of its own peer,
+for that peer, and anybody's for the rest. `it_waits_its_turn_at_a_store_that_is_slow_with_anothers_request` failed before that, and
+`workload_tests.rs` has the rule. Each piece now costs a pass over the requests being served; not measured.
+
+120 pulls from 40 servers over one slow link had no error in 45 s. Two remainders are open:
+[a broken path in a crowd](bug-a-broken-path-is-taken-for-a-crowd.md), and [a flood of smaller calls](bug-a-flood-of-calls-stalls-a-transfer.md).
+
+The test itself had once ended a case as `Silent`. A full server does not drop pings: it refuses them, which counts as an answer. But all the
+cases shared a process. With 30 copies of that case in one process on crowded cores, two ended so, and in a second run express threads were
+seen waiting over a second in `mmap` and `mprotect`, for the process's memory lock. Each case now has a process of its own, with the same
+limits and load.

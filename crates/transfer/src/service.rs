@@ -69,7 +69,7 @@ impl Service {
         }
         // A push that waits its turn is not dead, and keeps its draft.
         self.uploads.keep(name, Instant::now());
-        Ok(self.workload.outlook(name, Instant::now()).encode())
+        Ok(self.workload.outlook(request.peer(), name, Instant::now()).encode())
     }
 
     fn withdraw(&self, request: &Request) -> Result<Bytes, ServerError> {
@@ -81,7 +81,7 @@ impl Service {
     fn answer(&self, request: &Request) -> Result<Bytes, ServerError> {
         let (header, data) = Header::parse(request.body()).ok_or_else(malformed)?;
         let _permit = self.requests.take(request.peer()).ok_or(ServerError::Busy)?;
-        let mut work = self.workload.begin(header.verb, header.name, Instant::now());
+        let mut work = self.workload.begin(request.peer(), header.verb, header.name, Instant::now());
         self.perform(header, data, request).inspect(|_| work.has_succeeded = true)
     }
 

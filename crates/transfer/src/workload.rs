@@ -3,6 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -35,13 +36,18 @@ struct State {
     running: HashMap<u64, Running>,
     begun: u64,
     counts: Counts,
+    /// When a request for an object's bytes last succeeded. A disk that hangs may still answer the others.
+    moved_at: Option<Instant>,
 }
 
 struct Running {
+    peer: SocketAddr,
     name: NameHash,
-    is_commit: bool,
+    verb: Verb,
     is_syncing: Arc<AtomicBool>,
     began: Instant,
+    /// As [`State::moved_at`], of its peer's requests that have ended since it began.
+    peer_moved_at: Option<Instant>,
 }
 
 /// A request counts as running until this is dropped.
@@ -52,10 +58,10 @@ pub(crate) struct Work<'a> {
 }
 
 impl Workload {
-    pub fn begin(&self, verb: Verb, name: &str, now: Instant) -> Work<'_> {
+    pub fn begin(&self, peer: SocketAddr, verb: Verb, name: &str, now: Instant) -> Work<'_> {
         let is_syncing = IS_SYNCING.with(Arc::clone);
         let running =
-            Running { name: NameHash::of(name), is_commit: verb == Verb::Commit, is_syncing, began: now };
+            Running { peer, name: NameHash::of(name), verb, is_syncing, began: now, peer_moved_at: None };
         let mut state = lock(&self.0);
         state.begun += 1;
         let number = state.begun;
@@ -68,13 +74,23 @@ impl Workload {
     }
 
     /// For a transfer of `name`. A commit may take minutes, and so may the other requests for its name, which wait for it.
-    pub fn outlook(&self, name: NameHash, now: Instant) -> Outlook {
+    ///
+    /// A request that is overdue is no obstacle to another name, while bytes move past it.
+    pub fn outlook(&self, peer: SocketAddr, name: NameHash, now: Instant) -> Outlook {
         let state = lock(&self.0);
-        let commits =
-            state.running.values().filter(|request| request.is_commit || request.is_syncing.load(Relaxed));
+        let commits = state
+            .running
+            .values()
+            .filter(|request| request.verb == Verb::Commit || request.is_syncing.load(Relaxed));
         let committing: HashSet<_> = commits.map(|request| request.name).collect();
-        let is_stuck =
-            |request: &Running| now > request.began + STUCK_AFTER && !committing.contains(&request.name);
+        let is_old = |at: Instant| now > at + STUCK_AFTER;
+        let is_stuck = |request: &Running| {
+            // A peer's own requests can use up its share while other peers are served.
+            let moved_at = if request.peer == peer { request.peer_moved_at } else { state.moved_at };
+            is_old(request.began)
+                && !committing.contains(&request.name)
+                && (request.name == name || moved_at.is_none_or(is_old))
+        };
         if committing.contains(&name) {
             Outlook::Committing
         } else if state.running.values().any(is_stuck) {
@@ -88,8 +104,14 @@ impl Workload {
 impl Drop for Work<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.workload.0);
-        state.running.remove(&self.number);
-        state.counts.served += u64::from(self.has_succeeded);
+        let Some(ended) = state.running.remove(&self.number).filter(|_| self.has_succeeded) else { return };
+        state.counts.served += 1;
+        if matches!(ended.verb, Verb::Read | Verb::Write | Verb::HashObject | Verb::HashDraft) {
+            let now = Some(Instant::now());
+            state.moved_at = now;
+            let of_its_peer = state.running.values_mut().filter(|request| request.peer == ended.peer);
+            of_its_peer.for_each(|request| request.peer_moved_at = now);
+        }
     }
 }
 

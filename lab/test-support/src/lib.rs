@@ -10,6 +10,10 @@ use std::{env, io, thread};
 
 /// Set in a process that was started for one test.
 const APART: &str = "LANEBREAK_TEST_APART";
+/// Set in a process that was started for one of a test's cases, to the case's name.
+const CASE: &str = "LANEBREAK_TEST_CASE";
+const UNSHARE: [&str; 7] =
+    ["unshare", "--net", "--mount", "sh", "-c", "ip link set lo up && exec \"$@\"", "-"];
 /// A test in its own process is killed after this long, with all that it has started.
 const LIMIT_SECONDS: &str = "240";
 
@@ -29,7 +33,11 @@ pub fn may_fail(bug: &str, test: impl FnOnce()) {
     if is_apart() {
         return test();
     }
-    match run_again(&[]) {
+    report_open(bug, run_again(&[], None));
+}
+
+fn report_open(bug: &str, result: Result<(), String>) {
+    match result {
         Ok(()) => report("DID NOT SHOW THIS TIME", bug),
         Err(output) => {
             let last_panic = output.rsplit_once("panicked at").map_or("", |(_, rest)| rest);
@@ -44,21 +52,54 @@ pub fn in_own_process(test: impl FnOnce()) {
     if is_apart() {
         return test();
     }
-    run_again(&[]).unwrap_or_else(|output| panic!("{output}"));
+    run_again(&[], None).unwrap_or_else(|output| panic!("{output}"));
 }
 
 /// Runs a test in a process with its own mounts and its own network, which has only loopback. That needs root.
 pub fn in_own_network(test: impl FnOnce()) {
-    const UNSHARE: [&str; 7] =
-        ["unshare", "--net", "--mount", "sh", "-c", "ip link set lo up && exec \"$@\"", "-"];
     if env::var(APART).is_ok_and(|wrapper| wrapper == UNSHARE[0]) {
         return test();
     }
-    let probe = Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg("true").stderr(Stdio::null()).status();
-    if !probe.is_ok_and(|status| status.success()) {
-        return skip("it needs root, to make a network of its own");
+    if can_unshare() {
+        run_again(&UNSHARE, None).unwrap_or_else(|output| panic!("{output}"));
     }
-    run_again(&UNSHARE).unwrap_or_else(|output| panic!("{output}"));
+}
+
+/// Runs a test's named cases at the same time, each as [`in_own_network`] would, and after `prepare`. In one process,
+/// a case that starts hundreds of threads on busy cores holds up every other's allocations, for a second or more.
+///
+/// The cases in `open` are named after their bugs, and are treated as by [`may_fail`].
+pub fn side_by_side(prepare: fn(), cases: &[(&str, fn())], open: &[(&str, fn())]) {
+    let all = || cases.iter().chain(open);
+    if let Ok(wanted) = env::var(CASE) {
+        prepare();
+        return all().find(|(name, _)| *name == wanted).expect("it is one of the cases").1();
+    }
+    if !can_unshare() {
+        return;
+    }
+    let mut results: Vec<_> = thread::scope(|scope| {
+        let start = |&(name, _): &(_, _)| {
+            let run = move || (name, run_again(&UNSHARE, Some(name)));
+            thread::Builder::new().name(test_name()).spawn_scoped(scope, run).unwrap()
+        };
+        Vec::from_iter(all().map(start)).into_iter().map(|case| case.join().unwrap()).collect()
+    });
+    results.drain(cases.len()..).for_each(|(bug, result)| report_open(bug, result));
+    let failures =
+        results.into_iter().filter_map(|(name, result)| Some(format!("{name}: {}\n", result.err()?)));
+    let failures = String::from_iter(failures);
+    assert!(failures.is_empty(), "{failures}");
+}
+
+/// If not, it says that the test is skipped.
+fn can_unshare() -> bool {
+    let probe = Command::new(UNSHARE[0]).args(&UNSHARE[1..]).arg("true").stderr(Stdio::null()).status();
+    let can = probe.is_ok_and(|status| status.success());
+    if !can {
+        skip("it needs root, to make a network of its own");
+    }
+    can
 }
 
 /// Says that this test is left out, and why, even when its output is captured.
@@ -81,7 +122,7 @@ fn test_name() -> String {
 }
 
 /// Runs the current test in a new process, started through `wrapper`. The error is all that it printed.
-fn run_again(wrapper: &[&str]) -> Result<(), String> {
+fn run_again(wrapper: &[&str], case: Option<&str>) -> Result<(), String> {
     // A file, since a pipe would stay open for as long as any process that the test left behind.
     let mut log = tempfile::tempfile().unwrap();
     let status = Command::new("timeout")
@@ -90,6 +131,7 @@ fn run_again(wrapper: &[&str]) -> Result<(), String> {
         .arg(env::current_exe().unwrap())
         .args(["--exact", &test_name(), "--nocapture", "--include-ignored"])
         .env(APART, wrapper.first().unwrap_or(&"process"))
+        .envs(case.map(|case| (CASE, case)))
         .stdin(Stdio::null())
         .stdout(log.try_clone().unwrap())
         .stderr(log.try_clone().unwrap())

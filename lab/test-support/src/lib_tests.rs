@@ -27,7 +27,7 @@ fn a_test_that_depends_on_timing_cannot_fail_the_run() {
 #[test]
 fn a_failure_in_a_process_of_its_own_comes_back_with_its_message() {
     assert!(!is_apart(), "it went wrong");
-    assert!(run_again(&[]).unwrap_err().contains("it went wrong"));
+    assert!(run_again(&[], None).unwrap_err().contains("it went wrong"));
 }
 
 #[test]

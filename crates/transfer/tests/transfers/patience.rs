@@ -1,12 +1,12 @@
-//! What a transfer waits for, and what it gives up on. Each case takes over 30 s, so they all run side by side.
+//! What a transfer waits for, and what it gives up on. Each case takes over 30 s, so they all run side by side, each in a process of its own.
 
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
-use std::thread::{self, sleep};
+use std::thread::sleep;
 
 use lanebreak::{Handler, Responder};
-use lanebreak_test_support::{in_own_network, skip};
+use lanebreak_test_support::{side_by_side, skip};
 use lanebreak_transfer::Transfer;
 
 use crate::address::own_address;
@@ -26,31 +26,34 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
     if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
         return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
     }
-    in_own_network(|| {
-        sh(
-            "nft add table ip faults && nft add chain ip faults input '{ type filter hook input priority 0; }'",
-        );
-        sh("tc qdisc add dev lo root handle 1: htb");
-        let cases = named![
-            it_ends_if_the_bulk_port_is_blocked,
-            it_ends_if_a_hop_drops_full_packets,
-            it_ends_if_the_servers_disk_hangs,
-            it_ends_if_the_disk_hangs_with_all_of_its_peers_requests,
-            it_ends_if_the_disk_hangs_with_all_of_its_peers_memory,
-            it_waits_for_a_long_commit,
-            it_waits_for_a_store_that_has_no_room,
-            it_waits_for_a_server_whose_memory_is_taken,
-            it_waits_its_turn_on_a_link_whose_rate_is_known,
-            it_waits_its_turn_on_a_link_whose_rate_is_not_known,
-            it_moves_over_a_slow_link,
-            it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
-        ];
-        let start = |(name, case): (&str, _)| thread::Builder::new().name(name.into()).spawn(case).unwrap();
-        let failures = cases.map(start).map(|case| (case.thread().clone(), case.join().is_err()));
-        let failures: Vec<_> =
-            failures.iter().filter_map(|(case, failed)| case.name().filter(|_| *failed)).collect();
-        assert!(failures.is_empty(), "{failures:?}");
-    });
+    let cases = named![
+        it_ends_if_the_bulk_port_is_blocked,
+        it_ends_if_a_hop_drops_full_packets,
+        it_ends_if_the_servers_disk_hangs,
+        it_ends_if_the_disk_hangs_with_all_of_its_peers_requests,
+        it_ends_if_the_disk_hangs_with_all_of_its_peers_memory,
+        it_waits_for_a_long_commit,
+        it_waits_for_a_store_that_has_no_room,
+        it_waits_its_turn_at_a_store_that_is_slow_with_anothers_request,
+        it_waits_for_a_server_whose_memory_is_taken,
+        it_waits_its_turn_on_a_link_whose_rate_is_known,
+        it_waits_its_turn_on_a_link_whose_rate_is_not_known,
+        it_moves_over_a_slow_link,
+        it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
+    ];
+    let open: [(_, fn()); 2] = [
+        ("bug-a-broken-path-is-taken-for-a-crowd", it_ends_if_its_own_path_to_a_crowded_server_is_broken),
+        (
+            "bug-a-flood-of-calls-stalls-a-transfer",
+            it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
+        ),
+    ];
+    side_by_side(prepare_for_faults, &cases, &open);
+}
+
+fn prepare_for_faults() {
+    sh("nft add table ip faults && nft add chain ip faults input '{ type filter hook input priority 0; }'");
+    sh("tc qdisc add dev lo root handle 1: htb");
 }
 
 fn sh(line: &str) {
@@ -165,6 +168,36 @@ fn it_waits_for_a_store_that_has_no_room() {
     all_succeed([push]);
 }
 
+/// A folder in which only the finding of "slow" is behind a gate.
+struct SlowWithOne<S>(S, Folder);
+
+impl<S: Store> Store for SlowWithOne<S> {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        if name == "slow" { self.0.source(name) } else { self.1.source(name) }
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn lanebreak_transfer::Draft>> {
+        self.1.draft(name, length)
+    }
+}
+
+fn it_waits_its_turn_at_a_store_that_is_slow_with_anothers_request() {
+    let (there, gate, [client, other]) =
+        (TempDir::new().unwrap(), Gate::shut(), [(); 2].map(|()| bind(builder())));
+    fs::write(there.path().join("old"), "old").unwrap();
+    let server = serve(SlowWithOne(gate.before(store()), folder(&there)));
+    let _slow = other.pull(server.address(), "slow");
+    gate.wait_until_reached();
+    let held = folder(&there).draft("new", 1).unwrap();
+    let (push, began) = (client.push(server.address(), "new", "new"), Instant::now());
+    while began.elapsed() < LONG {
+        client.pull(server.address(), "old").wait().unwrap();
+        sleep(Duration::from_millis(500));
+    }
+    drop(held);
+    all_succeed([push]);
+}
+
 fn it_waits_for_a_server_whose_memory_is_taken() {
     let (held, responders) = std::sync::mpsc::channel::<Responder>();
     let hold = Handler::deferred(move |_, responder| drop(held.send(responder)));
@@ -208,6 +241,35 @@ fn it_waits_its_turn_on_a_link_whose_rate_is_not_known() {
     let server = builder().serve(store()).bind(own_address()).unwrap();
     limit_rate(server.address(), "8mbit");
     crowd(server.address());
+}
+
+fn it_ends_if_its_own_path_to_a_crowded_server_is_broken() {
+    let (peer, bytes) = (bind(builder().serve(store()).link_gbps(0.002)), object(MB, 1));
+    let rivals = [(); 4].map(|()| bind(builder()));
+    let push = |nth: usize| rivals[nth % 4].push(peer.address(), &nth.to_string(), bytes.clone());
+    let _crowd = Vec::from_iter((0..120).map(push));
+    let client = builder().bind(own_address()).unwrap();
+    sh(&format!("nft add rule ip faults input ip saddr {} ip length gt 1400 drop", client.address().ip()));
+    all_stall(vec![client.push(peer.address(), "new", bytes)], vec![]);
+}
+
+fn it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece() {
+    let sink = Handler::inline(|_| Ok(Bytes::new()));
+    let server = bind(builder().serve(store()).handle("sink", sink).link_gbps(0.002));
+    let rivals = [(); 2].map(|()| bind(builder()).with_timeout(lanebreak::MAX_TIMEOUT));
+    let flood_for = |length| {
+        let began = Instant::now();
+        while began.elapsed() < length {
+            (0..20).for_each(|nth| {
+                drop(rivals[nth % 2].call(server.address(), "sink", vec![0; 9_000]).detached())
+            });
+            sleep(Duration::from_millis(100));
+        }
+    };
+    flood_for(Duration::from_secs(1));
+    let push = bind(builder()).push(server.address(), "new", object(100_000, 1));
+    flood_for(Duration::from_secs(45));
+    all_succeed([push]);
 }
 
 /// A piece of the largest size would take half a minute.
