@@ -27,3 +27,8 @@ the server gave it, which carries a count of attempts and refusals. `Upstream` t
 ## Cost
 
 A relay built as `Server::new(Channel)` says *unknown* where its next hop said *not executed*.
+
+## Review
+
+An independent review had a grpcio handler behind the proxies claim `not-executed` in its headers, in trailers with and without a message before them, and beside a second
+label. The client saw `unknown` each time.

@@ -28,3 +28,8 @@ and 32,768 calls, and closes a connection that has sent no preface in 20 s.
 ## Cost
 
 Only about 30 calls with 1 MiB of metadata can be open at once. A client that takes the whole budget makes others' calls with over 8 KiB fail, *not executed*.
+
+## Review
+
+An independent review sent 12,000 calls on twelve connections, each of which spelt out to between 4 KB and 925 KB. Neither proxy took over 170 MB. A connection with half
+a preface was closed after 20 s. It added a test of the limit on calls, in `crates/grpc/src/proxy/inlet/screen_tests.rs`.

@@ -4,7 +4,8 @@ Found as: an independent review
 
 Status: open
 
-It is mended for a cancellation, a deadline, and the loss of the client or of `proxy in`. It is open for the death of `proxy out` itself.
+It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a server that is paused or given up, and a drain of `proxy out`.
+It is open for the death of `proxy out` itself, and the other cases listed below.
 
 ## How it showed
 
@@ -27,19 +28,34 @@ So `proxy out` now does that, for a request that has not all arrived when it is 
 
 It does not help where the proxy cannot write those bytes, or they do not work:
 
-- `proxy out` is killed, or gives up a frozen server. The server sees only a closed connection. Nothing that the proxy sends beforehand can mark that as unclean,
-  short of holding back the last message, which would deadlock a two-way call.
-- grpcio 1.49, or a server that has turned `deflate` off.
-- The server does not take the rest of a message within 0.1 s, or the message was too long to be held.
+- `proxy out` is killed, or exits while the server has been frozen for over two seconds. The server then sees only a closed connection, as it does when a client of its
+  own dies. Bytes that the server has received cannot be withdrawn, so a cut cannot be sent in advance, and holding back the last message would deadlock a two-way call.
+  A second process that held every socket could write the cut, unless it died too or the proxy died within a frame. That was not built. Only grpcio can close the case.
+- grpcio 1.49, or a server that has turned off both `deflate` and `gzip`. No other ending that was tried works there.
+- The server's own timer fires first, because it or `proxy out` is paused for over 1.2 s across the deadline. Only withholding the deadline from the handler would prevent it.
+- The server is frozen for over ten minutes with the cut still unsent, or the message was too long to be held.
 
 ## Test
 
-`crates/python/tests/test_proxies.py`: `test_an_upload_that_is_cut_does_not_look_complete`, and as an expected failure
-`test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete`.
+`crates/python/tests/test_proxies.py`: all. The expected failures are `test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete` and
+`test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete`.
 
     scripts/test-python -k test_proxies
 
 ## Cost
 
-For such uploads only: each message is passed on only when it is whole, and the server's `grpc-timeout` is 0.5 s longer than the client's, which the proxy keeps.
-A server that has turned `deflate` off refuses them until `proxy out` has seen one response of its.
+For such uploads only: each message is passed on only when it is whole, and the server's `grpc-timeout` is 1.2 s longer than the client's, which the proxy keeps.
+A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
+See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
+
+## Review
+
+An independent review cut 170 uploads of 10 bytes to 3 MB at random moments, on grpcio 1.62 and on 1.86, and none looked complete. Gzip and deflate from the client, and
+messages of 40 MB, passed. Under pauses it found four ways in which a cut upload still looked complete. Each is mended, with a test that failed before:
+
+- A frozen server that was given up saw only a closed connection when it woke. The connection now stays until the cut has been read.
+- A pause of 0.85 s across the deadline let the server's timer, 0.5 s late, fire first. It is now 1.2 s late.
+- A server that was paused in the middle of a message got a plain reset after 0.1 s. It now gets one only if it answers a probe and still takes nothing.
+- A draining `proxy out` exited before such a cut was written. `Upstream::drain` waits for it.
+
+The tests' server now has a process of its own, so that it can be paused.

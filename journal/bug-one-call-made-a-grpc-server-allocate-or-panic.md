@@ -27,3 +27,7 @@ in trailers, failures and a response's headers, before tonic reads them here or 
 ## Cost
 
 Metadata of over 1 MiB, which passed between two tonic programs, is refused.
+
+## Review
+
+An independent review reran the original cases, which hold. It checked the tests in `wire/tests.rs` and `proxy/tests.rs` that gained an argument: they assert what they did.

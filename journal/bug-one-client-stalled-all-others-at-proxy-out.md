@@ -31,3 +31,10 @@ A descriptor for each open call, in `proxy out` and in the server, and a TCP han
 With this fix and [the gate](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md), 64 grpc-go callers made 8,100 to 10,000 small calls a second through both proxies,
 against 10,300 to 12,000 (development builds on four shared cores, three runs each). One caller, and messages of 1 MB, showed no difference beyond the noise.
 Calls that have to share can still stall each other. When the server first runs out, new calls wait 1.5 s before they share. A server with few descriptors may now have all of them taken by calls.
+
+## Review
+
+An independent review ran storms of cancellations from grpc-go beside another client, against grpc-go and Java servers. On loopback no call failed. On another address
+[the ports ran out](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md), which is mended. A server that ended connections after 0.3 s, or 20 ms idle, failed none of 3,845 calls.
+Of 15,000 idle streams to grpc-go, and 8,000 to grpcio, none that had opened was lost. They saturated the three cores of that run, and up to 2% failed to open: most
+*not executed*, and up to 9 *unknown*.

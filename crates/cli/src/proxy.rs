@@ -88,8 +88,12 @@ impl In {
 impl Out {
     fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
         resolve(&self.upstream)?;
-        let server = Server::new(Upstream::new(&self.upstream)?);
+        let upstream = Upstream::new(&self.upstream)?;
+        let server = Server::new(upstream.clone());
         let endpoint = self.service.builder()?.handle(METHOD, server.handler()).bind(&self.listen)?;
-        self.service.run_and_finish(&endpoint, endpoint.address(), || runtime.block_on(server.drain()))
+        self.service.run_and_finish(&endpoint, endpoint.address(), || {
+            runtime.block_on(server.drain());
+            runtime.block_on(upstream.drain());
+        })
     }
 }

@@ -2,8 +2,9 @@
 
 import asyncio
 import subprocess
+import sys
 from contextlib import ExitStack, asynccontextmanager
-from types import SimpleNamespace
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 from conftest import BINARY, own_address
@@ -11,71 +12,91 @@ from conftest import BINARY, own_address
 grpc = pytest.importorskip("grpc")
 
 MESSAGE = b"m" * 300_000
+# More than the server's window.
+LONG_MESSAGE = b"m" * 9_000_000
+ENCODINGS = {"all": 0b111, "gzip": 0b101, "none": 0b001}
 
 
-@asynccontextmanager
-async def proxied_server(*options):
-    """Its handler reports each message that it reads, and then how its upload ended."""
-    seen = asyncio.Queue()
+async def serve(address, encodings):
+    """In a process of its own. Its handler reports each message that it reads, and then how its upload ended."""
+
+    def report(event):
+        # Later, when the handler has begun its next read.
+        asyncio.get_running_loop().call_soon(lambda: print(event, flush=True))
 
     async def upload(messages, context):
         try:
             async for message in messages:
-                seen.put_nowait("message" if message == MESSAGE else "a false message")
+                report("message" if message in (MESSAGE, LONG_MESSAGE) else "a false message")
         except asyncio.CancelledError:
-            seen.put_nowait("cut")
+            report("cut")
             raise
-        seen.put_nowait("complete")
+        report("complete")
         return b""
 
-    async def echo(message, context):
-        return message
-
-    server = grpc.aio.server(options=options)
-    methods = {
-        "Upload": grpc.stream_unary_rpc_method_handler(upload),
-        "Echo": grpc.unary_unary_rpc_method_handler(echo),
+    options = {
+        "compression_enabled_algorithms_bitset": ENCODINGS[encodings],
+        "max_receive_message_length": -1,
     }
+    server = grpc.aio.server(options=[(f"grpc.{name}", value) for name, value in options.items()])
+    methods = {"Upload": grpc.stream_unary_rpc_method_handler(upload)}
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Test", methods)])
-    upstream, outlet, inlet = own_address(), own_address(), own_address()
-    server.add_insecure_port(upstream)
+    server.add_insecure_port(address)
     await server.start()
-    with ExitStack() as stack:
-
-        def proxy(line):
-            command = [BINARY, "proxy", *line.split(), "--no-key"]
-            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE))
-            stack.callback(process.kill)
-            assert b"listening" in process.stderr.readline()
-            return process
-
-        far = proxy(f"out --listen {outlet} --upstream {upstream}")
-        near = proxy(f"in --listen {inlet} --peer {outlet}")
-        try:
-            async with grpc.aio.insecure_channel(inlet, [("grpc.enable_http_proxy", 0)]) as channel:
-                calls = {
-                    "upload": channel.stream_unary("/Test/Upload"),
-                    "echo": channel.unary_unary("/Test/Echo"),
-                }
-                yield SimpleNamespace(seen=seen, near=near, far=far, **calls)
-        finally:
-            await server.stop(0)
+    report("listening")
+    await server.wait_for_termination()
 
 
-async def ending(way, *options):
-    async with asyncio.timeout(30), proxied_server(*options) as rig:
-        if options:
-            await rig.echo(b"")
-        call = rig.upload(timeout=1 if way == "deadline" else None)
+class Rig:
+    def __init__(self, stack):
+        self.stack, self.upstream, outlet, self.inlet = stack, own_address(), own_address(), own_address()
+        self.far = self.proxy(f"out --listen {outlet} --upstream {self.upstream}")
+        self.near = self.proxy(f"in --listen {self.inlet} --peer {outlet}")
+
+    def spawn(self, *command, **pipes):
+        process = self.stack.enter_context(subprocess.Popen(command, **pipes))
+        self.stack.callback(process.kill)
+        return process
+
+    def proxy(self, line):
+        process = self.spawn(BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE)
+        assert b"listening" in process.stderr.readline()
+        return process
+
+    async def start_server(self, encodings):
+        self.server = self.spawn(sys.executable, __file__, self.upstream, encodings, stdout=subprocess.PIPE)
+        assert await self.seen() == "listening"
+
+    async def seen(self):
+        return (await asyncio.to_thread(self.server.stdout.readline)).decode().strip()
+
+    async def begin_upload(self, timeout=None):
+        call = self.channel.stream_unary("/Test/Upload")(timeout=timeout)
         await call.write(MESSAGE)
-        assert await rig.seen.get() == "message"
+        assert await self.seen() == "message"
         # By now the handler waits in its next read.
         await asyncio.sleep(0.1)
+        return call
+
+
+@asynccontextmanager
+async def proxied_server(encodings):
+    with ExitStack() as stack:
+        rig = Rig(stack)
+        async with asyncio.timeout(30):
+            await rig.start_server(encodings)
+            async with grpc.aio.insecure_channel(rig.inlet, [("grpc.enable_http_proxy", 0)]) as rig.channel:
+                yield rig
+
+
+async def ending(way, encodings="all"):
+    async with proxied_server(encodings) as rig:
+        call = await rig.begin_upload(timeout=1 if way == "deadline" else None)
         if way == "finish":
             await call.done_writing()
         ways = {"cancel": call.cancel, "kill in": rig.near.kill, "kill out": rig.far.kill}
         ways.get(way, lambda: None)()
-        return await rig.seen.get()
+        return await rig.seen()
 
 
 @pytest.mark.parametrize("way", ["cancel", "deadline", "kill in"])
@@ -88,8 +109,75 @@ def test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete():
     assert asyncio.run(ending("kill out")) == "cut"
 
 
-@pytest.mark.parametrize(
-    "options", [[], [("grpc.compression_enabled_algorithms_bitset", 1)]], ids=["usual", "plain"]
-)
-def test_an_upload_that_finishes_is_complete(options):
-    assert asyncio.run(ending("finish", *options)) == "complete"
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
+def test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete():
+    assert asyncio.run(ending("cancel", "none")) == "cut"
+
+
+@pytest.mark.parametrize("encodings", ENCODINGS)
+def test_an_upload_that_finishes_is_complete(encodings):
+    assert asyncio.run(ending("finish", encodings)) == "complete"
+
+
+def test_each_run_of_a_server_gets_uploads_in_an_encoding_that_it_has():
+    async def run():
+        async with proxied_server("none") as rig:
+            await (await rig.begin_upload()).done_writing()
+            for encodings in ["all", "gzip"]:
+                rig.server.kill()
+                rig.server.wait()
+                await rig.start_server(encodings)
+                (await rig.begin_upload()).cancel()
+                assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
+def test_an_upload_to_a_server_that_is_given_up_does_not_look_complete_when_it_wakes():
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload()
+            rig.server.send_signal(SIGSTOP)
+            assert await call.code() == grpc.StatusCode.UNKNOWN
+            await asyncio.sleep(0.3)
+            rig.server.send_signal(SIGCONT)
+            assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
+def test_an_upload_whose_deadline_passes_in_a_pause_does_not_look_complete():
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload(timeout=1)
+            await asyncio.sleep(call.time_remaining() - 0.2)
+            rig.far.send_signal(SIGSTOP)
+            await asyncio.sleep(0.85)
+            rig.far.send_signal(SIGCONT)
+            assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("drains", [False, True])
+def test_an_upload_that_is_cut_in_a_message_to_a_paused_server_does_not_look_complete(drains):
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload()
+            rig.server.send_signal(SIGSTOP)
+            if drains:
+                rig.far.terminate()
+            await call.write(LONG_MESSAGE)
+            await asyncio.sleep(0.3)
+            call.cancel()
+            await asyncio.sleep(0.4)
+            rig.server.send_signal(SIGCONT)
+            while (seen := await rig.seen()) == "message":
+                pass
+            assert seen == "cut"
+
+    asyncio.run(run())
+
+
+if __name__ == "__main__":
+    asyncio.run(serve(*sys.argv[1:]))

@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
 
 use crate::support::{Process, block_on, channel_to, listener, notes, proxy_out, soon};
 
@@ -107,4 +108,23 @@ async fn calls_share_connections_when_the_server_takes_no_more() {
     };
     eventually("a call that cannot wait for a connection succeeds", hasty_call_succeeds).await;
     assert_takes_streams(&proxy, 100).await;
+}
+
+#[tokio::test]
+async fn cancelled_calls_leave_no_port_taken() {
+    let witness = Witness::default();
+    let (listener, address) = listener().await;
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    tokio::spawn(Server::builder().add_service(witness.service()).serve_with_incoming(incoming));
+    let proxy = proxy_out(address);
+    let mut client = TalkClient::new(channel_to(&proxy));
+    for _ in 0..20 {
+        drop(soon(client.converse(stream::pending::<Note>())).await.unwrap());
+    }
+    let server = format!("0100007F:{:04X}", address.port());
+    eventually("no socket to the server is left, in `TIME_WAIT` or otherwise", async || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        sockets.lines().all(|socket| socket.split_whitespace().nth(2) != Some(&server))
+    })
+    .await;
 }

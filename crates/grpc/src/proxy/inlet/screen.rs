@@ -116,3 +116,7 @@ impl Screen {
         ledger.open(head.stream, admitted.map(|(kept, call)| Place { _call: call, _metadata: kept.charge }));
     }
 }
+
+#[cfg(test)]
+#[path = "screen_tests.rs"]
+mod tests;

@@ -6,52 +6,103 @@
 //!
 //! That takes a place between two messages, so only whole ones are sent. And it takes a `grpc-encoding`, without which
 //! older cores hand the false message to the handler. The real messages are still not compressed.
+//!
+//! A server may have turned an encoding off, and starts the handler even of a call that it refuses for that. So it is
+//! first asked, with a call to a method that does not exist.
 
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use h2::{Reason, SendStream};
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Request, Uri, request};
 use http_body::Body;
-use tokio::sync::watch;
-use tonic::Status;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::sleep;
+use tonic::{Code, Status};
+use tower::BoxError;
 
+use super::connection::{Connection, Probing};
 use super::socket::Tap;
 use crate::proxy::data;
 use crate::proxy::whole_messages::WholeMessages;
 use crate::timeout;
 
 /// `GRPC_ALLOW_TRUE_BINARY_METADATA`, which only the core sends.
-pub const SETTING: u16 = 0xfe03;
-/// For the rest of a message, and the cut after it. A server that takes longer has no read waiting.
-const CUT_WITHIN: Duration = Duration::from_millis(100);
-/// The client's timer, its cancellation and the cut all come before the server's own timer, even on a busy host.
-const TIMER_LATE_BY: Duration = Duration::from_millis(500);
+const SETTING: u16 = 0xfe03;
+/// A server that answers a probe, and takes nothing of an upload for this long before and after, has no read waiting.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
+/// The client's timer, its cancellation and the cut all come before the server's own timer, even on a busy host, and even
+/// if the server or a proxy is paused for 0.9 s.
+const TIMER_LATE_BY: Duration = Duration::from_millis(1_200);
 const ENCODING_KEY: &str = "grpc-encoding";
-/// Every core has it, unless it has been turned off.
-const ENCODING: &str = "deflate";
+/// Every core has them, unless they have been turned off.
+const ENCODINGS: [&str; 2] = ["deflate", "gzip"];
+const NO_SUCH_METHOD: &str = "/lanebreak.Proxy/CheckEncoding";
+/// The core itself refuses, so a longer wait is the application's. A server that is frozen is given up sooner.
+const REFUSED_WITHIN: Duration = Duration::from_secs(2);
 /// Of a compressed message of 16 bytes, which start as neither zlib's nor gzip's do.
 const FALSE_MESSAGE_START: &[u8] = b"\x01\0\0\0\x10\xff\xff";
 /// They end it, so that the socket can take no part of a real message for it.
 const RANDOM_BYTES: usize = 14;
 
-/// Whether a response with these headers shows that its server has turned off the encoding that a cut needs.
-pub fn refuses_encoding(response: &HeaderMap) -> bool {
-    let accepted = response.get("grpc-accept-encoding").and_then(|list| list.to_str().ok());
-    accepted.is_some_and(|list| !list.contains(ENCODING))
+/// One that the server takes, if it takes any.
+pub type Encoding = OnceCell<Option<&'static str>>;
+
+pub fn is_server_of(connection: &Connection) -> bool {
+    connection.tap.has_setting(SETTING)
 }
 
-/// The server's own timer would fail the read too, so it is set to fire after the cut.
-pub fn prepare(request: &mut HeaderMap, deadline: Option<Instant>) {
-    if request.get(ENCODING_KEY).is_none_or(|encoding| encoding == "identity") {
-        request.insert(ENCODING_KEY, HeaderValue::from_static(ENCODING));
+/// Returns whether the upload can be cut. The server's own timer would fail the read too, so it is set to fire after that.
+pub async fn prepare(
+    request: &mut request::Parts,
+    deadline: Option<Instant>,
+    connection: &Connection,
+) -> Result<bool, BoxError> {
+    if request.headers.get(ENCODING_KEY).is_none_or(|encoding| encoding == "identity") {
+        let found = connection.encoding.get_or_try_init(|| find_encoding(connection, &request.uri)).await?;
+        let Some(encoding) = found else { return Ok(false) };
+        request.headers.insert(ENCODING_KEY, HeaderValue::from_static(encoding));
     }
     if let Some(deadline) = deadline {
-        timeout::set(request, deadline.saturating_duration_since(Instant::now()) + TIMER_LATE_BY);
+        timeout::set(
+            &mut request.headers,
+            deadline.saturating_duration_since(Instant::now()) + TIMER_LATE_BY,
+        );
     }
+    Ok(true)
+}
+
+async fn find_encoding(connection: &Connection, server: &Uri) -> Result<Option<&'static str>, BoxError> {
+    for encoding in ENCODINGS {
+        let request =
+            Request::post(http::uri::Builder::from(server.clone()).path_and_query(NO_SUCH_METHOD).build()?)
+                .header("content-type", "application/grpc")
+                .header("te", "trailers")
+                .header(ENCODING_KEY, encoding);
+        let (response, mut stream) = connection.start(request.body(())?)?;
+        stream.send_data(Bytes::new(), true)?;
+        match tokio::time::timeout(REFUSED_WITHIN, connection.probing.or_give_up(response)).await {
+            Ok(Err(_)) if connection.probing.is_given_up() => return Err("it does not answer".into()),
+            Ok(Err(error)) => return Err(error.into()),
+            Ok(Ok(response)) if refuses(response.headers(), encoding) => {}
+            _ => return Ok(Some(encoding)),
+        }
+    }
+    Ok(None)
+}
+
+/// The core says "Compression algorithm 'deflate' is disabled.", and sends no `grpc-accept-encoding` with that.
+fn refuses(response: &HeaderMap, encoding: &str) -> bool {
+    let says = |key, text: &str| {
+        response.get(key).and_then(|value| value.to_str().ok()).is_some_and(|value| value.contains(text))
+    };
+    says(Status::GRPC_STATUS, &(Code::Unimplemented as i32).to_string())
+        && says(Status::GRPC_MESSAGE, encoding)
 }
 
 /// Holds `stream` for as long as its response is wanted, as any upload does.
@@ -60,21 +111,42 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
     mut stream: SendStream<Bytes>,
     wanted: watch::Sender<()>,
     tap: Arc<Tap>,
+    probing: Arc<Probing>,
 ) {
-    let sending = async {
-        match send(&mut body, &mut stream, &wanted).await {
-            Ok(()) => wanted.closed().await,
-            Err(Cut) if body.is_between_messages() => {
-                _ = tokio::time::timeout(CUT_WITHIN, cut(&mut stream, &tap)).await
-            }
-            Err(Cut) => {}
-        }
+    let has_moved = AtomicBool::new(false);
+    let sent = tokio::select! {
+        biased;
+        sent = send(&mut body, &mut stream, &wanted, &has_moved) => Some(sent),
+        () = async { wanted.closed().await; stalled(&has_moved, &tap, &probing).await } => None,
     };
-    tokio::select! {
-        () = sending => {}
-        () = async { wanted.closed().await; tokio::time::sleep(CUT_WITHIN).await } => {}
+    match sent {
+        Some(Ok(())) => wanted.closed().await,
+        Some(Err(Cut)) if body.is_between_messages() => {
+            let written = tokio::select! {
+                written = cut(&mut stream, &tap) => written,
+                () = stalled(&has_moved, &tap, &probing) => None,
+            };
+            // Closing resets the connection, so the server must first have read the cut.
+            if written.is_some() {
+                stalled(&has_moved, &tap, &probing).await;
+            }
+        }
+        _ => {}
     }
     stream.send_reset(Reason::INTERNAL_ERROR);
+}
+
+/// A server that is paused takes nothing either, and may well have a read waiting. It does not answer a probe.
+async fn stalled(has_moved: &AtomicBool, tap: &Tap, probing: &Probing) {
+    loop {
+        has_moved.store(false, Relaxed);
+        sleep(STALLED_AFTER).await;
+        tokio::join!(biased; tap.next_read(), async { probing.probe() });
+        sleep(STALLED_AFTER).await;
+        if !has_moved.load(Relaxed) {
+            return;
+        }
+    }
 }
 
 struct Cut;
@@ -83,12 +155,14 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     body: &mut WholeMessages<B>,
     stream: &mut SendStream<Bytes>,
     wanted: &watch::Sender<()>,
+    has_moved: &AtomicBool,
 ) -> Result<(), Cut> {
     while let Some(Ok(frame)) = poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
         let Ok(bytes) = frame.into_data() else { break };
         if data::send(bytes, stream).await.is_none() {
             return Ok(());
         }
+        has_moved.store(true, Relaxed);
         if wanted.is_closed() && body.is_between_messages() {
             return Err(Cut);
         }

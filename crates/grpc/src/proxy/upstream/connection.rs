@@ -3,10 +3,13 @@
 //! A probe is a `SETTINGS` frame that changes nothing, which a server must acknowledge. gRPC's servers close a
 //! connection that sends `PING`s so often. Each connection is probed for itself, since a server that is draining, or
 //! one of several behind a port, answers on some and not on others.
+//!
+//! When a server is given up its calls fail at once, but the connection stays until each has said so to the server. If the
+//! server wakes, a connection that had merely closed could look to it like the end of an upload.
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -15,12 +18,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
+use h2::{Reason, SendStream};
 use http::Request;
+use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::{sleep, timeout};
 
+use super::c_core::Encoding;
 use super::socket::{Socket, Tap};
 use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::wire::MAX_HEAD_BYTES;
@@ -29,19 +35,49 @@ use crate::wire::MAX_HEAD_BYTES;
 const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
+/// How long a server that has been given up may take to wake, and still hear how its calls ended.
+const LINGER: Duration = Duration::from_secs(600);
 
 /// It closes once this and its calls have been dropped.
 #[derive(Debug)]
 pub struct Connection {
     sender: SendRequest<Bytes>,
-    probing: Arc<Probing>,
+    pub probing: Arc<Probing>,
     pub tap: Arc<Tap>,
+    /// Shared by the connections that have been open together, and so are to the same run of the server.
+    pub encoding: Arc<Encoding>,
 }
 
 #[derive(Debug, Default)]
-struct Probing {
+pub struct Probing {
     is_idle: AtomicBool,
     unanswered_intervals: AtomicU8,
+    asked_for: Notify,
+    giving_up: Notify,
+}
+
+impl Probing {
+    /// Sends a probe now, unless one is still unanswered.
+    pub fn probe(&self) {
+        self.asked_for.notify_one();
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.unanswered_intervals.load(Relaxed) >= MAX_UNANSWERED_INTERVALS
+    }
+
+    /// `future`, which fails if the server is given up first.
+    pub async fn or_give_up<T>(
+        &self,
+        future: impl Future<Output = Result<T, h2::Error>>,
+    ) -> Result<T, h2::Error> {
+        let giving_up = self.giving_up.notified();
+        tokio::select! {
+            biased;
+            result = future => result,
+            () = async { if !self.is_given_up() { giving_up.await } } => Err(Reason::CANCEL.into()),
+        }
+    }
 }
 
 impl Connection {
@@ -49,7 +85,10 @@ impl Connection {
     pub async fn open(address: &str, descriptor: OwnedSemaphorePermit) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let tap = Arc::<Tap>::default();
+        // Each cancelled call closes a connection. In `TIME_WAIT`, 470 a second would take every port from the others.
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        let socket = Socket::new(socket);
+        let tap = socket.tap.clone();
         let (sender, mut driver) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -59,7 +98,7 @@ impl Connection {
             // `data::receive` takes each frame as it comes.
             .data_frame_budget(usize::MAX)
             .enable_push(false)
-            .handshake(Socket::new(socket, tap.clone()))
+            .handshake(socket)
             .await
             .map_err(io::Error::other)?;
         poll_fn(|context| match Pin::new(&mut driver).poll(context) {
@@ -71,7 +110,7 @@ impl Connection {
         .await?;
         let probing = Arc::<Probing>::default();
         tokio::spawn(drive(driver, probing.clone()).map(|()| drop(descriptor)));
-        Ok(Self { sender, probing, tap })
+        Ok(Self { sender, probing, tap, encoding: Arc::default() })
     }
 
     pub fn start(&self, request: Request<()>) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
@@ -89,24 +128,29 @@ impl Connection {
     pub fn set_idle(&self, is_idle: bool) {
         self.probing.is_idle.store(is_idle, Relaxed);
     }
-
-    pub fn is_given_up(&self) -> bool {
-        self.probing.unanswered_intervals.load(Relaxed) >= MAX_UNANSWERED_INTERVALS
-    }
 }
 
-/// Dropping `driver` closes the connection and fails its calls.
 async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>) {
-    let mut unanswered = 0;
+    let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
     while unanswered < MAX_UNANSWERED_INTERVALS {
-        if tokio::time::timeout(PROBE_INTERVAL, &mut driver).await.is_ok() {
-            return;
+        let is_asked_for = tokio::select! {
+            biased;
+            _ = &mut driver => return,
+            () = &mut interval => false,
+            () = probing.asked_for.notified() => true,
+        };
+        // h2 refuses while the last `SETTINGS` has not been acknowledged.
+        let needs_none = !is_asked_for && unanswered == 0 && probing.is_idle.load(Relaxed);
+        if needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok() {
+            unanswered = 0;
+        } else if is_asked_for {
+            continue;
+        } else {
+            unanswered += 1;
         }
-        if unanswered > 0 || !probing.is_idle.load(Relaxed) {
-            // h2 refuses while the last `SETTINGS` has not been acknowledged.
-            let is_answered = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
-            unanswered = if is_answered { 0 } else { unanswered + 1 };
-            probing.unanswered_intervals.store(unanswered, Relaxed);
-        }
+        probing.unanswered_intervals.store(unanswered, Relaxed);
+        interval.set(sleep(PROBE_INTERVAL));
     }
+    probing.giving_up.notify_waiters();
+    let _ = timeout(LINGER, driver).await;
 }

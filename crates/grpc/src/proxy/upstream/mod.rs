@@ -12,12 +12,11 @@ mod socket;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use h2::{Reason, SendStream};
 use http::uri::{InvalidUri, Scheme};
@@ -38,6 +37,8 @@ use crate::{timeout, wire};
 
 /// h2 keeps the buffer in which it wrote a head, so a connection that has carried a longer one is not used again.
 const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
+/// Long enough to ride out a pause of the server's.
+const DRAIN_WITHIN: Duration = Duration::from_secs(2);
 
 /// A gRPC server that speaks plain HTTP/2, as a service for a [`Server`](crate::Server).
 ///
@@ -47,15 +48,21 @@ const MAX_KEPT_HEAD_BYTES: usize = 64 << 10;
 pub struct Upstream {
     pool: Arc<Pool>,
     long_messages: Budget,
-    /// Whether any response has shown it: see [`c_core::refuses_encoding`].
-    refuses_encoding: Arc<AtomicBool>,
+    /// Each upload that may have to be cut has a receiver.
+    uploads: watch::Sender<()>,
 }
 
 impl Upstream {
     /// The server at `HOST:PORT`.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
-        Ok(Self { pool, long_messages: whole_messages::budget(), refuses_encoding: Arc::default() })
+        Ok(Self { pool, long_messages: whole_messages::budget(), uploads: watch::Sender::new(()) })
+    }
+
+    /// Waits, for two seconds at most, until the server has been told of each upload that was cut. It comes after
+    /// [`Server::drain`](crate::Server::drain), since the exit of this process could look like the end of an upload.
+    pub async fn drain(&self) {
+        let _ = tokio::time::timeout(DRAIN_WITHIN, self.uploads.closed()).await;
     }
 
     async fn forward(self, request: Request<Body>) -> Result<Response<Body>, Status> {
@@ -76,12 +83,11 @@ impl Upstream {
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
             let lease = self.pool.lend().await?;
-            timeout::shorten_to(deadline, &mut head.headers);
-            let is_c_core_upload = lease.connection().tap.has_setting(c_core::SETTING)
-                && !self.refuses_encoding.load(Relaxed)
-                && !body.has_all_arrived();
-            if is_c_core_upload {
-                c_core::prepare(&mut head.headers, deadline);
+            let is_c_core_upload = c_core::is_server_of(lease.connection())
+                && !body.has_all_arrived()
+                && c_core::prepare(&mut head, deadline, lease.connection()).await?;
+            if !is_c_core_upload {
+                timeout::shorten_to(deadline, &mut head.headers);
             }
             Ok::<_, BoxError>((
                 lease.connection().start(Request::from_parts(head, ()))?,
@@ -90,21 +96,21 @@ impl Upstream {
             ))
         };
         let ((response, requests), lease, is_c_core_upload) = starting.await.map_err(not_reached)?;
-        let (wanted, keeping) = watch::channel(());
+        let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
         if is_c_core_upload {
             let body = WholeMessages::new(Some(body), &self.long_messages);
-            tokio::spawn(c_core::send_or_cut(body, requests, wanted, lease.connection().tap.clone()));
+            let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
+            tokio::spawn(
+                c_core::send_or_cut(body, requests, wanted, tap, probing.clone()).map(|()| drop(upload)),
+            );
         } else {
             tokio::spawn(send_or_reset(body, requests, wanted));
         }
-        let note_encodings = |response: &Response<_>| {
-            self.refuses_encoding.fetch_or(c_core::refuses_encoding(response.headers()), Relaxed);
-        };
-        match response.await.inspect(note_encodings) {
+        match probing.or_give_up(response).await {
             Ok(response) => Ok(response.map(|stream| {
                 let (received, filler) = data::receive(stream);
                 if !received.is_complete() {
-                    tokio::spawn(filler);
+                    tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
                 }
                 Body::new(Responses { received, lease, is_long, _keeping: keeping })
             })),
@@ -193,7 +199,7 @@ impl Drop for Responses {
 }
 
 fn broke_off(lease: &Lease, error: h2::Error) -> Status {
-    if lease.connection().is_given_up() {
+    if lease.connection().probing.is_given_up() {
         return status::unknown("the gRPC server behind the proxy has stopped answering");
     }
     status::unknown(format_args!("the gRPC server behind the proxy broke off the call: {error}"))

@@ -69,8 +69,13 @@ impl Connections {
         due.map(|at| *at = Instant::now() + OFFER_INTERVAL).is_some()
     }
 
-    fn add(&mut self, connection: Connection) -> Arc<Connection> {
+    fn add(&mut self, mut connection: Connection) -> Arc<Connection> {
         self.next_offer = None;
+        let live =
+            (0..self.all.len()).find_map(|_| self.next_in_turn().filter(|other| other.has_room_beside(0)));
+        if let Some(live) = live {
+            connection.encoding = live.encoding.clone();
+        }
         // Looking at two for each that is added keeps the closed ones from piling up.
         drop((self.next_in_turn(), self.next_in_turn()));
         let connection = Arc::new(connection);

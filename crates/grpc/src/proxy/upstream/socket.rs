@@ -1,5 +1,5 @@
-//! The socket under a connection to the server, with the two things that [`c_core`](super::c_core) needs and h2 lacks: a
-//! look at the server's settings, and a reset in the same write as the frame before it.
+//! The socket under a connection to the server, with what [`c_core`](super::c_core) needs and h2 lacks: a look at the
+//! server's settings, word of each read, and a reset in the same write as the frame before it.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use h2::Reason;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::proxy::frame::{DATA, HEAD_BYTES, Head, RST_STREAM, StreamId};
 use crate::proxy::lock;
@@ -19,8 +19,9 @@ const SETTING_BYTES: usize = 6;
 const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
 
 /// What the calls on a connection have of its socket.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Tap {
+    reads: watch::Receiver<()>,
     greeting: Mutex<Vec<u8>>,
     resets: Mutex<Vec<Reset>>,
 }
@@ -34,6 +35,13 @@ struct Reset {
 }
 
 impl Tap {
+    /// Returns when the server has next been heard from, or the socket has closed.
+    pub async fn next_read(&self) {
+        let mut reads = self.reads.clone();
+        reads.mark_unchanged();
+        let _ = reads.changed().await;
+    }
+
     pub fn has_setting(&self, setting: u16) -> bool {
         let greeting = lock(&self.greeting);
         let count = Head::read(&greeting).map_or(0, |head| head.length / SETTING_BYTES);
@@ -52,14 +60,17 @@ impl Tap {
 
 pub struct Socket {
     tcp: TcpStream,
-    tap: Arc<Tap>,
+    pub tap: Arc<Tap>,
+    reads: watch::Sender<()>,
     /// It goes before anything more of h2's.
     unwritten: Vec<u8>,
 }
 
 impl Socket {
-    pub fn new(tcp: TcpStream, tap: Arc<Tap>) -> Self {
-        Self { tcp, tap, unwritten: Vec::new() }
+    pub fn new(tcp: TcpStream) -> Self {
+        let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
+        let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets });
+        Self { tcp, tap, reads, unwritten: Vec::new() }
     }
 
     fn poll_unwritten(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -75,6 +86,7 @@ impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         let filled_before = out.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(context, out))?;
+        self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();
         greeting.extend(out.filled()[filled_before..].iter().take(missing));
@@ -125,8 +137,8 @@ impl AsyncWrite for Socket {
         self.poll_unwritten(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_unwritten(context))?;
-        Pin::new(&mut self.tcp).poll_shutdown(context)
+    /// A `FIN` that the server answered before the socket is closed would leave it in `TIME_WAIT` after all.
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_flush(context)
     }
 }
