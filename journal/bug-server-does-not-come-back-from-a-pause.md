@@ -36,8 +36,4 @@ The first version let a peer that was spared its backoff keep the head of the li
 
 A peer that returns after a long silence is noticed up to 200 ms later, where it was 40. A flood of hellos can take half of a busy thread's time.
 Together with the other changes to retries, probes and the window, these simulated scenarios got worse: `chaos` (727 errors to 729), `steps-kill` (254 errors to 266),
-`steps-no-backups` (179 drops to 373), `backlog` (P99 of 3.8 ms to 4.4) and [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md).
-
-**`lanebreak recovery paused-200` is much worse.** Its hosts' cores are full, and it never came back before either. But on seeds 1 to 3 it fails 16,463 to 23,074 calls, where it failed 7,410 to 9,326.
-The cause is the server's skipping of retries: without that alone, seed 2 fails 8,898 in place of 21,408. Probably their answers were what told callers of the queue in its socket (R5).
-Answering one such retry now and then has not been tried.
+`steps-no-backups` (179 drops to 373) and `backlog` (P99 of 3.8 ms to 4.4).

@@ -251,3 +251,45 @@ fn a_call_beyond_its_sessions_share_is_refused_as_overloaded() {
     }
     network.assert_nothing_is_left();
 }
+
+/// Rule D3. No floor or ack covers these calls, so their answers are kept until their deadlines.
+#[test]
+fn calls_that_have_been_answered_do_not_wake_their_server_one_by_one() {
+    let mut network = Network::new(1);
+    let mut member = Member::start_handshake(&mut network, 0, usual_parameters()).unwrap();
+    for seq in 0..30 {
+        member.say(&mut network, request(seq, 0, ECHO, 0), &[]);
+        network.run(30 * MS);
+    }
+    let mut wakes = 0;
+    while network.hosts[0].express.held_bytes() > 0 {
+        let due = network.hosts[0].express.poll_timeout().unwrap();
+        network.run_until(due, |_| false);
+        wakes += 1;
+    }
+    assert!(network.executed.len() == 30 && wakes <= 5, "{wakes} timers fired");
+}
+
+/// The link needs 35 ms for these, which are more than their session's share.
+#[test]
+fn thousands_of_answers_that_are_ready_at_one_instant_all_arrive() {
+    lanebreak_test_support::expect_failure("bug-a-burst-of-answers-is-refused", "calls failed", || {
+        let mut network = Network::with(2, Config { partitions: 8, ..Config::default() });
+        let mut calls = Vec::new();
+        for _ in 0..100 {
+            calls.extend((0..100).map(|_| network.call(0, 1, HOLD, payload(100))));
+            network.run(MS);
+        }
+        network.run(100 * MS);
+        let response = payload(4_000);
+        for (_, request) in std::mem::take(&mut network.executed) {
+            network.hosts[1].express.answer(
+                network.now,
+                request.id,
+                Answer::Response(response.clone().into()),
+            );
+        }
+        let errors = Vec::from_iter(calls.iter().filter_map(|&call| network.finish(call).err()));
+        assert!(errors.is_empty(), "{} calls failed: {}", errors.len(), errors[0]);
+    });
+}

@@ -30,6 +30,16 @@ fn a_server_with_many_callers_comes_back_from_a_pause() {
     ]);
 }
 
+/// Every host's one core is nearly full, so a little more work for each call makes thousands fail. The limit is the most that
+/// 416700f has on seeds 1 to 8.
+#[test]
+fn hosts_whose_cores_are_full_lose_few_calls_to_a_pause() {
+    let workload = recovery::build("paused-200", 1, 1.0).workload;
+    let history = simulate(&workload, Options { seed: 1, ..WARM }, |_| ()).unwrap();
+    let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
+    assert!(failed <= 2_423, "{failed} calls failed");
+}
+
 /// Rule R5. Peers fall silent here because a port overflows, and that is no reason to back off from them.
 #[test]
 fn a_burst_into_a_shallow_buffer_stalls_no_call() {

@@ -48,11 +48,15 @@ impl Calls {
 
     /// Removes a call whose deadline is not after `time`.
     pub fn pop_expired(&mut self, time: Time) -> Option<Served> {
-        self.remove(self.first_due().filter(|&(deadline, _)| deadline <= time)?.1)
+        self.remove(self.0.as_ref()?.by_deadline.first().filter(|&&(deadline, _)| deadline <= time)?.1)
     }
 
-    pub fn first_deadline(&self) -> Time {
-        self.first_due().map_or(Time::NEVER, |(deadline, _)| deadline)
+    /// The first deadline of an unfinished call, or `horizon` if that is sooner. It looks only at entries that will have
+    /// expired by then.
+    pub fn first_unfinished_deadline(&self, horizon: Time) -> Time {
+        let due = self.0.iter().flat_map(|trees| trees.by_deadline.range(..(horizon, Seq(0))));
+        let mut unfinished = due.filter(|&&(_, seq)| self[seq].stage.tally().unfinished > 0);
+        unfinished.next().map_or(horizon, |&(deadline, _)| deadline)
     }
 
     /// The memory that it holds beside [`ENTRY_BYTES`] for each entry.
@@ -63,10 +67,6 @@ impl Calls {
     /// Frees the roots, if they are empty.
     pub fn shrink(&mut self) {
         self.0.take_if(|trees| trees.by_seq.is_empty());
-    }
-
-    fn first_due(&self) -> Option<(Time, Seq)> {
-        self.0.as_ref()?.by_deadline.first().copied()
     }
 
     fn remove(&mut self, seq: Seq) -> Option<Served> {

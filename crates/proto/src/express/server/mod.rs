@@ -33,8 +33,8 @@ use crate::wire::{Dropped, Sealed, SessionHeader};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
-/// A sweep comes sooner when a call's time runs out, since a dead caller cannot cancel it (rule D3). Even
-/// then, sweeps are at least this far apart.
+/// A sweep comes sooner when an unfinished call's time runs out, since a dead caller cannot cancel it (rule D3). Even
+/// then, sweeps are at least this far apart. Finished calls wait, since each timer takes a full core from the handlers.
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
@@ -164,7 +164,7 @@ impl Server {
         let mut turn = Turn { now, shared, common: &mut self.common };
         let at = if now < session.heard_at + CALL_LIFETIME {
             session.sweep(&mut turn);
-            session.first_deadline().clamp(now + MIN_SWEEP_GAP, now + SWEEP_EVERY)
+            session.first_unfinished_deadline(now + SWEEP_EVERY).max(now + MIN_SWEEP_GAP)
         } else {
             // Every deadline has passed.
             session.rest(&mut turn);

@@ -1,0 +1,32 @@
+# Hosts whose cores were full failed tens of thousands of calls after a pause
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+`lanebreak recovery paused-200` failed 13,821 to 23,074 calls on each of seeds 1 to 4, where 416700f fails 1 to 26.
+
+## Cause
+
+It came with the [trees of a server's calls](bug-a-members-call-numbers-stalled-a-server.md). A session's timer was set for the first deadline of any entry, where it had been that of an
+unfinished call. So the server woke to free answers one by one. In the simulator a timer also has the endpoint's own thread read the socket, which probably starved the handlers of the only core.
+
+## Fix
+
+Only an unfinished call brings a sweep forward (rule D3). The search for one looks only at entries that will have expired by the time that it returns.
+Eight seeds now fail 1,168 calls in all and at most 1,125 on one, against 4,109 and 2,423 at 416700f.
+
+## Test
+
+`crates/proto/src/tests/bounds.rs`: `calls_that_have_been_answered_do_not_wake_their_server_one_by_one`.
+`lab/sim/tests/sim/fitting.rs`: `hosts_whose_cores_are_full_lose_few_calls_to_a_pause`.
+
+    cargo test -p lanebreak-proto --lib one_by_one
+    cargo test -p lanebreak-sim --test sim cores_are_full
+
+## Cost
+
+An answer that is never acknowledged is kept up to 500 ms past its deadline, as at 416700f.
+In the table of scenarios, `chaos` went from 729 errors to 732, and its queue from 174 KB to 192.
