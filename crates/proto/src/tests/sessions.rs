@@ -166,6 +166,35 @@ fn an_outsider_that_outruns_a_first_hello_has_no_response_sent_to_the_address_th
     network.assert_nothing_is_left();
 }
 
+/// Rule K7. The same outsider also outruns the first frame.
+#[test]
+fn an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_address_that_it_forged() {
+    lanebreak_test_support::expect_failure(
+        "bug-an-outsider-passes-for-a-router",
+        "went to the forged address",
+        || {
+            let mut network = Network::new(2);
+            network.script =
+                Box::new(|packet| vec![if packet.from == address(0) { 20 * MS } else { Duration::ZERO }]);
+            network.call(0, 1, ECHO, payload(8_000));
+            network.run(US);
+            network.inject(Packet { from: address(2), ..network.sent[0].clone() }, network.now);
+            network.run(US);
+            network.inject(Packet { to: address(0), ..network.sent[1].clone() }, network.now);
+            network.run(US);
+            network.inject(Packet { from: address(2), ..network.sent[2].clone() }, network.now);
+            network.run(500 * MS);
+            let bytes_of = |packet: &Packet| packet.bytes.len();
+            let bytes: usize =
+                network.sent.iter().filter(|packet| packet.to == address(2)).map(bytes_of).sum();
+            assert!(
+                bytes <= HELLO_BYTES + bytes_of(&network.sent[2]),
+                "{bytes} bytes went to the forged address"
+            );
+        },
+    );
+}
+
 /// Rule S4.
 #[test]
 fn a_caller_whose_address_has_changed_gets_a_new_session() {
