@@ -9,10 +9,14 @@ Status: open
 Two simulated tests passed only on their own seed: long messages that short calls shut out, and sixty receivers behind one slow uplink. When sessions
 got [unguessable names](bug-a-member-answered-for-another-host.md), which set the phases of polls, that luck ended. No call fails, and no promise is broken.
 
-| Longest stall on seeds 1 to 20 | Aim | At 416700f | With the new names |
+| Longest stall on seeds 1 to 20, which take the cases in turn | Aim | At 416700f | Now |
 |---|---|---|---|
-| Shut out | 250 and 400 ms | 426 ms | 397 ms |
-| Sixty receivers | 100 ms | 188 ms | 235 ms |
+| Shut out: 500 messages | 250 ms | 194 ms | 245 ms |
+| Shut out: 2,000 messages | 400 ms | 353 ms | 499.8 ms |
+| Sixty receivers: 1,000 messages | 100 ms | 52 ms | 235 ms |
+| Sixty receivers: 300 messages | 100 ms | 235 ms | 235 ms |
+
+The third row is worse on every seed, and not by the names: with those alone, seeds 2 and 4 still had 52 ms. The second is at the very edge of the promised 500 ms.
 
 ## Cause
 
@@ -26,9 +30,14 @@ Since [turns share sends](bug-a-backlog-of-pages-feeds-itself.md) the first pass
 ## Test
 
 `lab/sim/tests/sim/stalls.rs`: `long_messages_that_short_calls_shut_out_do_not_clog_the_port` and `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing`, beside those that end in `on_any_seed`.
+The two that end in `than_they_once_did` demand the stalls of 416700f, and are expected failures.
 
     cargo test -p lanebreak-sim --test sim stalls
 
 ## Cost
 
-None.
+The stalls in the table.
+
+## Review
+
+An independent review checked the tests over twenty seeds, which demanded only the promise. It measured 416700f on the same runs, and added the tests with those limits.

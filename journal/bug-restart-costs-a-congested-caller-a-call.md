@@ -29,4 +29,4 @@ The mended case is `a_restart_costs_no_call_that_begins_seconds_later` in `lab/s
 
 ## Cost
 
-None known.
+The handshakes make [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md) fail about 1.8 times as many calls.

@@ -1,6 +1,8 @@
 //! The built-in scenarios as a table, so that a change in the protocol's behaviour shows as a diff.
 //! To accept a change: `INSTA_UPDATE=always cargo test -p lanebreak-sim`.
 
+use std::sync::LazyLock;
+
 use lanebreak_sim::{Options, simulate};
 use lanebreak_test_support::expect_failure;
 use lanebreak_workload::figures::Group;
@@ -68,17 +70,30 @@ fn a_shrunk_relapse_fails_no_call() {
     });
 }
 
-/// It does not fit, so steps may be shed. Most of all it must not collapse, as it does if every call needs a handshake.
-#[test]
-fn a_shrunk_relapse_keeps_the_other_promises_and_sheds_little_on_any_seed() {
-    let failed = (1..=20_u64).into_par_iter().map(|seed| {
+/// How many calls fail on each of twenty seeds, all of which keep the other promises.
+static RELAPSE_ERRORS: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    Vec::from_par_iter((1..=20_u64).into_par_iter().map(|seed| {
         let (workload, history) = play(scenarios::find("relapse").unwrap(), seed);
         let report = Report::new(&workload, &history).to_string();
         assert!(report.contains("Whole kept | Ends kept | Once kept"), "{report}");
         errors(&history)
+    }))
+});
+
+/// It does not fit, so steps may be shed. Most of all it must not collapse, as it does if every call needs a handshake.
+#[test]
+fn a_shrunk_relapse_keeps_the_other_promises_and_sheds_little_on_any_seed() {
+    assert!(RELAPSE_ERRORS.iter().sum::<usize>() <= 3_000, "{:?}", *RELAPSE_ERRORS);
+}
+
+/// The limits are what 416700f has on those seeds.
+#[test]
+fn a_shrunk_relapse_sheds_no_more_than_it_once_did() {
+    let failed = &*RELAPSE_ERRORS;
+    expect_failure("bug-a-shrunk-relapse-sheds-steps", "more calls fail", || {
+        let is_no_worse = failed.iter().sum::<usize>() <= 1_566 && failed.iter().all(|&calls| calls <= 342);
+        assert!(is_no_worse, "more calls fail: {failed:?}");
     });
-    let failed = Vec::from_par_iter(failed);
-    assert!(failed.iter().sum::<usize>() <= 3_000, "{failed:?}");
 }
 
 /// With these seeds a receiver loses all of its first grants, which once passed for a starved level.

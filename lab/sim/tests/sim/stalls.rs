@@ -1,5 +1,7 @@
 //! Without faults, no message goes 100 ms without a byte, however the link is filled.
 
+use std::sync::LazyLock;
+
 use lanebreak_sim::{Options, simulate};
 use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{History, Host, Row, Topology, US, Workload, scenarios};
@@ -25,6 +27,21 @@ fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> Histo
     let wait_ms = short.map(|(number, row)| ran_ns[number] - row.start_ns).max().unwrap_or(0) as f64 / 1e6;
     assert!(wait_ms <= limit_ms, "a request took {wait_ms} ms with seed {seed}");
     history
+}
+
+/// The longest stall in each of two cases, which twenty seeds take in turn. Every run keeps the promises.
+fn longest_stalls(workload: impl Fn(usize, u64) -> Workload + Sync) -> [f64; 2] {
+    let run = |seed: u64| run_with_stalls_up_to(PROMISED_MS, &workload(seed as usize % 2, seed), seed);
+    let stall_ms = |seed| run(seed).counters.longest_stall_ms.unwrap();
+    let stalls_ms = Vec::from_par_iter((1..=20_u64).into_par_iter().map(stall_ms));
+    [1, 0].map(|first| stalls_ms[first..].iter().step_by(2).copied().fold(0.0, f64::max))
+}
+
+fn assert_stalls_up_to(limits_ms: [f64; 2], stalls_ms: [f64; 2]) {
+    assert!(
+        std::iter::zip(stalls_ms, limits_ms).all(|(stall, limit)| stall <= limit),
+        "stalls of {stalls_ms:?} ms"
+    );
 }
 
 /// Rules R6 and G5.
@@ -59,12 +76,21 @@ fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
     });
 }
 
-/// The promise, on twenty seeds that take the four cases in turn.
+/// The seeds take the four cases in turn.
+static SHUT_OUT_STALLS: LazyLock<[f64; 2]> =
+    LazyLock::new(|| longest_stalls(|case, seed| shut_out(SHUT_OUT[case].0, SHUT_OUT[case].1, seed % 4 < 2)));
+
 #[test]
 fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
-    (1..=20_u64).into_par_iter().for_each(|seed| {
-        let (count, bytes, _) = SHUT_OUT[seed as usize % 2];
-        run_with_stalls_up_to(PROMISED_MS, &shut_out(count, bytes, seed % 4 < 2), seed);
+    assert_stalls_up_to([PROMISED_MS; 2], *SHUT_OUT_STALLS);
+}
+
+/// The limits are what 416700f has on those seeds.
+#[test]
+fn long_messages_that_short_calls_shut_out_stall_no_longer_than_they_once_did() {
+    let stalls_ms = *SHUT_OUT_STALLS;
+    expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
+        assert_stalls_up_to([193.7, 353.3], stalls_ms)
     });
 }
 
@@ -150,11 +176,20 @@ fn sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing() {
     });
 }
 
-/// The promise, on twenty seeds that take the two cases in turn.
+static SIXTY_RECEIVERS_STALLS: LazyLock<[f64; 2]> = LazyLock::new(|| {
+    longest_stalls(|case, _| sixty_receivers(SIXTY_RECEIVERS[case].0, SIXTY_RECEIVERS[case].1))
+});
+
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_keep_moving_on_any_seed() {
-    (1..=20_u64).into_par_iter().for_each(|seed| {
-        let (count, bytes) = SIXTY_RECEIVERS[seed as usize % 2];
-        run_with_stalls_up_to(PROMISED_MS, &sixty_receivers(count, bytes), seed);
+    assert_stalls_up_to([PROMISED_MS; 2], *SIXTY_RECEIVERS_STALLS);
+}
+
+/// The limits are what 416700f has on those seeds.
+#[test]
+fn sixty_receivers_behind_one_slow_uplink_stall_no_longer_than_they_once_did() {
+    let stalls_ms = *SIXTY_RECEIVERS_STALLS;
+    expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
+        assert_stalls_up_to([52.1, 235.1], stalls_ms)
     });
 }
