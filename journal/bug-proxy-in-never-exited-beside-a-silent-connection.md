@@ -26,3 +26,8 @@ and the socket is closed only when nothing in it is unsent, so a client that is 
 ## Cost
 
 A call that crosses the `GOAWAY` on its way is refused, where it was served. A silent connection delays the exit by about six seconds.
+
+## Review
+
+An independent review stopped sixteen clients of grpc-go and grpcio for 9 s across a drain, with responses of up to 60 KB to come. The proxy exited meanwhile, and each
+client got its whole response when it woke. Beside a silent connection and one in the middle of a frame, the proxy exited after 6 s.
