@@ -30,3 +30,7 @@ cargo test -p lanebreak-stream --test streams -- an_item_stays_whole_when_its_re
 ## Cost
 
 None known.
+
+## Review
+
+An independent review found that the pieces which go back could [end the stream that they came by](bug-passing-requests-on-took-back-promised-room.md).

@@ -32,3 +32,7 @@ cargo test -p lanebreak-stream --test streams -- a_handler_that_has_finished_its
 ## Cost
 
 A handler that finishes and then never returns keeps its stream open, as `Exchange` always said.
+
+## Review
+
+An independent review read the fix and reran the first reproduction, and found nothing.

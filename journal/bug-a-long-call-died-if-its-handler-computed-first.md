@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_long_call_may_compute_before_
 ## Cost
 
 One more task for each stream. Not measured.
+
+## Review
+
+An independent review blocked one of four workers for 2.5 s without `block_in_place`, with the requests ended and not. All five calls succeeded. By reading, a handler that blocks its runtime's only thread for 1.9 s still fails its `Open`.

@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_stream_lives_while_the_future
 ## Cost
 
 One more task for each stream. Not measured. Even a short stream must now be opened inside a Tokio runtime, as the guide always said.
+
+## Review
+
+An independent review read the fix and reran the first reproduction, and found nothing.

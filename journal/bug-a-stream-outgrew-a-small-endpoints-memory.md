@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_stream_moves_between_endpoint
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -33,3 +33,7 @@ cargo test -p lanebreak-stream --test streams -- a_stream_never_reaches_a_plain_
 
 The wire changes: each request of a stream is 64 bytes longer, and old and new ends refuse each other's streams. At the caller, spans name the envelope and not the method.
 A plain call to a stream's method ends `UnknownMethod`, and no longer as a handler's failure. Speed was not measured.
+
+## Review
+
+An independent review reran the first reproduction, and checked the tests whose relays are now marked as a stream's, and Python's that expects `UnknownMethod`. None was eased.

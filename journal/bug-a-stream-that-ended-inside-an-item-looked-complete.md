@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_direction_that_ends_in_the_mi
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_handlers_deadline_counts_the_
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_handler_on_a_late_runtime_doe
 ## Cost
 
 Calls that wait for that runtime now count towards `handler_queue`.
+
+## Review
+
+An independent review read the fix and reran the first reproduction, and found nothing.

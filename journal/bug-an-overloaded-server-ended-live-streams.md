@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --test streams -- a_stream_waits_out_half_a_minut
 ## Cost
 
 A server whose runtime is blocked, but whose endpoint still reads, no longer looks dead after two seconds. Its streams wait, up to their timeouts or the limit on a stall.
+
+## Review
+
+An independent review sent 218,000 `Ping`s and `Close`s in 3 s to a server with 8 MiB. The process grew by 6 MiB, and another client's stream lived. [A thread that is saturated](bug-streams-end-on-a-saturated-thread.md) still ends streams.

@@ -30,3 +30,7 @@ cargo test -p lanebreak-stream --test streams -- forked_clients_do_not_give_thei
 ## Cost
 
 A system call for each stream. Not measured.
+
+## Review
+
+An independent review read the fix, and found nothing.

@@ -33,3 +33,10 @@ cargo test -p lanebreak-stream --test streams -- unread_requests_keep_none_of_th
 
 One more copy of each byte received, and an allocation for each piece. With this and the other changes to streams since 416700f, one stream of 10 KB items on loopback
 moved 5.2 to 5.7 Gbit/s against 4.5 to 6.5, and a short stream took 41 and 49 µs against 41 and 43 (a test build, on four cores of a busy machine). The bounds on trailers and metadata are new. A chunk has a new ending, for metadata that is too large.
+
+## Review
+
+An independent review sent 160,000 spoilt calls, and none caused a panic. 3,000 `Pull`s for one chunk, at a server with 64 MiB, grew the process that had both ends by 81 MiB.
+
+The first reproduction makes a stream's calls by hand. A copy marks them as a stream's, gives its `Push` an offset and a length, asserts the same, and holds. The review checked that copy:
+its detail of 8 MB is refused as malformed, and its 128 calls with 8 MB of metadata are all taken, and hold 8 MiB.

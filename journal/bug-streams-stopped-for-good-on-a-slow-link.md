@@ -47,3 +47,8 @@ Those need root, `tc` and `nft`. `src/client/stall_tests.rs` and `pace_tests.rs`
 
 The wire of `Push` and `Pull` changes, and `Doubt::Stalled` is new. A request or response of over 64 KiB, or a first item of over 4 KiB that is not the last, takes a round trip more, and
 a stream takes four more to reach parts of 1 MiB. After a lost call its parts stay short for about 8 s. Behind a blocked second port a stream is slow, and nothing says why.
+
+## Review
+
+An independent review put a relay under 60 two-way streams, which lost calls and answers, repeated calls up to 1.5 s late, and cut parts short. Of 7,000 items none was wrong, repeated or skipped, and no stream ended.
+It found that [a long trailer still went with the first call](bug-a-long-trailer-failed-a-stream-on-a-slow-link.md), and checked the tests that follow the new wire. It did not try long round trips. By reading, parts never grow where a call takes over 0.4 s.

@@ -157,12 +157,14 @@ impl Pipe {
     /// What goes in an `Open`, or in its answer.
     pub fn take_first(&self) -> Chunk {
         let mut contents = self.contents();
-        let is_whole = contents.end.is_some() && contents.cost <= WHOLE_FIRST_BYTES;
+        let trailer_bytes = contents.end.as_ref().map(|end| end.as_ref().map_or(0, Bytes::len));
+        let is_whole = trailer_bytes.is_some_and(|bytes| contents.cost + bytes <= WHOLE_FIRST_BYTES);
         let mut cost = 0;
-        contents.take_while(|piece| {
+        let Chunk { pieces, end } = contents.take_while(|piece| {
             cost += piece.cost();
             is_whole || cost <= FIRST_BYTES
-        })
+        });
+        Chunk { pieces, end: end.filter(|_| is_whole) }
     }
 
     /// What there is, as far as it fits in a chunk and in `most_bytes` on the wire. The first piece always fits.
@@ -203,3 +205,7 @@ impl Pipe {
         self.0.contents.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+#[path = "pipe_tests.rs"]
+mod tests;

@@ -3,7 +3,8 @@
 //! While a stream lives its client is never quiet for longer than [`HOLD`] plus [`PING_AFTER`], so neither end
 //! mistakes an idle stream for a dead one. Both count [`SILENCE`] from when they last knew that both ways worked.
 //! For the client that is when it made the last call that was answered: an answer may have been on its way for any time.
-//! The server learns it from the deadline of each call, which is [`SILENCE`] after the client's last answer.
+//! The server learns it from the deadline of each call, which is [`SILENCE`] after the client's last answer, and from that
+//! answer's [`Lag`](crate::wire::Lag). The deadline does not count the lag itself, or behind a long queue no call would have time for its answer.
 
 use std::future::pending;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -19,7 +20,7 @@ pub const HOLD: Duration = Duration::from_millis(300);
 /// The longest that it keeps an `Open` waiting, unless the stream's deadline is near. The client's silence counts from when
 /// it sent the `Open`, so this leaves time for a pause and then for a ping.
 pub const FIRST_HOLD: Duration = HOLD.saturating_add(PING_AFTER);
-/// A client sends a `Ping` when what either end knows of the other is this old.
+/// A client sends a `Ping` when what either end knows of the other is this old, not counting a [`HOLD`].
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 
 /// When the other end was last heard.

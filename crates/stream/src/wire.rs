@@ -6,6 +6,7 @@
 //! part     = some bytes of one of ( length:u32 chunk )*
 //! chunk    = ending:u8 detail:piece piece*
 //! piece    = continues:1 length:31 bytes
+//! metadata = of Open: the application's | of the others: lag_us:u32, or nothing
 //! ```
 //!
 //! An item is a run of pieces, of which all but the last continue. The detail is a trailer or a handler's status.
@@ -36,7 +37,7 @@ const CONTINUES: u32 = 1 << 31;
 
 /// The most that the pieces of one chunk may [cost](Piece::cost).
 pub const CHUNK_BYTES: usize = 1 << 20;
-/// What the pieces of an `Open`, or of its answer, may cost if they are the last of their direction.
+/// What the pieces and the trailer of an `Open`, or of its answer, may cost if they are the last of their direction.
 pub const WHOLE_FIRST_BYTES: usize = 64 << 10;
 /// What they may cost otherwise. Neither is ever sent again, so they keep to the express lane unless that saves all other calls.
 pub const FIRST_BYTES: usize = 4 << 10;
@@ -96,6 +97,22 @@ impl Offset {
 pub struct Wanted {
     pub offset: Offset,
     pub most_bytes: u32,
+}
+
+/// How much older a client's last answer may be than the moment at which it came, from which its calls' deadlines count.
+/// It is their metadata, for which the padding of their envelope has room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lag(pub Duration);
+
+impl Lag {
+    pub fn encode(self) -> Bytes {
+        Bytes::copy_from_slice(&u32::try_from(self.0.as_micros()).unwrap_or(u32::MAX).to_be_bytes())
+    }
+
+    /// Anything else is no lag. A client that understates it can only keep its own stream for longer.
+    pub fn decode(metadata: &[u8]) -> Self {
+        Self(Duration::from_micros(metadata.try_into().map_or(0, u32::from_be_bytes).into()))
+    }
 }
 
 /// An item, or a part of one.

@@ -20,8 +20,8 @@ use super::{Client, Opened};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, Heard, PING_AFTER, SILENCE};
-use crate::wire::{self, Ask, Chunk, Wanted};
+use crate::timing::{Deadline, HOLD, Heard, PING_AFTER, SILENCE};
+use crate::wire::{self, Ask, Chunk, Lag, Wanted};
 
 /// Before a failed call is sent again, unless the peer has said when.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -35,7 +35,8 @@ pub struct Driver {
     heard: Heard,
     /// When its last answer came.
     answered: Heard,
-    /// What `answered` was at our last call, and so the most that the server knows.
+    /// What `answered` was at our last call, but at most a [`HOLD`] after `heard`. Pings count from this, so what either end
+    /// knows of the other gets no older than both together, and an idle stream's `Pull`s leave no need for one.
     told: Heard,
 }
 
@@ -52,11 +53,11 @@ impl Driver {
     /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
     pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
         let (heard, now) = (Heard::at(opened_at), Instant::now());
-        Self { stream, deadline, heard, answered: Heard::at(now), told: Heard::at(now) }
+        Self { stream, deadline, heard, answered: Heard::at(now), told: Heard::at(now.min(opened_at + HOLD)) }
     }
 
     /// Runs until the responses have ended, or their reader has gone.
-    pub fn spawn(mut self, unsent: Option<Receiver>, responses: Pipe) {
+    pub fn spawn(self, unsent: Option<Receiver>, responses: Pipe) {
         let responses = Ender(responses);
         tokio::spawn(async move {
             let (responses, unsent) = (&{ responses }.0, unsent.as_ref().map(|requests| &requests.pipe));
@@ -70,10 +71,6 @@ impl Driver {
                 Err(failure) = self.ping_when_idle() => failure,
                 () = self.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
             };
-            if self.heard.when().elapsed() >= SILENCE {
-                // A server that still hears us must learn of the end, though unanswered calls have filled the window.
-                self.stream.client.endpoint = self.stream.client.endpoint.urgent();
-            }
             responses.add([], Some(Err(self.stream.error(failure))));
         });
     }
@@ -155,22 +152,16 @@ impl Driver {
                 if has_just_pinged {
                     sleep(PING_AGAIN).await;
                 }
-                tokio::select! {
-                    () = self.heard.not_for(PING_AFTER) => {}
-                    () = self.told.not_for(PING_AFTER) => {}
-                }
+                self.told.not_for(PING_AFTER).await;
             };
             has_just_pinged = tokio::select! {
-                            biased;
-                            Some(ended) = pings.next() => {
-             ended?;
-             false
-            }
-                            () = is_due => {
-                                pings.push(self.ping());
-                                true
-                            }
-                        };
+                biased;
+                Some(ended) = pings.next() => Result::map(ended, |()| false)?,
+                () = is_due => {
+                    pings.push(self.ping());
+                    true
+                }
+            };
         }
     }
 
@@ -181,14 +172,16 @@ impl Driver {
 
     /// Makes one call.
     ///
-    /// The server keeps the stream until the latest deadline of these calls. That moves only with an answer, so a
+    /// The server keeps the stream until the latest deadline of these calls, less its [`Lag`]. That moves only with an answer, so a
     /// client that cannot hear does not keep its handler alive by asking.
     async fn ask(&self, ask: Ask) -> Result<Bytes, Failure> {
         let Client { endpoint, peer, method, .. } = &self.stream.client;
         // In an overload at this caller the items wait, or are shed and sent again. The stream's life must not.
         let endpoint = if ask == Ask::Ping { &endpoint.urgent() } else { endpoint };
-        let (asked_at, answered_at) = (Instant::now(), self.answered.when());
-        self.told.renew(answered_at);
+        let (heard_at, answered_at) = (self.heard.when(), self.answered.when());
+        self.told.renew(answered_at.min(heard_at + HOLD));
+        let (endpoint, asked_at) =
+            (endpoint.with_metadata(Lag(answered_at - heard_at).encode()), Instant::now());
         let endpoint = endpoint.with_timeout(answered_at + SILENCE - asked_at);
         let answer =
             endpoint.call(peer, *method, ask.encode(self.stream.id)).await.map_err(|error| error.failure)?;

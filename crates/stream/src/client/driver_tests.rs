@@ -2,7 +2,6 @@ use lanebreak::internal::HandlerExt;
 use lanebreak::{Endpoint, Handler, Key};
 
 use super::*;
-use crate::timing::HOLD;
 use crate::wire::StreamId;
 
 #[tokio::test]
@@ -21,4 +20,23 @@ async fn an_answer_counts_from_when_its_call_was_made_however_long_it_took() {
     let asked_at = Instant::now();
     driver.ask(Ask::Ping).await.unwrap();
     assert!(driver.heard.when() >= asked_at && driver.heard.when().elapsed() >= 2 * HOLD);
+}
+
+/// Or an idle stream would make nearly twice the calls, and a thread would keep far fewer alive. A slow machine can only
+/// make the ping later.
+#[tokio::test]
+async fn a_call_that_was_held_for_the_usual_time_is_not_followed_by_a_ping_before_the_next_is_answered() {
+    let (pings, mut pinged) = tokio::sync::mpsc::unbounded_channel();
+    let server = Handler::tokio(move |_| {
+        let _ = pings.send(Instant::now());
+        pending()
+    });
+    let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
+    let endpoint = builder.bind("127.0.0.1:0").unwrap();
+    let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now() - HOLD);
+    let driver = Driver::new(Opened { client, id: StreamId(1), ended: true }, opened_at, Deadline(None));
+    tokio::select! {
+        ended = driver.ping_when_idle() => panic!("{ended:?}"),
+        at = pinged.recv() => assert!(at.unwrap() > opened_at + 2 * HOLD),
+    }
 }

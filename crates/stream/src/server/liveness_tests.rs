@@ -4,10 +4,11 @@ use std::future::pending;
 
 use lanebreak::Endpoint;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::*;
 use crate::timing::PING_AFTER;
+use crate::wire::StreamId;
 use crate::{Client, channel};
 
 /// A quiet stream whose client hears only the chosen answers, and whose `Close` is lost.
@@ -82,4 +83,61 @@ async fn a_ping_that_is_not_answered_is_followed_by_another_before_it_times_out(
     let mut talk = Conversation::answering(|ask| matches!(ask, Ask::Open(..)));
     talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
     talk.until(|ask, _| matches!(ask, Ask::Ping)).await;
+}
+
+/// The `Open` waits, as in a pause of the server, and its client dies once it has sent it.
+#[tokio::test]
+async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for_longer() {
+    let server = Server::new(|mut stream: Exchange| async move {
+        stream.responses.send("welcome").await?;
+        pending().await
+    });
+    let (serving, (seen, mut deadlines)) = (Arc::new(server.clone()), mpsc::unbounded_channel());
+    let late = Handler::tokio(move |call| {
+        let (serving, _) = (serving.clone(), seen.send(Instant::from(call.deadline())));
+        async move {
+            sleep(Duration::from_millis(400)).await;
+            serving.answer(call).await
+        }
+    });
+    let builder = Endpoint::builder().keys(lanebreak::Key::generate());
+    let endpoint = builder.handle("talk", late).bind("127.0.0.1:0").unwrap();
+    let open = Ask::Open(None, Chunk::default()).encode(StreamId(1));
+    endpoint.call(endpoint.address(), "talk", open).await.unwrap();
+
+    let came_at = deadlines.recv().await.unwrap() - SILENCE;
+    sleep_until(came_at + Duration::from_secs(2)).await;
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(server.open_streams(), 0);
+}
+
+/// The last answer before the cut is 0.6 s late, as after a short pause of the client. No `Close` can follow a cut, since a
+/// caller that hears nothing sends only hellos.
+#[tokio::test]
+async fn a_late_answer_does_not_hide_a_cut_from_the_server() {
+    let server = Server::new(|_: Exchange| pending());
+    let (serving, (cuts, mut cut)) = (Arc::new(server.clone()), mpsc::unbounded_channel());
+    let has_pulled = AtomicBool::new(false);
+    let handler = Handler::tokio(move |call| {
+        let (serving, cuts, (_, ask)) =
+            (serving.clone(), cuts.clone(), Ask::decode(call.body().clone()).unwrap());
+        let is_last = matches!(ask, Ask::Pull(_)) && !has_pulled.swap(true, Relaxed);
+        async move {
+            let answer = if ask == Ask::Close { pending().await } else { serving.answer(call).await };
+            if is_last {
+                cuts.send(()).unwrap();
+                sleep(Duration::from_millis(600)).await;
+            }
+            if is_last || matches!(ask, Ask::Open(..)) { answer } else { pending().await }
+        }
+    });
+    let builder = Endpoint::builder().keys(lanebreak::Key::generate());
+    let endpoint = builder.handle("talk", handler.for_streams()).bind("127.0.0.1:0").unwrap();
+    let (_sender, unsent) = channel();
+    let _responses = Client::new(&endpoint, endpoint.address(), "talk").open(unsent).await.unwrap();
+
+    cut.recv().await;
+    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(server.open_streams(), 0);
 }

@@ -26,7 +26,7 @@ use self::run::{Handling, Run};
 use self::table::{Key, Stream, Table};
 use crate::pipe::Pipe;
 use crate::timing::{Deadline, FIRST_HOLD, SILENCE};
-use crate::wire::{Ask, Chunk, NO_PLACE};
+use crate::wire::{Ask, Chunk, Lag, NO_PLACE};
 use crate::{Receiver, Sender};
 
 /// A stream keeps its metadata for as long as it lasts, where the endpoint no longer counts it.
@@ -118,7 +118,7 @@ impl Server {
         let table = self.table.clone();
         handler.for_streams().with_heartbeats(move |call| {
             let (id, ask) = Ask::decode(call.body().clone())?;
-            let stream = table.find(Key { client: call.peer(), id }, call.deadline().into())?;
+            let stream = table.find(Key { client: call.peer(), id }, heard_at(&call))?;
             Ok(answer_heartbeat(&stream, &ask))
         })
     }
@@ -139,7 +139,7 @@ impl Server {
     async fn answer(self: Arc<Self>, call: Request) -> Result<Bytes, HandlerError> {
         let (id, ask) = Ask::decode(call.body().clone())?;
         let key = Key { client: call.peer(), id };
-        let stream = || self.table.find(key, call.deadline().into());
+        let stream = || self.table.find(key, heard_at(&call));
         Ok(match ask {
             Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk).await.encode(),
             Ask::Push(offset, part) => stream()?.push(offset, &part).await?,
@@ -162,8 +162,11 @@ impl Server {
         let (deadline, requests, responses) =
             (Deadline::of_stream(time_left, call.deadline().into()), Pipe::default(), Pipe::default());
         requests.write(first);
+        // That is when the client was last known to live, however long its `Open` has waited here.
+        let came_at =
+            arrived.min(Instant::from(call.deadline()) - time_left.map_or(SILENCE, |left| left.min(SILENCE)));
         // However this ends, even by being dropped, whoever holds an end of the pipes learns of it.
-        let stream = Stream::new(key.client, requests.clone(), responses.clone(), arrived, place.clone());
+        let stream = Stream::new(key.client, requests.clone(), responses.clone(), came_at, place.clone());
         let (last_write, last) = oneshot::channel();
         let handler = (self.start)(Exchange {
             peer: key.client,
@@ -188,6 +191,11 @@ impl Server {
         }
         answer
     }
+}
+
+/// When the client of any call but an `Open` last knew that both ways worked.
+fn heard_at(call: &Request) -> Instant {
+    Instant::from(call.deadline()) - SILENCE - Lag::decode(call.metadata()).0
 }
 
 /// Finding the stream has renewed it.

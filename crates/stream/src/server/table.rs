@@ -64,10 +64,10 @@ impl Table {
         });
     }
 
-    /// The stream that a client has just spoken of, in a call that lasts until `answer_by`. So does the stream.
-    pub fn find(&self, key: Key, answer_by: Instant) -> Result<Arc<Stream>, Refused> {
+    /// The stream that a client has just spoken of, in a call which shows that both ways worked at `heard_at`.
+    pub fn find(&self, key: Key, heard_at: Instant) -> Result<Arc<Stream>, Refused> {
         let stream = self.streams().get(&key).cloned().ok_or(Refused::Forgotten)?;
-        stream.heard.renew(answer_by - SILENCE);
+        stream.heard.renew(heard_at);
         Ok(stream)
     }
 
@@ -98,11 +98,18 @@ pub struct Stream {
     client: SocketAddr,
     requests: Pipe,
     responses: Pipe,
-    pushed: sync::Mutex<Incoming>,
+    pushed: sync::Mutex<Pushed>,
     pulled: sync::Mutex<Outgoing>,
     heard: Heard,
     closed: Notify,
     _place: Arc<OwnedSemaphorePermit>,
+}
+
+#[derive(Default)]
+struct Pushed {
+    incoming: Incoming,
+    /// The client has been told of room for a chunk. That stands, even if the handler then puts bytes back into the window.
+    is_room_promised: bool,
 }
 
 impl Stream {
@@ -119,17 +126,20 @@ impl Stream {
 
     /// Takes a part at once. After the last of a chunk, it waits a while for room for another.
     pub async fn push(&self, offset: Offset, part: &[u8]) -> Result<Bytes, Refused> {
-        let mut pushed = self.pushed.lock().await;
-        let known = pushed.end().since(offset).ok_or(Refused::OutOfTurn)?;
+        let Pushed { incoming, is_room_promised } = &mut *self.pushed.lock().await;
+        let known = incoming.end().since(offset).ok_or(Refused::OutOfTurn)?;
         if known < part.len() {
-            if pushed.is_between_chunks() && !self.requests.has_room() {
+            if incoming.is_between_chunks() && !std::mem::take(is_room_promised) && !self.requests.has_room()
+            {
                 return Err(Refused::NoRoom);
             }
-            self.requests.write(pushed.add(&part[known..])?);
+            self.requests.write(incoming.add(&part[known..])?);
         }
         let more_may_follow =
-            known <= part.len() && pushed.is_between_chunks() && self.requests.end().is_none();
-        Ok(wire::encode_room(more_may_follow && timeout(HOLD, self.requests.room()).await.is_ok()))
+            known <= part.len() && incoming.is_between_chunks() && self.requests.end().is_none();
+        let has_room = more_may_follow && timeout(HOLD, self.requests.room()).await.is_ok();
+        *is_room_promised |= has_room;
+        Ok(wire::encode_room(has_room))
     }
 
     /// Gives a part of the chunk that is on its way. Once that has arrived, it waits a while for another.
@@ -166,3 +176,7 @@ impl Drop for Stream {
         self.break_off();
     }
 }
+
+#[cfg(test)]
+#[path = "table_tests.rs"]
+mod tests;

@@ -2,6 +2,8 @@
 
 use std::sync::Mutex;
 
+use lanebreak_test_support::may_fail;
+
 use crate::*;
 
 type Hoard = Arc<Mutex<Vec<Box<dyn Send>>>>;
@@ -77,4 +79,26 @@ async fn a_stream_moves_between_endpoints_with_less_memory_than_its_longest_part
     let client = Client::new(&small().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
     let item = Bytes::from(vec![7; 10_000_000]);
     assert!(client.call(item.clone()).await.unwrap() == item);
+}
+
+/// The thread has both ends of every stream, and cannot make all their calls in time.
+#[test]
+fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live() {
+    may_fail("bug-streams-end-on-a-saturated-thread", || {
+        const STREAMS: u32 = 16_000;
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let (_serving, client) = serve(async |_: Exchange| std::future::pending().await);
+            let until = tokio::time::Instant::now() + Duration::from_secs(5);
+            let streams = (0..STREAMS).map(|nth| {
+                let client = client.clone();
+                tokio::spawn(tokio::time::timeout_at(until, async move {
+                    sleep(Duration::from_secs(1) * nth / STREAMS).await;
+                    client.call("").await.unwrap_err().outcome()
+                }))
+            });
+            let endings = join_all(streams).await;
+            let ended = endings.iter().filter(|ending| matches!(ending, Ok(Ok(Outcome::Unknown)))).count();
+            assert!(ended == 0, "{ended} of {STREAMS} streams ended");
+        })
+    });
 }

@@ -1,0 +1,41 @@
+use futures_util::FutureExt;
+use tokio::sync::Semaphore;
+
+use super::*;
+use crate::Receiver;
+use crate::wire::{PIECE_BYTES, Piece};
+
+/// A stream, its handler's requests, and its client's side of them.
+fn stream() -> (Stream, Receiver, Outgoing) {
+    let (requests, place) = (Pipe::default(), Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+    let client = "127.0.0.1:1".parse().unwrap();
+    let stream = Stream::new(client, requests.clone(), Pipe::default(), Instant::now(), Arc::new(place));
+    (stream, Receiver::new(requests), Outgoing::default())
+}
+
+/// Pushes a chunk of one more piece of an endless item, and says whether there is room for another.
+async fn push_piece(stream: &Stream, outgoing: &mut Outgoing) -> Result<bool, Refused> {
+    let (offset, piece) = (outgoing.end(), Piece { bytes: vec![1; PIECE_BYTES].into(), continues: true });
+    outgoing.replace(&Chunk { pieces: vec![piece], end: None });
+    Ok(wire::decode_room(stream.push(offset, &outgoing.part(offset, usize::MAX).unwrap()).await?)?)
+}
+
+/// Passing the requests on puts the start of their item back, after the client has been told that there is room.
+#[tokio::test]
+async fn room_that_was_promised_for_a_chunk_is_not_taken_back() {
+    let (stream, mut requests, mut outgoing) = stream();
+    for _ in 0..40 {
+        assert!(push_piece(&stream, &mut outgoing).await.unwrap());
+        assert!(requests.recv().now_or_never().is_none());
+    }
+    assert!(requests.rewind());
+    assert!(!push_piece(&stream, &mut outgoing).await.expect("it was told that there was room"));
+    assert!(matches!(push_piece(&stream, &mut outgoing).await, Err(Refused::NoRoom)));
+}
+
+#[tokio::test]
+async fn a_client_that_ignores_a_full_window_is_refused() {
+    let (stream, _unread, mut outgoing) = stream();
+    while push_piece(&stream, &mut outgoing).await.unwrap() {}
+    assert!(matches!(push_piece(&stream, &mut outgoing).await, Err(Refused::NoRoom)));
+}
