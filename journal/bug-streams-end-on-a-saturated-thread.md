@@ -7,7 +7,7 @@ Status: open
 ## How it showed
 
 16,000 idle streams were opened within a second. With both ends on one thread, 5,400 to 10,500 ended "unknown", and in some runs the rest had not finished after 30 s. With a thread for each end, 700 to 2,000 ended.
-8,000 all lived. Opened at 6,000 a second, 16,000 lived in some runs and not in others. All this is a test build, on three cores of a busy machine.
+8,000 all lived. Opened at 6,000 a second, 16,000 lived in 2 runs of 8, and in 3 of 6 before [the server counted the lag](bug-a-server-ended-a-cut-stream-late.md) and idle streams stopped pinging. All this is a test build, on three cores of a busy machine.
 
 ## Cause
 
