@@ -30,3 +30,8 @@ copies a body that is shorter than its envelope. Transfers already copy each pie
 ## Cost
 
 One copy of such a value or body; not measured. Calls without metadata are as before.
+
+## Review
+
+An independent review compared the charge with the sizes that the pool of buffers gives, by reading, and found them equal. It checked the two
+unit tests that follow the new signature of `Entry::new`: they assert what they did.

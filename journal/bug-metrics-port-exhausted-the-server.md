@@ -27,3 +27,10 @@ connection makes way for a new one, so idle ones keep no scraper out. A failed `
 ## Cost
 
 No keep-alive: each scrape makes a connection. One dependency fewer.
+
+## Review
+
+An independent review flooded a real server with idle connections, with scrapes and with junk, at 5,000 to 19,000 a second. Its memory grew by
+under 1 MiB, and it kept no descriptor. But the idle flood pushed out 3% of prompt scrapes, and 23% of those whose request came 5 ms late.
+Room is now made at the cost of the address that has most connections. `a_flood_from_one_address_closes_no_connection_from_another` in
+`crates/cli/src/metrics_port_tests.rs` failed before that. A flood from the scraper's own address, or from 32 others, can still do it.

@@ -29,3 +29,9 @@ the start is still followed. A command reads a pipe once, and gives its keys to 
 ## Cost
 
 A changed file takes effect 0.1 s after SIGHUP, and not at once.
+
+## Review
+
+An independent review rewrote a real server's key file with old, new, empty and unusable keys under a storm of SIGHUPs, twelve times. A second
+after each storm, only the key in the file was accepted. It checked that the split of `Process::start` in the tests' support changes no test.
+The cache's library client binds several endpoints, so by its code it cannot take its keys from a pipe; that was so before.

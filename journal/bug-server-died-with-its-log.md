@@ -28,3 +28,8 @@ can end it undrained.
 ## Cost
 
 A log that falls 16,384 lines behind loses lines, as does a process that is killed with some queued.
+
+## Review
+
+An independent review ran a real cache with `LANEBREAK_LOG` at `trace` into a pipe that nobody read, under storms of SIGHUP. It went on
+serving and taking new keys, and exited 0 about a second after SIGTERM.

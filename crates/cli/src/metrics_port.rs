@@ -1,11 +1,12 @@
 //! The HTTP port for Prometheus. It has no key, so whatever a stranger sends, it takes one thread, a few descriptors
 //! and a little memory, and it goes on listening.
 //!
-//! A connection carries one request. When there are too many the oldest is closed, so idle ones keep no scraper out.
+//! A connection carries one request. When there are too many, the oldest of the address that has most is closed. So neither
+//! idle ones nor a flood from elsewhere keep a scraper out.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,21 +43,24 @@ pub fn serve(address: SocketAddr, page: Page) -> io::Result<SocketAddr> {
 }
 
 async fn accept(listener: TcpListener, page: Page) {
-    let mut open = VecDeque::<JoinHandle<_>>::new();
+    // Oldest first.
+    let mut open = Vec::<(IpAddr, JoinHandle<_>)>::new();
     loop {
-        let Ok((connection, _)) = listener.accept().await else {
+        let Ok((connection, from)) = listener.accept().await else {
             sleep(ACCEPT_AGAIN_AFTER).await;
             continue;
         };
-        open.retain(|task| !task.is_finished());
+        open.retain(|(_, task)| !task.is_finished());
+        let share = |&nth: &usize| Reverse(open.iter().filter(|(host, _)| *host == open[nth].0).count());
         if open.len() == MAX_CONNECTIONS
-            && let Some(oldest) = open.pop_front()
+            && let Some(nth) = (0..open.len()).min_by_key(share)
         {
+            let (_, oldest) = open.remove(nth);
             oldest.abort();
             let _ = oldest.await;
         }
         // Nobody looks at the result: a scraper that has gone away will be back.
-        open.push_back(tokio::spawn(timeout(CONNECTION_TIMEOUT, answer(connection, page.clone()))));
+        open.push((from.ip(), tokio::spawn(timeout(CONNECTION_TIMEOUT, answer(connection, page.clone())))));
         // A request that is here already is answered before a flood of connections can push it out.
         tokio::task::yield_now().await;
     }
@@ -94,3 +98,7 @@ async fn read_head(connection: &mut TcpStream) -> io::Result<String> {
     }
     Ok(request_line)
 }
+
+#[cfg(test)]
+#[path = "metrics_port_tests.rs"]
+mod tests;
