@@ -24,3 +24,7 @@ Rust aborts where it cannot allocate, and nothing bounded what Python asked of i
 ## Cost
 
 A message in more pieces than that is refused.
+
+## Review
+
+An independent review found that going by way of a list [let sets through](bug-python-cache-paired-a-set-of-keys-at-random.md), and mended that.

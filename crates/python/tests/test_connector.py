@@ -11,10 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+import numpy
 import pytest
 from support import can_resize, eventually, pattern
 
-from lanebreak import errors
+from lanebreak import Cache, errors
 from lanebreak.lmcache import Connector
 
 KEYS = [f"model@{number:08x}" for number in range(30)]
@@ -173,6 +174,30 @@ def test_mistakes_say_how_to_mend_them(servers, caplog):
             stranger.connector.submit_batch_set(["a", "b"], [b"x"])
         assert stranger.exists(["key"]) == [False]
     assert "LANEBREAK_KEY_FILE" in caplog.text
+
+
+def test_keys_that_have_no_order_are_refused(start_cache):
+    """Buffers and results go with keys by their places."""
+    server, keys = start_cache(), {"a", "b", "c"}
+    with Cache([server.address]) as cache:
+        for method in [cache.set, cache.get_into]:
+            with pytest.raises(TypeError, match="Sequence"):
+                method(keys, [bytearray(1) for _ in keys])
+        for method in [cache.get, cache.exists, cache.delete]:
+            with pytest.raises(TypeError, match="Sequence"):
+                method(keys)
+        assert cache.set(numpy.array(["a", "b"]), numpy.zeros((2, 8))) == [True, True]
+
+
+@pytest.mark.xfail(reason="bug-lmcache-shares-kv-between-unlike-engines", strict=True, raises=AssertionError)
+def test_an_engine_misses_what_one_with_another_data_type_has_stored(start_cache):
+    """LMCache's key is of the model, rank, group and tokens, and its buffer is of plain bytes."""
+    server, keys = start_cache(), ["model@00000000@0@c0ffee"]
+    float16, bfloat16 = numpy.ones(8, numpy.float16).tobytes(), bytearray(16)
+    with closing(Adapter([server])) as writer, closing(Adapter([server])) as reader:
+        writer.finish(writer.connector.submit_batch_set(keys, [memoryview(float16)]))
+        _, hits = reader.finish(reader.connector.submit_batch_get(keys, [memoryview(bfloat16)]))
+    assert hits == [False]
 
 
 def test_an_idle_server_claims_memory_ahead_and_gives_it_up_to_values(start_cache):
