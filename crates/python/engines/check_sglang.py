@@ -16,12 +16,19 @@ from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.runtime_context import get_context
 
 GUIDE = Path(__file__).parents[3] / "docs/cache.md"
 PAGE, PAGES, LAYERS = 64, 16, 4
 LAYOUTS = {
     "MHA": ["layer_first", "page_first", "page_first_direct", "page_head"],
     "MLA": ["layer_first", "page_first", "page_first_direct"],
+}
+OTHER_KV = {
+    "dtype": "float16",
+    "json_model_override_args": '{"rope_theta": 5}',
+    "inkling2_loop_num_passes": 3,
+    "model_impl": "transformers",
 }
 
 
@@ -80,6 +87,22 @@ def check(address, kind, layout):
     print(f"{kind} {layout}: {PAGES - 1} pages of {len(originals[0])} bytes are byte-exact")
 
 
+def check_settings(address):
+    """Each is published as an engine does it, so a setting that SGLang has renamed fails here."""
+    pool = host_pool("MHA", "page_first", seed=3)
+
+    def finds_then_stores(**settings):
+        with get_context().override_server_args(**settings), backend(address, pool, "MHA") as storage:
+            found = storage.exists("page")
+            assert storage.batch_set_v1(["page"], tokens([0])) == [True]
+            return found
+
+    assert not finds_then_stores() and finds_then_stores(download_dir="elsewhere")
+    for name, value in OTHER_KV.items():
+        assert not finds_then_stores(**{name: value}), f"pages were shared despite {name}"
+    print(f"{len(OTHER_KV)} settings each keep an engine's pages apart")
+
+
 def main():
     command = [sys.executable, "-m", "lanebreak", "cache", "--no-key", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
@@ -90,6 +113,7 @@ def main():
             for kind, layouts in LAYOUTS.items():
                 for layout in layouts:
                     check(address, kind, layout)
+            check_settings(address)
         finally:
             server.terminate()
 

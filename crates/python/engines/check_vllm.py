@@ -26,6 +26,14 @@ LAYERS, HIDDEN, WORDS, PROMPT_TOKENS, NEW_TOKENS = 4, 256, 1_000, 2_000, 16
 KV_BYTES = PROMPT_TOKENS * LAYERS * 2 * HIDDEN * 4
 FOLDER = Path(tempfile.mkdtemp(prefix="check-vllm-"))
 PORTS, SEEDS = itertools.count(8000, 100), itertools.count()
+HOSTILE = {
+    "remote_host": ["", "\0", "a" * 254, "a" * 100_000, "[::", "é", "255.255.255.255", None, [1]],
+    "remote_port": ["9" * 4_300, 2**63 - 1, 65_530, 0, -1, 1e300, {}],
+    "remote_block_ids": [[], [[]], [[0] * 100_000], [[2**63 - 1]], [[[1]]], "ab"],
+    "remote_num_tokens": [0, 1, 199, 2**63 - 1, "x"],
+    "remote_request_id": ["1..", "9" * 5_000, 1],
+    "tp_size": [1, "9" * 4_300],
+}
 running = ExitStack()
 
 
@@ -49,7 +57,7 @@ def make_model():
 
 
 class Engine:
-    def __init__(self, role=None, *options, ranks=1, connector="lanebreak.vllm:LanebreakConnector"):
+    def __init__(self, role=None, *options, ranks=1, connector="lanebreak.vllm:LanebreakConnector", **extra):
         self.port = next(PORTS)
         self.log = FOLDER / f"{self.port}.log"
         self.command = [
@@ -69,6 +77,7 @@ class Engine:
             module, name = connector.split(":")
             # A restarted engine has the same id.
             transfer = dict(kv_connector=name, kv_connector_module_path=module, kv_role=role, engine_id=role)
+            transfer["kv_connector_extra_config"] = extra
             self.command += ["--kv-transfer-config", json.dumps(transfer)]
         self.environment = os.environ | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(self.port)}
         self.start()
@@ -247,8 +256,18 @@ def deaths():
 
 
 def ranks():
-    check_same_tokens(*ready(Engine(ranks=2), Engine("kv_producer", ranks=2), Engine("kv_consumer", ranks=2)))
+    alone, prefill, decode = ready(*(Engine(role, ranks=2) for role in [None, "kv_producer", "kv_consumer"]))
+    check_same_tokens(alone, prefill, decode)
     yield "with two tensor-parallel ranks on each side, the tokens are the same"
+
+    for name, values in HOSTILE.items():
+        for value in values:
+            prompt = new_prompt(200)
+            assert decode.tokens(prompt, prefill.prefill(prompt) | {name: value}) == alone.tokens(prompt), (
+                name
+            )
+    decode.wait_until_it_holds_no_blocks()
+    yield f"with {sum(map(len, HOSTILE.values()))} hostile parameters in turn, the tokens are the same"
 
 
 def refusals():
@@ -266,8 +285,28 @@ def refusals():
     yield "pipeline parallelism is refused at start, by name"
 
 
+def settings():
+    keyless = Engine("kv_consumer", lanebreak={"without_keys": True})
+    rope = {"rope_parameters": {"rope_type": "default", "rope_theta": 500}}
+    prefill, rotated, tuned = ready(
+        Engine("kv_producer"),
+        Engine("kv_consumer", "--hf-overrides", json.dumps(rope)),
+        Engine("kv_consumer", "--max-num-seqs", 7, "--seed", 5, "--served-model-name", "another"),
+    )
+    prompt = new_prompt()
+    output = rotated.tokens(prompt, prefill.prefill(prompt))
+    assert output != prefill.tokens(prompt) and "rope_parameters" in rotated.failures()[0]
+    yield "engines with different rotary embeddings say so, and the decoder recomputes"
+
+    check_same_tokens(prefill, prefill, tuned)
+    yield "engines whose other settings differ share their KV"
+
+    assert keyless.process.wait(900) and "does not support without_keys" in keyless.log.read_text()
+    yield "without_keys is refused at start, by name"
+
+
 def main():
-    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals]}
+    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings]}
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
         "VLLM_NO_USAGE_STATS": "1",

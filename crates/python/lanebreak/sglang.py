@@ -25,8 +25,9 @@ from .errors import Error, SetupError
 # The rest of the backend's JSON is SGLang's own.
 _OPTIONS = {"timeout", "streams", *Settings.__annotations__}
 # The engine's settings that change a model's KV, and that SGLang leaves out of the model's name.
-_DECIDING_THE_KV = """revision json_model_override_args training_free_loop dtype quantization quantization_param_path
-modelopt_quant""".split()
+_DECIDING_THE_KV = """revision json_model_override_args decrypted_config_file model_config_parser model_impl
+training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
+dtype quantization quantization_param_path modelopt_quant""".split()
 
 
 class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]

@@ -14,7 +14,8 @@ from lanebreak import errors
 PAGE, KEYS = 4, ["a", "b", "c"]
 MODEL = dict.fromkeys(
     "revision json_model_override_args dtype quantization quantization_param_path modelopt_quant".split()
-    + ["training_free_loop"]
+    + "training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache".split()
+    + ["model_impl", "model_config_parser", "decrypted_config_file"]
 )
 
 
