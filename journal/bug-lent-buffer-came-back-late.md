@@ -40,3 +40,9 @@ The audit's scene `python`, on four cores, had 3, 5 and 6 late calls on seeds 1,
 
 Each turn of any bulk thread takes an uncontended lock twice. In an endpoint that has lent a buffer to a long call, the express lane also carries out the waiting orders when
 a long call ends, and the bulk threads no longer run last, though they still yield. That may lengthen short calls on busy cores. It was not measured.
+
+## Review
+
+An independent review read for deadlock and for destructors under the express lock, and found none: the partition is only tried for, an order writes no more than a head, and drops are deferred.
+With the bulk threads held up, `send`, a hedged call, a quorum, a list of buffers, a closed `arrivals`, a cancelled task and Ctrl-C all ended on time, and `Cache.set` within two seconds.
+Some 7,700 responses were whole while other calls of their endpoint were being interrupted. With eight busy loops on each core, `call_into` was at most 41 ms late in two runs of 10 s, and `sleep` 34.

@@ -24,3 +24,8 @@ The tests of `crates/python/tests/test_streams.py` with `complete` in their name
 ## Cost
 
 `stream` and `arrivals` keep the methods of generators, but `inspect.isgenerator` and `inspect.isasyncgen` no longer know them. Speed was not measured.
+
+## Review
+
+An independent review gave up waits at random and interrupted readers with real signals. Every stream that ended cleanly had all its items.
+It checked the two changed lines of `test_failover.py`, which only choose between the awaited and the blocking form, and assert what they did.

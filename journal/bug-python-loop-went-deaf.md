@@ -24,3 +24,7 @@ Any exception of a handler's goes to its caller, and only `KeyboardInterrupt` an
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix, and saw a test fail when the reactor does not ring every token after an exception.

@@ -24,3 +24,7 @@ All such code runs within `contained()`, there and in the thread that logs warni
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix, and saw a test fail without the guards in `report`.

@@ -24,3 +24,8 @@ so the decoder cannot tell. The guide says so, and how a proxy stops it.
 ## Cost
 
 The connector needs a key.
+
+## Review
+
+An independent review saw a real engine refuse `without_keys` at its start, and found no guide or script that gives it to this connector.
+It agrees that the lookups and handshakes break no promise: no read is sent before an offer has been opened, which needs the key and the signature.

@@ -24,3 +24,8 @@ A deeply nested `remote_host` raised `RecursionError` in the scheduler.
 ## Cost
 
 A prompt of over 1,048,576 blocks is recomputed.
+
+## Review
+
+An independent review gave 32 hostile parameters in turn to a real decoder with two ranks. Each request got the right tokens, and no block stayed held. `scripts/check-vllm ranks` now does so.
+It saw a test fail without the bound on numbers.

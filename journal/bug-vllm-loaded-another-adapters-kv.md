@@ -23,3 +23,8 @@ It has the adapter's path too, as vLLM's own hashes do, and that mask.
 ## Cost
 
 An adapter must have the same path on both engines, or its requests are recomputed. Every digest has changed, so an engine from before this and one from after recompute too.
+
+## Review
+
+An independent review compared the digest with the keys of vLLM 0.32's own block hashes, and found each of them in it. It saw the test fail without the path.
+The stand-in adapter of an older test gained a path, and that test is as strict as it was. No real adapter was run.
