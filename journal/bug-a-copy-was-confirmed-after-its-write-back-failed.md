@@ -31,3 +31,8 @@ In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transf
 ## Cost
 
 Resuming from a draft that was closed first waits for its sync, and reads it from the disk. After a failed sync all is sent again. Not measured.
+
+## Review
+
+An independent review read the fix, ran the first reproduction again, and saw the test on a loop device fail once the cache was no longer dropped. It found no hole.
+It checked that the one test of `folder_tests.rs` is unchanged in `file_draft_tests.rs`.

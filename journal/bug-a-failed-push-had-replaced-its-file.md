@@ -29,3 +29,7 @@ In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transf
 ## Cost
 
 A new error, with the status 507.
+
+## Review
+
+An independent review read the fix and ran the first reproduction again, which holds. It found no hole.

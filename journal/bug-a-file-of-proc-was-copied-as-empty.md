@@ -26,3 +26,7 @@ In `crates/transfer/tests/transfers/folders.rs`, by `cargo test -p lanebreak-tra
 ## Cost
 
 One more system call each time a source is opened.
+
+## Review
+
+An independent review read the fix and ran the first reproduction again, which holds. It found no hole.

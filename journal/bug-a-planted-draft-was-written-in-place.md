@@ -26,3 +26,7 @@ In `crates/transfer/src/file_draft_tests.rs`, by `cargo test -p lanebreak-transf
 ## Cost
 
 Resuming makes and removes an empty file, to see what a new one looks like. A copy that is run again by another user, or under another umask, sends all again.
+
+## Review
+
+An independent review read the fix, ran the first reproduction again, and saw the test fail without the count of names. It found no hole.

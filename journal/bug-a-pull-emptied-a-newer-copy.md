@@ -26,3 +26,7 @@ In `crates/transfer/tests/transfers/folders.rs`, by `cargo test -p lanebreak-tra
 ## Cost
 
 A round trip more to pull an empty object.
+
+## Review
+
+An independent review read the fix, ran the first reproduction again, and saw the test of the pull fail without it. It found no hole.

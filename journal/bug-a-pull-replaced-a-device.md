@@ -26,3 +26,7 @@ In `crates/transfer/tests/transfers/folders.rs`, by `cargo test -p lanebreak-tra
 ## Cost
 
 Before Linux 5.6, which has `openat2`, a pull refuses every link.
+
+## Review
+
+An independent review read the fix and ran the first reproduction again. Beside it, it found [a link to a folder that a push replaced](bug-a-push-replaced-a-link-to-a-folder.md).

@@ -29,3 +29,8 @@ Any other file is read twice, at both ends, and so is one of another user unless
 in a development build on four shared cores, three runs each: a push took 1.43 to 1.54 s against 0.97 to 1.06, and a pull 1.16 to 1.83 s against 0.83 to 1.66.
 On ext4 the runs varied too much to show a difference. An offer has one more byte. A program that opens the file to write in the instant of the lease waits for that instant,
 or gets `EWOULDBLOCK` if it asked not to wait, and the sender gets a `SIGURG`.
+
+## Review
+
+An independent review saw the test fail without the fix. It made 9,946 pulls of a file that another process opened to write 1.9 million times, half of them without waiting.
+No signal ended the server, no open took over 0.4 ms, and 1,736 got `EWOULDBLOCK`. Bytes that are changed back are [an open bug](bug-bytes-changed-back-through-a-map-go-unnoticed.md).

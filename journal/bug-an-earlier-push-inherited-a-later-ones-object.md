@@ -34,3 +34,10 @@ It also makes each of these mistakes on purpose, and must find it.
 
 A push fails as `Superseded` if it claims after a restart, and one from before the restart then both begins again and finishes before it begins.
 A `Draft` of one's own that does not call `publish` makes a push fail that was waiting for its commit. A claim's first byte has two more flags.
+
+## Review
+
+An independent review compared the model with the server's code. The model leaves out that `Begin` reads the version before it has the draft, which the commit's own
+comparison covers. It took 28 million random steps through the model with five pushes, and found no breach. Both planted bugs of the fence fail its tests.
+With real processes, two servers on one folder that were killed and paused for 70 s, none of 71 confirmed pushes replaced one known to be later, and none of 106 pulls was a mix.
+It checked that `fence_tests.rs` changed only in its types: the seeds, steps and assertions are the same.

@@ -26,3 +26,7 @@ With real servers, both tests of `crates/python/tests/test_forked_servers.py`: `
 ## Cost
 
 A system call for each `Begin`, and for each object or source in memory. Not measured.
+
+## Review
+
+An independent review read the fix and ran the first reproduction again, which holds. It found no hole.

@@ -7,6 +7,7 @@ mod disks;
 mod folders;
 mod gate;
 mod load;
+mod maps;
 mod moving;
 mod patience;
 mod restarts;

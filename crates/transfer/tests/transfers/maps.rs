@@ -1,0 +1,71 @@
+//! A file that goes back and forth between two versions through a memory map, and so keeps its times.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use lanebreak_test_support::expect_failure;
+use lanebreak_transfer::Draft;
+use memmap2::MmapMut;
+use tempfile::NamedTempFile;
+
+use crate::*;
+
+/// Each half is longer than all the pieces that are under way at once.
+const LENGTH: usize = 40 * MB;
+
+/// A store or a draft that gives the file one version while its first half is asked about, and another for the second.
+struct Flipping<T>(Arc<Mutex<MmapMut>>, T);
+
+impl<T> Flipping<T> {
+    fn flip_for(&self, offset: u64) {
+        let (mut map, version) = (self.0.lock().unwrap(), if offset < LENGTH as u64 / 2 { 1 } else { 2 });
+        (map[0], map[LENGTH - 1]) = (version, version);
+    }
+}
+
+impl Store for Flipping<MemoryStore> {
+    fn source(&self, name: &str) -> io::Result<Source> {
+        self.1.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        Ok(Box::new(Flipping(self.0.clone(), self.1.draft(name, length)?)))
+    }
+}
+
+impl Draft for Flipping<Box<dyn Draft>> {
+    fn held(&self) -> u64 {
+        self.1.held()
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.flip_for(offset);
+        self.1.read_at(offset, into)
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.flip_for(offset);
+        self.1.write_at(offset, piece)
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        self.1.commit()
+    }
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
+    let (file, store) = (NamedTempFile::new_in("/dev/shm").unwrap(), store());
+    file.as_file().set_len(LENGTH as u64).unwrap();
+    // SAFETY: nothing else writes to the file, or shortens it.
+    let map = unsafe { MmapMut::map_mut(file.as_file()) }.unwrap();
+    let flipping = Flipping(Arc::new(Mutex::new(map)), store.clone());
+    flipping.flip_for(0);
+    let server = serve(flipping);
+    let result = bind(builder()).push(server.address(), "a", Source::file(&file).unwrap()).wait();
+    expect_failure("bug-bytes-changed-back-through-a-map-go-unnoticed", "it is a mix", || {
+        let ends = store.get("a").map(|object| (object[0], object[LENGTH - 1]));
+        assert!(ends.is_none_or(|(first, last)| first == last), "it is a mix: {result:?}");
+    });
+}
