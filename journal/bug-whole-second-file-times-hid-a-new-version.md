@@ -27,3 +27,7 @@ In `crates/transfer/tests/transfers/disks.rs`, by `cargo test -p lanebreak-trans
 ## Cost
 
 On such a file system each push takes up to a tick longer, and so does sending a file that has just changed. None elsewhere.
+
+## Review
+
+An independent review read the fix and ran the first reproduction again. Without the wait it saw both tests fail, that of the pull in four runs of five. It found no hole.
