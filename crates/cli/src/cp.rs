@@ -1,5 +1,6 @@
 //! `lanebreak cp`: copies a file to or from a folder that `lanebreak serve` serves.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use lanebreak::Endpoint;
 use lanebreak_transfer::{EndpointExt, Progress, Source, Transfer, TransferError};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -25,6 +27,9 @@ pub struct Arguments {
     to: String,
     #[command(flatten)]
     client: ClientArguments,
+    /// The first SIGTERM or Ctrl-C, or 0 until then.
+    #[arg(skip)]
+    signal: Arc<AtomicUsize>,
 }
 
 impl Arguments {
@@ -35,7 +40,7 @@ impl Arguments {
             (Some((peer, name)), None) => self.pull(peer, name)?,
             _ => bail!("give one path here and one as HOST:PORT/PATH, such as 10.0.0.7:7400/weights.bin"),
         };
-        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer, &*catch_signals()?)?;
+        let Progress { done_bytes, resumed_bytes, .. } = follow(transfer, &self.signal)?;
         let (sent, seconds) = (done_bytes - resumed_bytes, began.elapsed().as_secs_f64());
         print!(
             "copied {} in {seconds:.2} s at {:.2} Gbit/s",
@@ -54,14 +59,25 @@ impl Arguments {
         let is_folder = name.is_empty() || name.ends_with('/');
         let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
         let peer = resolve(peer)?;
-        Ok(self.client.endpoint(peer)?.push(peer, &name, source))
+        Ok(self.endpoint(peer)?.push(peer, &name, source))
     }
 
     fn pull(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let is_folder = self.to.ends_with('/') || Path::new(&self.to).is_dir();
         let path: PathBuf = [&*self.to].into_iter().chain(is_folder.then(|| file_name(name))).collect();
         let peer = resolve(peer)?;
-        Ok(self.client.endpoint(peer)?.pull_to_file(peer, name, path))
+        Ok(self.endpoint(peer)?.pull_to_file(peer, name, path))
+    }
+
+    /// From now on a signal is only noted. A second ends the process at once.
+    fn endpoint(&self, peer: SocketAddr) -> anyhow::Result<Endpoint> {
+        let (endpoint, stopping) = (self.client.endpoint(peer)?, Arc::<AtomicBool>::default());
+        for signal in [SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)) {
+            signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
+            signal_hook::flag::register(signal, stopping.clone())?;
+            signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
+        }
+        Ok(endpoint)
     }
 }
 
@@ -75,15 +91,12 @@ fn file_name(path: &str) -> &str {
     path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
 
-/// Gives the number of the first SIGTERM or Ctrl-C, or 0 until then. A second ends the process at once.
-fn catch_signals() -> std::io::Result<Arc<AtomicUsize>> {
-    let (caught, stopping) = (Arc::<AtomicUsize>::default(), Arc::<AtomicBool>::default());
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
-        signal_hook::flag::register(signal, stopping.clone())?;
-        signal_hook::flag::register_usize(signal, caught.clone(), signal as usize)?;
-    }
-    Ok(caught)
+/// As Ctrl-C is for a copy that a script has put in the background.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 /// Dies of `signal`, but first tells a peer that may be in the last sync, and would replace its file after that.

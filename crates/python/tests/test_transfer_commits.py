@@ -126,12 +126,13 @@ def test_a_pull_tells_the_truth_about_its_file(scene, fault, tmp_path):
 
 
 INTERRUPTED_PUSH = """
-import lanebreak, os, pathlib, signal, sys
+import lanebreak, os, signal, sys
 
 def interrupt(progress):
     if progress.done_bytes:
         os.kill(os.getpid(), signal.SIGINT)
 
+signal.signal(signal.SIGINT, signal.default_int_handler)
 with lanebreak.Endpoint() as client:
     client.push_file(sys.argv[1], "file", sys.argv[2], progress=interrupt)
 """

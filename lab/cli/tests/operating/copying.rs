@@ -1,10 +1,12 @@
 use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use lanebreak::KEY_FILE_VARIABLE;
 use lanebreak_transfer::{BuilderExt, Draft, Folder, Source, Store};
 use rustix::process::Signal;
 
@@ -152,14 +154,21 @@ impl Draft for InSteps<Box<dyn Draft>> {
 
 #[test]
 fn a_push_that_is_interrupted_in_its_commit_replaces_nothing_afterwards() {
-    for signal in [Signal::INT, Signal::TERM] {
+    for (interrupts, signal) in [("--default-signal=INT", Signal::INT), ("--ignore-signal=INT", Signal::TERM)]
+    {
         let (site, steps) = (Site::new(), Arc::<AtomicUsize>::default());
         let (old, _) = (site.write_random("served/file", 10), site.write_random("file", 20));
         let store = InSteps(steps.clone(), Folder::open(site.path("served")).unwrap());
         let server = site.builder().serve(store).bind("127.0.0.1:0").unwrap();
-        let mut copy = site.start(&format!("cp file {}/file", server.address()));
+        let key_file = format!("{KEY_FILE_VARIABLE}=keys");
+        let words = [interrupts, &key_file, LANEBREAK, "cp", "file", &format!("{}/file", server.address())];
+        let mut copy = Process::start(Command::new("env").args(words).current_dir(site.path(".")));
         eventually("the commit begins", || steps.load(SeqCst) == 1);
-        copy.signal(signal);
+        copy.signal(Signal::INT);
+        if signal == Signal::TERM {
+            std::thread::sleep(Duration::from_millis(50));
+            copy.signal(signal);
+        }
         assert_eq!(copy.wait().signal(), Some(signal.as_raw()));
         steps.store(2, SeqCst);
         eventually("the commit ends", || steps.load(SeqCst) == 3);
