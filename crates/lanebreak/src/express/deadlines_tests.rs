@@ -172,3 +172,21 @@ fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_h
     });
     runtime.block_on(waiter).unwrap();
 }
+
+#[test]
+fn calls_go_on_though_the_own_thread_stops_while_it_catches_up() {
+    let (server, client, runtime, (_socket, dead)) = (endpoint(), endpoint(), runtime(), silent_peer());
+    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    let fall_behind = || {
+        let unwatched = client.with_timeout(Duration::from_millis(20)).call(dead, "echo", "").detached();
+        let _held = (hold_locks(&client), unwatched);
+        thread::sleep(Duration::from_millis(30));
+        caller.catch_up(client.lanes().clock.now());
+    };
+    fall_behind();
+    client.call(server.address(), "echo", "").wait().expect("a thread takes over at once");
+    fall_behind();
+    thread::sleep(crate::express::own_thread::LEASE);
+    let call = client.call(server.address(), "echo", "");
+    runtime.block_on(runtime.spawn(call)).unwrap().expect("a task takes over after the lease");
+}

@@ -6,6 +6,7 @@
 //! wakes one thread at its server and at most one at its caller. The endpoint's [own thread](own_thread) does whatever
 //! the application leaves undone.
 
+mod catch_up;
 #[cfg(feature = "tokio")]
 mod cork;
 mod deadlines;

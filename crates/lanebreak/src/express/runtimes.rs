@@ -127,7 +127,7 @@ impl ReadingTask {
                 tokio::task::yield_now().await;
                 readers.runtime.is_corked.store(false, SeqCst);
             }
-            while !partition.attend() {
+            while !partition.attend_briefly() {
                 tokio::task::yield_now().await;
             }
             if readers.pollers.succeed() && !partition.shared().has_open_calls() {
