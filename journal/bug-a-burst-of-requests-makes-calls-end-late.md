@@ -26,3 +26,7 @@ Requests wait in one queue for each runtime (`serve/spawner.rs`), with 2 to 30 u
 
 A lock is taken twice for each request that gets a task. On a runtime that is full of other tasks, requests get a smaller share: beside 200 tasks that compute and yield on two workers, a handler of 60 us served 9,200 to 9,800 a second where it had served 11,300 to 14,200. Alone it served 22,700 to 23,800 where it had served 23,700 to 25,400.
 A quick echo did 167,000 to 512,000 a second against 302,000 to 584,000, and was slower in six pairs of seven. Those are debug builds on a noisy machine, before and after all of the runtime's fixes together, and switching single fixes off did not find the cause.
+
+## Review
+
+An independent review read the fix and ran the first case again, which held.

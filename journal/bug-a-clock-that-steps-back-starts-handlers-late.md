@@ -25,3 +25,7 @@ Each socket remembers how the two clocks stood when it was last empty. After a s
 ## Cost
 
 Three more readings of a clock for each read, not measured. A step back can cost what one socket holds at that moment, or its next read, a retransmission.
+
+## Review
+
+An independent review only read the fix, and found no fault beyond the step forward and back that is named above.

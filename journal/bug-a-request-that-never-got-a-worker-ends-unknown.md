@@ -25,3 +25,7 @@ The serving partition refuses a request that is still waiting shortly before its
 ## Cost
 
 A request loses the last eighth of its wait, at most 50 ms. Each request for a worker costs an entry in two tables, not measured. A refusal that is lost or late still leaves "unknown".
+
+## Review
+
+An independent review read the fix and ran the first case again, which held. The early refusal can fail a call whose worker would have come in the last eighth of its time, at most 50 ms.

@@ -25,3 +25,7 @@ A request waits for its service before `Job::start`, and stops waiting if it is 
 ## Cost
 
 Two more allocations for each request to a tower service, not measured. Requests that wait for readiness now count towards `handler_queue`. An error of `poll_ready` no longer reaches the caller.
+
+## Review
+
+An independent review ran a stress of 44,400 calls with short timeouts, cancellations, names, four kinds of handler, closes, drains and runtimes that shut down. One handler was a service with a concurrency limit of 1. No call that had run was "not executed", and none that had not was "executed".

@@ -25,3 +25,7 @@ A borrower has a mark: an abstract Unix socket that is named after its inode. If
 ## Cost
 
 One more descriptor for each borrowed port. A source port that is taken costs a reading of the kernel's UDP tables, about 1 ms: every 32 s in the express lane, and every second in the bulk lane while it wants that path. Without `/proc`, or beside an older release, an endpoint cannot start on a borrowed port. A program that binds in the instant between the listing and the bind is not seen.
+
+## Review
+
+An independent review tried 1,356 pairs of a holder and a claim or a loan: six addresses on each side, `SO_REUSEADDR`, `SO_REUSEPORT` and `IPV6_V6ONLY`, with and without a borrower. No holder lost a datagram.

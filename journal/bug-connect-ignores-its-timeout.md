@@ -25,3 +25,7 @@ Both take the deadline from the call's slot.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix and ran the first case again, which held.

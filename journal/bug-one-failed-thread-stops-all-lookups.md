@@ -25,3 +25,7 @@ The watcher has a thread of its own, and starts one for each lookup. It tries ag
 ## Cost
 
 A thread is started for each lookup that finds none finishing. Not measured.
+
+## Review
+
+An independent review read the fix and ran the first case again, which held.

@@ -25,3 +25,8 @@ A slot keeps its call's own deadline. The watchdog sleeps until the first call i
 ## Cost
 
 Where the protocol is over 50 ms late, a call with a short timeout now ends "unknown" in time, though later it might have been "not executed".
+
+## Review
+
+An independent review checked the two tests of a thread that stops in a turn, which now take the lock directly. They assert what they did, with the same limits, and the one of the own thread still hangs without the watchdog's sweep.
+It also stopped a process 60 times for 120 ms during calls of 30 ms to a dead peer. On idle cores no call that a thread or a task waited for ended "unknown" in place of "not executed". With two busy loops a core, 4 of a thread's did. Of those polled with `try_result`, 15 and 5 did. That outcome is true, only less exact.

@@ -25,3 +25,7 @@ When a caller's timers are a look behind, the own thread fires them, a look's wo
 ## Cost
 
 The own thread reads for a runtime while its timers are behind. Not measured.
+
+## Review
+
+An independent review read the fix and ran the first case again, which held.
