@@ -23,10 +23,10 @@ That is a change of the protocol, and was not tried.
 ## Test
 
 `it_ends_if_its_own_path_to_a_crowded_server_is_broken`.
-It is a case of `a_transfer_waits_out_load_and_ends_when_nothing_gets_through` in `crates/transfer/tests/transfers/patience.rs`, marked as
+It is a case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs`, marked as
 one that may fail. It needs root, `nft` and `tc`.
 
-    cargo test -p lanebreak-transfer --test transfers patience
+    cargo test -p lanebreak-transfer --test transfers tells_a_crowd
 
 ## Cost
 

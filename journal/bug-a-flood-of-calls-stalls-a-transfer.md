@@ -22,10 +22,10 @@ never end. Taking any traffic for load would widen [the opposite bug](bug-a-brok
 ## Test
 
 `it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece`.
-It is a case of `a_transfer_waits_out_load_and_ends_when_nothing_gets_through` in `crates/transfer/tests/transfers/patience.rs`, marked as
+It is a case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs`, marked as
 one that may fail. It needs root, `nft` and `tc`.
 
-    cargo test -p lanebreak-transfer --test transfers patience
+    cargo test -p lanebreak-transfer --test transfers tells_a_crowd
 
 ## Cost
 

@@ -53,3 +53,6 @@ The test itself had once ended a case as `Silent`. A full server does not drop p
 cases shared a process. With 30 copies of that case in one process on crowded cores, two ended so, and in a second run express threads were
 seen waiting over a second in `mmap` and `mprotect`, for the process's memory lock. Each case now has a process of its own, with the same
 limits and load.
+That is not the only way to starve it: one run keeps about three cores busy. Of 20 runs, four at a time on three cores and with the open cases
+beside them, 16 passed. The other four were one batch, in which unrelated cases of all four ended as `Silent`; what held them up was not found.
+The open cases now run apart.

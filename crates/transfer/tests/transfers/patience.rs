@@ -23,9 +23,6 @@ macro_rules! named {
 
 #[test]
 fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
-    if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
-        return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
-    }
     let cases = named![
         it_ends_if_the_bulk_port_is_blocked,
         it_ends_if_a_hop_drops_full_packets,
@@ -41,6 +38,12 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
         it_moves_over_a_slow_link,
         it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
     ];
+    run(&cases, &[]);
+}
+
+/// Apart from the cases that must pass, whose cores these would take.
+#[test]
+fn a_transfer_tells_a_crowd_from_a_broken_path() {
     let open: [(_, fn()); 2] = [
         ("bug-a-broken-path-is-taken-for-a-crowd", it_ends_if_its_own_path_to_a_crowded_server_is_broken),
         (
@@ -48,7 +51,14 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
             it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
         ),
     ];
-    side_by_side(prepare_for_faults, &cases, &open);
+    run(&[], &open);
+}
+
+fn run(cases: &[(&str, fn())], open: &[(&str, fn())]) {
+    if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
+        return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
+    }
+    side_by_side(prepare_for_faults, cases, open);
 }
 
 fn prepare_for_faults() {
