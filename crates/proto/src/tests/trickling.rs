@@ -37,3 +37,16 @@ fn a_message_that_waits_for_memory_gets_it_though_shorter_ones_keep_coming() {
         assert_eq!(network.finish(long.unwrap()).err(), None, "{long_bytes} bytes");
     }
 }
+
+/// Rule A5. The receiver has memory for one of two messages, and the link carries both in 0.35 s.
+#[test]
+fn a_message_does_not_lose_its_buffer_for_the_time_that_its_receiver_was_paused() {
+    let mut network = Network::with(3, Config { memory_bytes: 3_000_000, ..Config::default() });
+    network.port_rate = Rate::from_gbps(0.1);
+    let calls = [1, 2].map(|sender| network.call(sender, 0, Method(3), payload(2_000_000)));
+    network.run(20 * MS);
+    network.hosts[0].frozen = true;
+    network.run(600 * MS);
+    network.hosts[0].frozen = false;
+    assert_eq!(calls.map(|call| network.finish(call).err()), [None, None]);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::flow::FlowKey;
 use super::scoreboard::Scoreboard;
-use crate::bulk::fairness::FAIRNESS_AFTER;
+use crate::bulk::fairness::{FAIRNESS_AFTER, LONGEST_ROUND};
 use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
 use crate::bulk::plan::{Class, Rank};
@@ -120,6 +120,19 @@ impl Inbound {
         }
     }
 
+    /// Learns that it is getting new bytes. The pace before a stoppage says nothing of the pace after it.
+    pub fn on_progress(&mut self, now: Time) {
+        if self.has_stopped(now) {
+            self.asked_since = (now, self.remaining_bytes());
+        }
+        (self.progress_at, self.unanswered_turns) = (now, 0);
+    }
+
+    /// Whether not even a turn has brought it anything, as when either host is paused or cut off.
+    fn has_stopped(&self, now: Time) -> bool {
+        now > self.progress_at + LONGEST_ROUND
+    }
+
     /// Whether it is being served, and not waiting behind better messages.
     fn is_asked_for(&self, now: Time) -> bool {
         self.board.in_flight() > 0 || now < self.granted_at + FAIRNESS_AFTER
@@ -129,7 +142,7 @@ impl Inbound {
     pub fn trickles(&self, now: Time, long: Duration) -> bool {
         let ((since, lacked), lacks) = (self.asked_since, self.remaining_bytes());
         let will_come = || Rate::of(lacked - lacks, now - since).bytes_in(self.identity.deadline - now);
-        self.is_asked_for(now) && now - since >= long && will_come() < lacks / 2
+        self.is_asked_for(now) && !self.has_stopped(now) && now - since >= long && will_come() < lacks / 2
     }
 
     /// Its allowance, unless that covers all of it.
