@@ -102,3 +102,27 @@ fn ten_thousand_messages_from_one_sender_all_keep_moving() {
         (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
     });
 }
+
+/// Rule G6. Turns are 200 ms apart behind this backlog, and some messages lose three of them in a row.
+#[test]
+fn a_message_whose_turns_are_lost_does_not_wait_a_second_round() {
+    let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+    workload.trace.extend((0..6_000).map(|row| call(0, 1 + row % 5, 18_000, true)));
+    workload.faults.push(Fault { value: 3.0, ..Fault::outage(0, Action::Loss, 0, 3 * SECOND) });
+    judge(&[1, 2, 3, 4], |&seed| {
+        let history = run(&workload, seed);
+        let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
+        (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
+    });
+}
+
+/// Rule G6. Half of the backlog is of a sender that is killed.
+#[test]
+fn the_turns_of_a_dead_sender_do_not_hold_up_those_of_the_living() {
+    let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+    let sender = |row: u32| if row % 2 == 1 { 5 } else { 1 + row / 2 % 4 };
+    workload.trace.extend((0..4_000).map(|row| call(0, sender(row), 35_000, false)));
+    workload.faults.push(Fault::outage(100 * MS, Action::Kill, 5, 3 * SECOND));
+    let stall_ms = run(&workload, 1).counters.longest_stall_ms.unwrap();
+    assert!(stall_ms < 500.0, "a wait of {stall_ms:.0} ms");
+}

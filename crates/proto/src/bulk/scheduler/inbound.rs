@@ -35,6 +35,8 @@ pub(super) struct Inbound {
     pub turn_at: Time,
     /// The fairness grants since its sender last answered anything.
     pub unanswered_turns: u32,
+    /// When the first of those left.
+    pub unanswered_since: Time,
     /// When its two timers are set for.
     pub recovery_due: Time,
     pub fairness_due: Time,
@@ -86,6 +88,7 @@ impl Inbound {
             asked_since: (Time::NEVER, 0),
             turn_at: Time(0),
             unanswered_turns: 0,
+            unanswered_since: Time(0),
             recovery_due: Time::NEVER,
             fairness_due: Time::NEVER,
             booked: Booked::default(),

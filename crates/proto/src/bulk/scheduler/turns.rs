@@ -27,6 +27,8 @@ const LASTING_PARTS: u32 = 16;
 const STANDING_ROUND: Duration = Duration::from_millis(200);
 /// After this long without a byte, half of what is promised, turns take the most that they may.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
+/// So many repeats of a late turn fit into the other half.
+const MAX_REPEATS: u32 = 4;
 
 /// Spaces an endpoint's turns.
 #[derive(Debug, Default)]
@@ -140,7 +142,13 @@ impl Scheduler {
             0 => flow.steering.settled(),
             _ => flow.steering.on_timeout(now, now - FAIRNESS_AFTER, &self.paths),
         };
-        if now > message.progress_at + 2 * FAIRNESS_AFTER && !message.is_absent() && !self.may_be_shut_out {
+        if message.unanswered_turns == 0 {
+            message.unanswered_since = now;
+        }
+        // If the flow's others come, this one's turns were lost. A dead sender's must not go before those of the living.
+        let is_unlucky = flow.heard_at > message.unanswered_since && message.unanswered_turns < MAX_REPEATS;
+        let late_after = if self.may_be_shut_out { STANDING_ROUND } else { 2 * FAIRNESS_AFTER };
+        if now > message.progress_at + late_after && (!message.is_absent() || is_unlucky) {
             self.turns.late.push_back((now, tag));
         }
         (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
