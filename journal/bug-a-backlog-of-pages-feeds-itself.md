@@ -2,7 +2,7 @@
 
 Found as: pages-1
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -14,9 +14,9 @@ pages failed. In the lab, at 80%, up to 27,485 did, where TCP failed none.
 Hosts pay by the send, and the lane made more sends for each page just when it was behind. Each fairness chunk, and its grant, was
 a send of its own. And grants shrank with the estimated rate, so that a page took several.
 
-## Fix
+## What was tried
 
-The work for a message no longer grows with the backlog (rules G3, G6 and G7):
+The work for a message grows less with the backlog (rules G3, G6 and G7):
 
 - Turns of one flow share a send each way. So do the grants for its small messages, and their DONEs.
 - A message with at most two quanta left is granted whole.
@@ -26,12 +26,14 @@ The work for a message no longer grows with the backlog (rules G3, G6 and G7):
 Simulated, with one core and 80% of the link, none of 53,000 calls fails, for 17,436. On real processes, with four cores of a busy machine
 for all hosts, pages at 1.5 Gbit/s on the kernel's rack failed 16,363 calls in one run before, and none in most runs since. But a run in which the machine was
 at its busiest still failed thousands, and the process rack often fails a long call. At 3 Gbit/s those cores are too few for Lanebreak, though not for TCP.
-What is left is [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md).
+See also [the collapse of a busy receiver](bug-steady-pushes-collapse-a-busy-receiver.md), and the review below.
 Larger grants at a low measured rate were tried too, and made sixty receivers behind one uplink fail calls.
 
 ## Test
 
-`lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_backlog_of_pages`
+Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebreak-sim --test sim a_backlog_of_pages`
+
+Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab a_flood_of_pages`
 
 ## Cost
 
@@ -41,3 +43,19 @@ plain hosts the longest stall is 145 ms for 94, and for those pages on four core
 The fixes of the bulk lane together moved the table of simulated scenarios. Worse by over 3%: `backlog` (short P99 3,757 us for 3,592, and 3,668 drops
 for 3,167), `incast-loss` (405 us for 389), `machines-incast-pull` (839 us for 807), `steps-path-cut` (step P99 1,903 us for 1,780, and a stall
 of 377 ms for 96, which was 379 at 416700f), `steps-path-loss` (2,682 us for 2,550), `uplink-path-loss` (a stall of 141 ms for 95), and the fullest port of five `steps` scenarios, by up to 55 KB. `chaos` has 727 errors for 720.
+
+## Review
+
+An independent review reopened this. It ran 53,652 calls, with pages for 80% of 3 Gbit/s, on real processes and ten quiet cores, of which the receiver had two. Failed calls in each run:
+
+| | 416700f | Now | `tcp-dscp` (its slowest call) |
+|---|---|---|---|
+| Plain hosts | 23,345; 25,083 | 12,309; 13,040; 22,926; 0; 14,799; 24,827 | 0; 0 (1.3 s) |
+| Tuned hosts | 15,007 | 0; 0; 0 | 0 (1.3 s) |
+| The kernel's rack | 24,330 | 0; 0; **19,988**; 0 | 0; 0 (0.7 and 0.9 s) |
+| 40% of the link, and no long messages | not run | 0; 0; 0 | 0 (45 ms) |
+
+Only the last two rows fit by the rule of 1.2 s. In a trace of the first, the measured rate did not collapse. The receiver read nothing for some milliseconds at a time, with a millisecond of credit,
+and turns grew to 60,000 a second. With no turns at all, two runs of two had no error, so their work still feeds the backlog. No ceiling on the cap, a deeper queue, and ignoring silences each cured nothing.
+
+Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is mended.

@@ -26,3 +26,7 @@ In `lab/sim/tests/sim/fitting.rs`.
 ## Cost
 
 See [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), whose fix this is a part of.
+
+## Review
+
+The scene `burst` held in [one run of the audit](audit-after-the-first-fixes.md). An independent review found that like bursts [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is mended.

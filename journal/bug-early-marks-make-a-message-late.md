@@ -26,3 +26,8 @@ In `lab/sim/tests/sim/swarm.rs`.
 
 Where jitter delivers packets in bunches larger than the port, far more are dropped. The simulated `starve` with 1 ms of jitter drops about
 165,000 packets for 2,455, and fails no call for 1,187.
+
+## Review
+
+An independent review found that this fix is most of why [sixty receivers](bug-crowded-links-miss-their-aims.md) stall for longer. Without it, the case of 1,000 messages has 51 ms on seven seeds of ten. With it none is under 141 ms.
+No call fails there, so the fix stays.

@@ -33,3 +33,8 @@ That is not yet the 400 that the test asks for. The ceiling acts only after the 
 
 Hosts that are often late may leave a link with a small port idle for part of the time. Not measured on quiet cores.
 Time now counts as short sooner, so on a long path the first overflow can be worse: with a round trip of 10 ms, one simulated load drops 5,265 packets for 302.
+
+## Review
+
+An independent review ran the pages at 3 Gbit/s on the kernel's rack and ten quiet cores. Four runs lost 6,657 to 11,402 packets, which is no better than the 6,042 of one run at 416700f.
+On the process rack the ceiling does help: 412 to 2,483, for 21,410 and 31,399 without it, and about as many calls failed either way. One run of `lab incast`, scaled to 31%, lost none.

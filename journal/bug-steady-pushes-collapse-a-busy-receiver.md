@@ -30,3 +30,8 @@ Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p l
 ## Cost
 
 As for those two.
+
+## Review
+
+An independent review ran `lab starve` on ten quiet cores, which scales it to 31%. No call failed on three seeds, plain or tuned, and the slowest took 0.7 s. At 416700f one plain run failed 2,655 of 8,522.
+The same load at 5 and at 7 Gbit/s failed none in one run each, and was quicker than TCP. So it did not see the collapse, but had too few cores for the whole scenario.

@@ -28,3 +28,8 @@ together (rules G3 and B1). In the simulated `starve`, on plain hosts, 64 MB now
 
 The shorter messages wait for the long one sooner. In that `starve` their median is about 180 ms for 120, and the slowest 365 for 260.
 Pages at 80% of a link, beside two messages of 48 MB, have a median of 44 ms for 16, and the slowest takes 142 for 59.
+
+## Review
+
+An independent review ran 138 random simulated loads against 416700f: messages of 9 KB to 2 MB, pushed and pulled, in bursts, beside long ones and steps, with loss, jitter, pauses and busy cores. None had an error that had none before.
+On real processes, the long request of `lab starve` at 31% came within 0.7 s in six runs of six.

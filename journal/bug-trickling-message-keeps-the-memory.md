@@ -15,7 +15,7 @@ Only a message whose sender is absent gives up its buffer (`bulk/scheduler/admis
 ## Fix
 
 A message also gives up its buffer to one that waits if it has been granted to for 500 ms without a break, at a pace that would bring
-under half of what it lacks in time (rule A5). Time that it spends behind better messages does not count against it.
+under half of what it lacks in time (rule A5). Time in which it gets no grant, or no byte for 300 ms, does not count against it.
 
 ## Test
 
@@ -29,3 +29,8 @@ That seed stopped showing it, by chance, when sessions got other names. `a_messa
 ## Cost
 
 While memory is short, a message whose path would have recovered after half a second may be refused.
+
+## Review
+
+An independent review found that the fix refused a healthy message after its *receiver* had been paused for 0.6 s, since the pause counted as a slow pace. Going 300 ms without a byte now starts the measure afresh.
+`a_message_does_not_lose_its_buffer_for_the_time_that_its_receiver_was_paused`, in the same file, failed before.

@@ -1,0 +1,33 @@
+# An audit after the first fixes
+
+An independent review, by someone who wrote none of the library, ran [the audit](../lab/audit/README.md) against [the promises](the-promises.md).
+
+**Whole and Once held, and so did every rule of streams, gRPC, transfers, the cache and Python. Ends and Moves are each broken in one scene, by bugs that were open already.**
+
+## The runs
+
+There was one, of every scene, on the commit "Move a name on though its calls are cancelled, and know a denial in any locale":
+
+    lab/audit/run --seed 11
+
+It had ten cores to itself, while most of the machine's other 22 were busy. It judged 1,578,606 calls, 2,837 streams, 2,826 gRPC calls, 1,547 transfers and 41,356 cache requests,
+beside 1,087,380 calls by TCP. The faults were 29 kills (2 with an empty disk, and 2 with an old one), 7 drains, 29 pauses, 49 cuts, 10 spells of loss, 2 dead paths and 6 changes of key.
+Each of the 52 rules caught a doctored record. **68 promises held, 4 were broken, and 58 were not judged.**
+
+| Scene | At 416700f | Now | Bug |
+|---|---|---|---|
+| `behind` | up to 598 calls failed | held | [mended](bug-server-does-not-come-back-from-a-pause.md) |
+| `heal` | 787 to 5,741 calls ended after 2 s, the latest at 2,466 ms | **P2 and P11 broken**: 150 did, the latest at 2,036 ms, and one with a timeout of 255 ms took 356 | [open then](bug-calls-end-late-when-a-partition-heals.md) |
+| `python` | `call_into` was up to 254 ms late | held | [mended](bug-lent-buffer-came-back-late.md) |
+| `suspect` | 61 to 102 calls failed fast after the server was back | held | [mended](bug-returning-suspect-is-refused.md) |
+| `loss` | 692 to 26,821 requests took over 500 ms, and at most 980 | **P5 and P21 broken, and worse**: 51,444 did, and at most 1,500 ms. None failed | [open then](bug-loss-across-a-distance-holds-calls-back.md) |
+| `burst` | up to 10,948 responses went 500 ms without a byte | held | [mended](bug-burst-of-responses-waits-for-late-threads.md) |
+
+The other ten scenes broke nothing. In `incast` the short calls' P99 was 8.1 and 6.1 times their unloaded median, and TCP's was higher. In `overload` 27, 26 and 26 shards finished, where 26, 19 and 27 fit.
+
+## What this does not show
+
+One seed does not show a cure: `behind`, `python` and `burst` each passed on some seed at 416700f. Whether a fix or the busy machine made `loss` worse was not traced.
+
+Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. `lab/blackbox` was not run.
+No scene has floods of pages, which [still fail on real processes](bug-a-backlog-of-pages-feeds-itself.md).
