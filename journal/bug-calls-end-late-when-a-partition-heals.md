@@ -32,3 +32,8 @@ Not tried: not sending the calls with too little time left to be answered.
 ## Cost
 
 While a partition is behind, one thread does its work. If that thread stops just then, tasks hold back for up to 100 ms. One more reading of the clock for each call. Not measured.
+
+## Review
+
+An independent review found a lost waking. If the own thread stopped while it caught up, a call that a task had left to it stayed in the mail until its deadline, since nothing woke that task after the 100 ms. Now the watchdog does. `a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped` (`express/deadlines_tests.rs`) failed without that.
+It also made 13,156 calls to a live peer while 20,000 others timed out at once, 24 times, with a close, a drain or neither. None hung, the slowest took 63 ms, and none failed on an endpoint that stayed open.

@@ -3,8 +3,9 @@
 //! Every turn of such a partition is a long one, and a runtime whose workers take those turns sees the end of no call
 //! meanwhile. So the endpoint's own thread takes them, and the application leaves its calls as mail. What must stay true:
 //! the application holds back only for a [`LEASE`] after that thread's last read, since that thread may have stopped.
+//! The [watchdog](super::watchdog) then recalls it to what it has left.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use lanebreak_proto::Time;
 use lanebreak_proto::driver::LOOK_EVERY;
@@ -42,7 +43,11 @@ impl Partition {
     }
 
     fn was_behind_lately(&self, now: Time) -> bool {
-        now.0 < self.shared().catches_up_until.load(Relaxed)
+        now < self.lease_end()
+    }
+
+    fn lease_end(&self) -> Time {
+        Time(self.shared().catches_up_until.load(Relaxed))
     }
 
     /// Like [`Self::attend`], for a thread that may have other tasks. Returns whether it has nothing more to read.
@@ -52,6 +57,29 @@ impl Partition {
         }
         let is_left = self.is_catching_up();
         self.leave_signs(ATTENDED | VISITED | if is_left { WANTED } else { 0 });
+        if is_left {
+            self.hold_back();
+        }
         is_left || self.read().1
+    }
+
+    /// Mail or packets have just been left to the endpoint's own thread.
+    pub(super) fn hold_back(&self) {
+        self.shared().has_held_back.store(true, SeqCst);
+        self.lanes().express.threads.watchdog.on_deadline(self.lease_end());
+    }
+
+    /// For the watchdog. Recalls the readers if they have held back for a lease. Returns when to come again.
+    pub(super) fn end_holding_back(&self, now: Time) -> Time {
+        let (shared, lease_end) = (self.shared(), self.lease_end());
+        if now < lease_end && shared.has_held_back.load(SeqCst) {
+            return lease_end;
+        }
+        if now >= lease_end && shared.has_held_back.swap(false, SeqCst) {
+            #[cfg(feature = "tokio")]
+            shared.readers.runtime.expect_mail();
+            shared.readers.recall();
+        }
+        Time::NEVER
     }
 }

@@ -190,3 +190,19 @@ fn calls_go_on_though_the_own_thread_stops_while_it_catches_up() {
     let call = client.call(server.address(), "echo", "");
     runtime.block_on(runtime.spawn(call)).unwrap().expect("a task takes over after the lease");
 }
+
+#[test]
+fn a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped() {
+    let (server, client, runtime, (_socket, dead)) = (endpoint(), endpoint(), runtime(), silent_peer());
+    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    client.call(server.address(), "echo", "").wait().unwrap();
+    let _unwatched = client.with_timeout(Duration::from_millis(20)).call(dead, "echo", "");
+    let held = hold_locks(&client);
+    thread::sleep(Duration::from_millis(30));
+    caller.catch_up(client.lanes().clock.now());
+    drop(held);
+    // Waits until the holder has let go.
+    caller.inspect(|_| ());
+    let call = client.call(server.address(), "echo", "");
+    runtime.block_on(runtime.spawn(call)).unwrap().expect("it was left in the mail");
+}

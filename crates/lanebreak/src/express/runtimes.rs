@@ -40,6 +40,11 @@ impl RuntimeReader {
         self.task.wake();
     }
 
+    /// The task takes a turn when it is next recalled, though no packet has come.
+    pub fn expect_mail(&self) {
+        self.is_corked.store(true, SeqCst);
+    }
+
     /// The task ends when it is next recalled.
     pub fn dismiss(&self) {
         *self.readiness() = None;
@@ -130,7 +135,9 @@ impl ReadingTask {
             while !partition.attend_briefly() {
                 tokio::task::yield_now().await;
             }
-            if readers.pollers.succeed() && !partition.shared().has_open_calls() {
+            let is_idle =
+                !partition.shared().has_open_calls() && !partition.shared().has_held_back.load(SeqCst);
+            if readers.pollers.succeed() && is_idle {
                 return self.retire();
             }
         }
