@@ -30,3 +30,5 @@ Two descriptors and a task for each runtime that calls, and a lookup for each ca
 
 An independent review found a lost waking. The fallback was the own thread's, so while that thread was stopped, a call on another executor inside a full runtime never ended, though the guard had filled its slot. The fallback is now a deadline of the watchdog's. `a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped` (`express/deadlines_tests.rs`) hung without that.
 The earlier test of the fallback slept while its waiter was still polling the socket, and so need not have reached the relay. It now waits that out.
+A second review read the watchdog's part for lost wakings, and found none.
+It checked the changed test, which had lost the case of a waiter that sleeps at once. It now has both cases.

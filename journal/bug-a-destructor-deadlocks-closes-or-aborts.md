@@ -30,4 +30,4 @@ One copy of a short message, and one allocation for each piece of a long one, un
 
 ## Review
 
-An independent review ran a stress of 44,400 calls with short timeouts, cancellations, names, four kinds of handler, closes, drains and runtimes that shut down. Every request and response, short or long, had an owner, and some of their destructors read the stats, called, closed the endpoint or panicked. Nothing hung, no outcome was false, and no owner was left. A destructor or waker that blocks still holds up the thread that runs it.
+An independent review ran a stress of 44,400 calls with short timeouts, cancellations, names, four kinds of handler, closes, drains and runtimes that shut down. Every request and response, short or long, had an owner, and some of their destructors read the stats, called, closed the endpoint or panicked. Nothing hung, no outcome was false, and no owner was left. A destructor or waker that blocks [still holds up](bug-wakers-that-block-hold-up-other-calls.md) the thread that runs it.

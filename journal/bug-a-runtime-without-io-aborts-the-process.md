@@ -31,3 +31,4 @@ A program with `panic = "abort"` wakes one more thread for each call, and has no
 ## Review
 
 An independent review found that the fix could hang. A hook cannot be swapped while it runs, so a hook that waited for a call on a new runtime, as a reporter of crashes may, never returned. A thread of its own now asks, and a call waits for that at most 50 ms. `a_panic_hook_may_wait_for_a_call_on_a_new_runtime` hung without that.
+A second review tried that with no thread to spare, on current-thread runtimes, on runtimes that were shutting down, and in forked children, and every call ended. While a hook was running, a runtime's first call with a timeout of 5 ms took 54 ms, which the promise allows. Paused time, and a fork in the very instant of asking, were not tried.

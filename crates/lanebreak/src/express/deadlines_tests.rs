@@ -206,3 +206,31 @@ fn a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped() {
     let call = client.call(server.address(), "echo", "");
     runtime.block_on(runtime.spawn(call)).unwrap().expect("it was left in the mail");
 }
+
+#[test]
+fn wakers_that_block_delay_the_end_of_no_other_call() {
+    struct Block(mpsc::Sender<()>);
+    impl Wake for Block {
+        fn wake(self: Arc<Self>) {
+            let _ = (self.0.send(()), thread::sleep(HUNG_AFTER));
+        }
+    }
+    lanebreak_test_support::may_fail("bug-wakers-that-block-hold-up-other-calls", || {
+        let (client, runtime, (_socket, dead)) = (endpoint(), runtime(), silent_peer());
+        let (client, timeout) = (client.with_timeout(Duration::from_millis(50)), Duration::from_millis(500));
+        // Closing it would wait for its own thread.
+        std::mem::forget(client.clone());
+        // The first holds up the own thread, and the second the watchdog.
+        for _ in 0..2 {
+            let (spring, sprung) = mpsc::channel();
+            let waker = Waker::from(Arc::new(Block(spring)));
+            let mut call = pin!(client.call(dead, "echo", ""));
+            if call.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+                sprung.recv().unwrap();
+            }
+        }
+        let ((tell, told), call) = (mpsc::channel(), client.call(dead, "echo", ""));
+        runtime.spawn(async move { tell.send(call.await) });
+        assert!(told.recv_timeout(timeout).is_ok(), "a task's call of 50 ms had not ended after {timeout:?}");
+    });
+}

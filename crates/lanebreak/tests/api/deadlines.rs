@@ -100,6 +100,11 @@ fn a_call_that_ends_does_not_wait_behind_all_of_the_applications_tasks() {
 
 #[test]
 fn a_call_ends_on_another_executor_inside_a_runtime_with_a_backlog() {
+    // Only a waiter that has stopped polling the socket is woken by way of the relay.
+    [Duration::ZERO, Duration::from_millis(10)].into_iter().for_each(sleep_inside_a_runtime_with_a_backlog);
+}
+
+fn sleep_inside_a_runtime_with_a_backlog(after: Duration) {
     let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
     let (handle, (done, is_done)) = (runtime.handle().clone(), std::sync::mpsc::channel());
     struct Tell(std::sync::mpsc::Sender<()>);
@@ -113,8 +118,7 @@ fn a_call_ends_on_another_executor_inside_a_runtime_with_a_backlog() {
         let mut call = std::pin::pin!(client.with_timeout(Duration::from_millis(50)).call(dead, "echo", ""));
         let (waker, began) = (Arc::new(Tell(done)).into(), Instant::now());
         while call.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending() {
-            // Only a waiter that has stopped polling the socket is woken by way of the relay.
-            if began.elapsed() > Duration::from_millis(10) {
+            if began.elapsed() >= after {
                 is_done.recv_timeout(Duration::from_secs(20)).expect("it was never woken");
             }
         }
