@@ -15,7 +15,7 @@ unfinished call. So the server woke to free answers one by one. In the simulator
 
 ## Fix
 
-Only an unfinished call brings a sweep forward (rule D3). The search for one looks only at entries that will have expired by the time that it returns.
+Only an unfinished call brings a sweep forward (rule D3). The search for one looks past 256 entries at most, so that a member cannot make it long.
 Eight seeds now fail 1,168 calls in all and at most 1,125 on one, against 4,109 and 2,423 at 416700f.
 
 ## Test

@@ -14,6 +14,8 @@ const NODE_ENTRIES: usize = 11;
 const BARE_ENTRY_BYTES: usize = size_of::<(Seq, Served)>() + size_of::<(Time, Seq)>();
 /// What an entry takes of the trees, at their emptiest.
 pub(super) const ENTRY_BYTES: usize = BARE_ENTRY_BYTES * 9 / 4;
+/// How many finished calls to look past, in search of an unfinished one.
+const LOOKAHEAD: usize = 256;
 
 /// An idle session has no trees. Those that have been emptied keep their roots, so that the next call allocates nothing.
 #[derive(Default)]
@@ -51,12 +53,13 @@ impl Calls {
         self.remove(self.0.as_ref()?.by_deadline.first().filter(|&&(deadline, _)| deadline <= time)?.1)
     }
 
-    /// The first deadline of an unfinished call, or `horizon` if that is sooner. It looks only at entries that will have
-    /// expired by then.
+    /// The first deadline of an unfinished call, or `horizon` if that is sooner. Behind more than [`LOOKAHEAD`] finished
+    /// calls it is an earlier time, by which those will have expired.
     pub fn first_unfinished_deadline(&self, horizon: Time) -> Time {
-        let due = self.0.iter().flat_map(|trees| trees.by_deadline.range(..(horizon, Seq(0))));
-        let mut unfinished = due.filter(|&&(_, seq)| self[seq].stage.tally().unfinished > 0);
-        unfinished.next().map_or(horizon, |&(deadline, _)| deadline)
+        let mut due =
+            self.0.iter().flat_map(|trees| trees.by_deadline.range(..(horizon, Seq(0)))).enumerate();
+        let first = due.find(|&(nth, &(_, seq))| nth == LOOKAHEAD || self[seq].stage.tally().unfinished > 0);
+        first.map_or(horizon, |(_, &(deadline, _))| deadline)
     }
 
     /// The memory that it holds beside [`ENTRY_BYTES`] for each entry.
