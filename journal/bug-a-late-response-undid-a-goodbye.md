@@ -25,3 +25,7 @@ After a RESET only a WELCOME does (rule S5).
 ## Cost
 
 After a forged RESET, new calls wait for the handshake even if an answer comes first.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds.

@@ -30,3 +30,7 @@ endpoint's seed, which is the system's randomness, and are used for nothing else
 One HMAC more for a handshake at the caller, and ten for a new session at the server. Not measured. The wire is the same.
 Names set the phases of polls, so the simulated scenarios moved by chance, both ways. The worst were `steps-no-backups` (6,225 errors to 6,287), `uplink-path-cut`
 (a stall of 189 ms to 236), `rack-loss` (goodput of 85% to 83%) and `machines-incast` (P99 of 792 us to 835). [Two tests](bug-crowded-links-miss-their-aims.md) lost their lucky seed.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. It traced where the seed, the nonces and the names come from and go, and found no other way in.

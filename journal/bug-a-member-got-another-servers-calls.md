@@ -28,3 +28,9 @@ when it is forgotten, as they did when it was lost. None of this relies on names
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds.
+It also had a member that was told the others' names give welcomes, resets and silences in 150 random orders, and checked after each welcome that every peer's session was its own.
+That fails with the fix undone, and found nothing with it.

@@ -28,3 +28,8 @@ Gaps are closed once their calls must have ended, so a member cannot keep a shar
 ## Cost
 
 `held_bytes` is higher, since it now counts the tables.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. The change to `Session::open` in the siege only moves its exchange to the caller, and eases nothing.
+An idle peer cost 1,987 bytes of the 2,000 allowed in each of 24 runs.

@@ -25,3 +25,7 @@ They are now in two B-trees, by number and by deadline (`express/server/calls.rs
 ## Cost
 
 Two insertions and two removals for each call, and about 1.5 KB more for a session while it has calls. The time was not measured.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. It found that the change made [a server wake for answered calls](bug-sweeps-for-answered-calls-overloaded-full-hosts.md), which is mended.

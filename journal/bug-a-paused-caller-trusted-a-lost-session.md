@@ -25,3 +25,7 @@ A stamp is read as of its call's deadline at the latest, after which nothing is 
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds.

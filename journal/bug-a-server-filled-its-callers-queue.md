@@ -25,3 +25,7 @@ A server gets one repair for each probe that was really sent, so the retry budge
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds.

@@ -32,3 +32,8 @@ For streams, `crates/stream/tests/streams/overloads.rs`: `idle_streams_live_besi
 
 While a session holds its whole share, 32 MiB by default, an answer of over 256 bytes is not saved. If it is then lost, or dropped from a full send queue, its call ends
 "executed: response refused". A call that finds the share full is refused, where it might have got in with a retry.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. It showed that [a burst of answers is refused](bug-a-burst-of-answers-is-refused.md), which is open.
+The tests' check that nothing ran twice is now a set that is never cleared, which is stricter than the list that it replaced.

@@ -30,3 +30,7 @@ late the welcome is (rule S5). That assumes nothing about the way back, or about
 ## Cost
 
 Behind more than 750 ms every call still takes two round trips, so beyond about 900 ms none succeeds. No caller can know sooner that its server has not restarted.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds.

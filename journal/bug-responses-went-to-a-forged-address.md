@@ -26,3 +26,7 @@ Whoever also outruns the first frame with the same address, and gets the welcome
 ## Cost
 
 A caller whose source IP address changes between its hello and its first frame loses that session, and its first calls end "unknown".
+
+## Review
+
+An independent review read the change, and ran the tests of wildcards and aliases. [What remains](bug-an-outsider-passes-for-a-router.md) now has a test.

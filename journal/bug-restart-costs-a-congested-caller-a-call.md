@@ -30,3 +30,7 @@ The mended case is `a_restart_costs_no_call_that_begins_seconds_later` in `lab/s
 ## Cost
 
 The handshakes make [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md) fail about 1.8 times as many calls.
+
+## Review
+
+An independent review ran the first reproduction again, which holds, and found the cost above.

@@ -31,3 +31,8 @@ The test of the order of paths now also demands every path in any ten tries.
 ## Cost
 
 A lone dead host gets ten probes a second from each caller, where it got 2.5. With more than 30 watched peers, one that returns behind a dead path can still need three probes, 400 ms apart.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. It checked both replaced tests. The first keeps its load and still bounds the packets however many calls fail, and the promised second has a test beside it.
+The second still pins the order, and demands more.

@@ -37,3 +37,11 @@ The first version let a peer that was spared its backoff keep the head of the li
 A peer that returns after a long silence is noticed up to 200 ms later, where it was 40. A flood of hellos can take half of a busy thread's time.
 Together with the other changes to retries, probes and the window, these simulated scenarios got worse: `chaos` (727 errors to 729), `steps-kill` (254 errors to 266),
 `steps-no-backups` (179 drops to 373) and `backlog` (P99 of 3.8 ms to 4.4).
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. The four loads failed no call on 40 seeds between them. 40,000 new swarm seeds, a quarter from each range, broke no promise.
+Answering a skipped retry every 50 ms, or the first for each running call, brings the collapse back. The rise in `recovery paused-200` had [another cause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md), and is mended.
+
+It compared 38 other cases of `recovery` with 416700f, on seed 2. `relapse-small` fails 48 calls where it failed none, two overloads fail 2% more, and two cases of `lossy-peer` fail none where they failed about 17,000.
+The longest stalls that grew most were those of `shallow-800` (1,429 ms to 1,614), `lossy-peer-2-noisy` (292 to 448), `relapse-small` (1,176 to 1,331) and `paused-140` (768 to 884). `overload-shallow-2` went from 464 to 525.

@@ -30,3 +30,7 @@ In a session whose last call was found with its handler, a call's first probe is
 ## Cost
 
 A caller whose ceiling has grown can send a larger burst into a port before its window binds. A server with slow handlers that falls silent gets one probe more for each call.
+
+## Review
+
+An independent review read the change and ran the first reproduction again, which holds. In the bursts and hot ports of `recovery`, on one seed, no call failed, as at 416700f. A burst straight after the ceiling has grown was not tried.

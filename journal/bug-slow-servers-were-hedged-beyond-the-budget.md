@@ -25,3 +25,7 @@ It is away only once the first of those retries is a timeout old (rule F4).
 ## Cost
 
 Free hedges away from a dead peer begin up to one timeout later, which is 2 ms on a quiet network.
+
+## Review
+
+An independent review ran the first reproduction again, which holds.
