@@ -12,11 +12,11 @@ got [unguessable names](bug-a-member-answered-for-another-host.md), which set th
 | Longest stall on seeds 1 to 20, which take the cases in turn | Aim | At 416700f | Now |
 |---|---|---|---|
 | Shut out: 500 messages | 250 ms | 194 ms | 245 ms |
-| Shut out: 2,000 messages | 400 ms | 353 ms | 499.8 ms |
-| Sixty receivers: 1,000 messages | 100 ms | 52 ms | 235 ms |
-| Sixty receivers: 300 messages | 100 ms | 235 ms | 235 ms |
+| Shut out: 2,000 messages | 400 ms | 353 ms | 363 ms |
+| Sixty receivers: 1,000 messages | 100 ms | 52 ms | 282 ms |
+| Sixty receivers: 300 messages | 100 ms | 235 ms | 188 ms |
 
-The third row is worse on every seed, and not by the names: with those alone, seeds 2 and 4 still had 52 ms. The second is at the very edge of the promised 500 ms.
+The third row is not worse by the names: with those alone, seeds 2 and 4 still had 52 ms. The second was 499.8 ms just before lost turns were repeated for longer.
 
 ## Cause
 
