@@ -58,4 +58,4 @@ An independent review reopened this. It ran 53,652 calls, with pages for 80% of 
 Only the last two rows fit by the rule of 1.2 s. In a trace of the first, the measured rate did not collapse. The receiver read nothing for some milliseconds at a time, with a millisecond of credit,
 and turns grew to 60,000 a second. With no turns at all, two runs of two had no error, so their work still feeds the backlog. No ceiling on the cap, a deeper queue, and ignoring silences each cured nothing.
 
-Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is mended.
+Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is now rarer.

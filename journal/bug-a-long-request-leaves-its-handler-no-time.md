@@ -25,3 +25,7 @@ so an incast still goes shortest first.
 ## Cost
 
 Time counts as short sooner under steady traffic, and queues are then deeper. See also [the other half of the fix](bug-steady-shorter-traffic-starves-a-long-message.md).
+
+## Review
+
+An independent review ran the first reproduction again, unchanged, and it held.

@@ -24,3 +24,7 @@ is never exceeded.
 ## Cost
 
 Shorter messages wait while memory drains for an urgent one, and while that one holds it.
+
+## Review
+
+An independent review ran the first reproduction again, unchanged, and it held. That one uses real sockets, where the project's test is deterministic.

@@ -29,4 +29,4 @@ See [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), whose fix th
 
 ## Review
 
-The scene `burst` held in [one run of the audit](audit-after-the-first-fixes.md). An independent review found that like bursts [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is mended.
+The scene `burst` held in [one run of the audit](audit-after-the-first-fixes.md). An independent review found that like bursts [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is now rarer.

@@ -41,3 +41,5 @@ The stalls in the table.
 ## Review
 
 An independent review checked the tests over twenty seeds, which demanded only the promise. It measured 416700f on the same runs, and added the tests with those limits.
+Since then [lost turns are repeated](bug-lost-turns-made-a-message-wait-a-second-round.md) in a silence too. Under `lanebreak sim`, that took the second row from 499 to 363 ms.
+The third is mostly the cost of [resuming slow start after marks](bug-early-marks-make-a-message-late.md).

@@ -23,3 +23,7 @@ The thread sends a batch in the parts that the socket takes at once, and keeps o
 ## Cost
 
 None known.
+
+## Review
+
+An independent review ran the first reproduction again, unchanged, and it held. That one is heavier than the project's test, and also demands that no call fails.

@@ -1,8 +1,8 @@
-# Behind a backlog, a message that loses three turns waits over 500 ms
+# Behind a backlog, a message whose turns are lost waits over 500 ms
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -14,16 +14,19 @@ long messages that short calls shut out had come to 499.8 ms.
 
 A late turn was repeated only twice. Its message then counted as absent, and its next turn came a whole round later. While short calls filled the link it was not repeated at all.
 
-## Fix
+## What was tried
 
-A late turn is repeated up to four times if its flow has brought a chunk meanwhile, and also in a silence (rule G6). Ten of those loads were run again, and had 354 to 433 ms.
+A late turn is repeated up to four times if its flow has brought a chunk meanwhile, and also in a silence (rule G6). Of 97 such loads, two now have a wait of over 500 ms: 503 and 610.
 Repeating it whether or not the flow is heard was tried: a dead sender's messages then made the others wait 612 ms.
 
-Five turns can still be lost in a row. With 5% of loss each way, one of four runs had 534 ms, for 744.
+Those two were not traced. But five turns can still be lost in a row, and shorter rounds would cost a busy receiver more. With 5% of loss each way, one of four runs had 534 ms, for 744.
 
 ## Test
 
-`lab/sim/tests/sim/long_messages.rs`: `cargo test -p lanebreak-sim --test sim turns`
+In `lab/sim/tests/sim/long_messages.rs`, `a_message_whose_turns_are_lost_does_not_wait_a_second_round` passes, and
+`turns_keep_a_backlog_moving_amid_heavy_loss` is an expected failure.
+
+    cargo test -p lanebreak-sim --test sim turns
 
 ## Cost
 

@@ -26,3 +26,7 @@ The longest waits are now 125 to 237 ms; 182 to 293 for 20,000 of 50 KB; and 349
 ## Cost
 
 A receiver can have up to half of a sender's link at the top priority with fewer messages than before. The median of those 10,000 is 510 ms for 460.
+
+## Review
+
+An independent review ran the first reproduction again, unchanged, and it held.

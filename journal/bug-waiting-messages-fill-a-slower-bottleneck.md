@@ -26,3 +26,7 @@ link can still fill it with turns.
 ## Cost
 
 Messages behind such a bottleneck get their turns less often, as they do with no known rate.
+
+## Review
+
+An independent review ran the first reproduction again, unchanged, and it held.

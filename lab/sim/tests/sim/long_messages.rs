@@ -1,6 +1,7 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
+use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
 use rayon::prelude::*;
 
@@ -103,16 +104,29 @@ fn ten_thousand_messages_from_one_sender_all_keep_moving() {
     });
 }
 
-/// Rule G6. Turns are 200 ms apart behind this backlog, and some messages lose three of them in a row.
-#[test]
-fn a_message_whose_turns_are_lost_does_not_wait_a_second_round() {
+/// Host 0 pulls `count` pages of 18 KB at once over 1 Gbit/s. Turns are 200 ms apart behind such a backlog.
+fn judge_backlog_amid_loss(count: u32, loss_percent: f64) {
     let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
-    workload.trace.extend((0..6_000).map(|row| call(0, 1 + row % 5, 18_000, true)));
-    workload.faults.push(Fault { value: 3.0, ..Fault::outage(0, Action::Loss, 0, 3 * SECOND) });
+    workload.trace.extend((0..count).map(|row| call(0, 1 + row % 5, 18_000, true)));
+    workload.faults.push(Fault { value: loss_percent, ..Fault::outage(0, Action::Loss, 0, 3 * SECOND) });
     judge(&[1, 2, 3, 4], |&seed| {
         let history = run(&workload, seed);
         let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
         (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
+    });
+}
+
+/// Rule G6. Some messages lose three in a row.
+#[test]
+fn a_message_whose_turns_are_lost_does_not_wait_a_second_round() {
+    judge_backlog_amid_loss(6_000, 3.0);
+}
+
+/// Rule G6. Some lose five.
+#[test]
+fn turns_keep_a_backlog_moving_amid_heavy_loss() {
+    expect_failure("bug-lost-turns-made-a-message-wait-a-second-round", "a wait of", || {
+        judge_backlog_amid_loss(5_000, 8.0);
     });
 }
 
