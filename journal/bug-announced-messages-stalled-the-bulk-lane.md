@@ -26,3 +26,8 @@ The list of those that wait holds only each flow's best message, as the list of 
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read each change of the two lists for a message that could be left out, and found none. It ran up to 4,000 messages from up to four peers through 16 MB of simulated memory:
+every one that was admitted finished, as soon as before, and nothing was left. It did not run the test above.

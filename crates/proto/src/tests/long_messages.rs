@@ -235,6 +235,39 @@ fn the_turns_of_thousands_of_waiting_messages_stay_within_the_memory_and_leave_r
     assert_eq!(network.finish(other).err(), None);
 }
 
+/// Two peers have sent more to host 0 than its memory has room for, even in turns.
+fn network_with_full_memory() -> Network {
+    let mut network = Network::with(4, Config { memory_bytes: 16_000_000, ..Config::default() });
+    let shard = payload(1_000_000);
+    (0..2_000).for_each(|call| _ = network.call(2 + call % 2, 0, SINK, shard.clone()));
+    network.run(300 * MS);
+    network
+}
+
+/// Rule A5.
+#[test]
+fn waiting_messages_of_dead_senders_get_no_buffers_though_their_turns_had_no_room() {
+    let mut network = network_with_full_memory();
+    network.hosts[2..].iter_mut().for_each(|host| host.frozen = true);
+    network.run(100 * MS);
+    let (began, live) = (network.now, network.call(1, 0, SINK, payload(3_000_000)));
+    assert_eq!(network.finish(live).err(), None);
+    assert!(network.now - began < 500 * MS, "it took {:?}", network.now - began);
+    network.assert_nothing_is_left();
+}
+
+/// Rule A5.
+#[test]
+fn a_message_keeps_moving_while_other_peers_fill_the_memory() {
+    let mut network = network_with_full_memory();
+    let other = network.call(1, 0, SINK, payload(3_000_000));
+    assert_eq!(network.finish(other).err(), None);
+    let bug = "bug-a-message-got-no-byte-while-others-filled-the-memory";
+    lanebreak_test_support::expect_failure(bug, "it stalled", || {
+        assert!(network.longest_stall < 500 * MS, "it stalled for {:?}", network.longest_stall);
+    });
+}
+
 /// Rule G7.
 #[test]
 fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {

@@ -12,7 +12,7 @@ use crate::bulk::fairness::{
     shortest_gap, usual_gap,
 };
 use crate::bulk::shaper::Shaper;
-use crate::units::{Chunks, Priority, Rate, Tag, Time};
+use crate::units::{Chunk, Chunks, Priority, Rate, Tag, Time};
 use crate::wire::Transmit;
 use crate::wire::bulk::{GRANT_BYTES, Grant};
 
@@ -119,21 +119,23 @@ impl Scheduler {
         // One whose chunk is lost keeps its lead over those that have waited less.
         let ready_at = message.progress_at.max(message.turn_at) + FAIRNESS_AFTER;
         let is_starved = by >= ready_at && message.fairness_due >= message.progress_at + FAIRNESS_AFTER;
-        let next_turn = if is_starved { message.fairness_due.min(now) + FAIRNESS_AFTER } else { ready_at };
+        let chunk = message.board.any_missing().filter(|_| is_starved);
+        // Without room for the chunk the turn is a probe, which still shows whether the sender is there.
+        let is_probe = chunk.zip(message.staged()).is_some_and(|(chunk, allowance)| {
+            !self.buffers.stage(&message.identity, allowance, message.identity.layout.bytes(chunk).end)
+        });
+        let since = if is_probe { now } else { message.fairness_due.min(now) };
+        let next_turn = if is_starved { since + FAIRNESS_AFTER } else { ready_at };
         flow.turns.remove(&(message.fairness_due, tag));
         flow.turns.insert((next_turn, tag));
         self.fairness_timers.set(tag, &mut message.fairness_due, next_turn);
-        let chunk = message.board.any_missing().filter(|_| is_starved)?;
+        let chunk = chunk?;
 
-        let end = message.identity.layout.bytes(chunk).end;
-        if message.staged().is_some_and(|allowance| !self.buffers.stage(&message.identity, allowance, end)) {
-            return None;
-        }
         self.turns.count(now, lasting_gap(self.pacer.estimate(), message.chunk_bytes()));
         self.turns.next.charge(now, gap, catch_up);
         // These chunks time no round trip. If they used up a low pace, nothing would ever raise it again. So they count
         // against it only beside scheduled ones, and for no more than half of it.
-        if self.credit_bytes > 0 {
+        if self.credit_bytes > 0 && !is_probe {
             let half = self.pacer.estimate().map_or(0, |rate| rate.bytes_in(gap) / 2);
             self.pacer.on_grant(now, message.chunk_bytes().min(half));
         }
@@ -148,12 +150,16 @@ impl Scheduler {
         // If the flow's others come, this one's turns were lost. A dead sender's must not go before those of the living.
         let is_unlucky = flow.heard_at > message.unanswered_since && message.unanswered_turns < MAX_REPEATS;
         let late_after = if self.may_be_shut_out { STANDING_ROUND } else { 2 * FAIRNESS_AFTER };
-        if now > message.progress_at + late_after && (!message.is_absent() || is_unlucky) {
+        if !is_probe && now > message.progress_at + late_after && (!message.is_absent() || is_unlucky) {
             self.turns.late.push_back((now, tag));
         }
         (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
-        let (number, chunks) = (message.board.take_number(), Chunks::run(chunk, 1));
-        let transmit = message.write_grant(Grant { number, chunks, priority: Priority::TOP, path }, buffer);
+        let (chunks, priority) = match is_probe {
+            true => (Chunks { first: Chunk(0), bits: 0 }, Priority::SCHEDULED),
+            false => (Chunks::run(chunk, 1), Priority::TOP),
+        };
+        let grant = Grant { number: message.board.take_number(), chunks, priority, path };
+        let transmit = message.write_grant(grant, buffer);
         self.rebook(tag);
         Some(transmit)
     }
