@@ -28,3 +28,11 @@ then for `gzip`. Connections that are open together share the answer, so it ends
 
 The first upload after `proxy out` has had no connection to such a server takes a round trip or two more. The server's interceptors, and a handler for all methods,
 see a call to `/lanebreak.Proxy/CheckEncoding`. The refusal is known by the encoding's name in its text.
+
+## Review
+
+An independent review put the question to asyncio servers of grpcio 1.49, 1.62 and 1.86, with `deflate` on and off, whose interceptors denied it, raised, or served every method. The refusal was always recognised.
+
+It found that the usual authenticating interceptor, which gives the call a unary handler that aborts, never answered, because the question had no message. The first upload waited 2 s, and
+with a shorter deadline it failed and left the next to ask again. The question now carries the message that cannot be decompressed, so the core ends the call as soon as it is read:
+`test_an_upload_does_not_wait_for_a_server_that_denies_other_calls`. A handler for all methods that neither reads nor answers still causes that wait.

@@ -26,3 +26,8 @@ With the server on an address other than loopback's, 4,000 ephemeral ports and 3
 ## Cost
 
 A server may log a connection that was reset, after its `GOAWAY`.
+
+## Review
+
+An independent review finished uploads with 0 to 3.6 MB more to a paused grpcio server, and then cancelled them or let the server be given up, so that the reset came with bytes unread.
+In ten cases the handler had every message or was cancelled. None took a part for the whole.

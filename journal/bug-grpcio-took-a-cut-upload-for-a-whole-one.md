@@ -37,8 +37,8 @@ It does not help where the proxy cannot write those bytes, or they do not work:
 
 ## Test
 
-`crates/python/tests/test_proxies.py`: all. The expected failures are `test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete` and
-`test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete`.
+`crates/python/tests/test_proxies.py`: all. The expected failures are `test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete`,
+`test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete` and `test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete`.
 
     scripts/test-python -k test_proxies
 
@@ -59,3 +59,4 @@ messages of 40 MB, passed. Under pauses it found four ways in which a cut upload
 - A draining `proxy out` exited before such a cut was written. `Upstream::drain` waits for it.
 
 The tests' server now has a process of its own, so that it can be paused.
+A second review checked that the tests which were moved to that server assert what they did, and added the test of the long pause.

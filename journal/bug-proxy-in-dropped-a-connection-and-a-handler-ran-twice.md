@@ -40,4 +40,4 @@ Requests' bytes are copied twice more at `proxy in`, and h2 decodes each header 
 An independent review sent 15,000 calls from Go's HPACK encoder through both proxies to a server that echoed their metadata, with changes of the table's size, Huffman
 coding, padding, priority, `CONTINUATION`s, cancellations and split writes. All arrived exactly, except 53 with over 1 MiB, which were refused and harmed no other.
 On 6,000 connections that were sent random frames, the call that had started always got a status. A Java client's 500 calls passed, and a stream outlived its channel's shutdown.
-By reading, over a hundred `DATA` frames that hold only padding still end a connection, as a breach does. No gRPC library that was tried sends them.
+Over a hundred `DATA` frames that hold only padding still end a connection, as a breach does: its started calls end *unknown*, which the test of breaches now checks. No gRPC library that was tried sends them.

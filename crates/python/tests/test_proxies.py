@@ -17,7 +17,7 @@ LONG_MESSAGE = b"m" * 9_000_000
 ENCODINGS = {"all": 0b111, "gzip": 0b101, "none": 0b001}
 
 
-async def serve(address, encodings):
+async def serve(address, encodings, others):
     """In a process of its own. Its handler reports each message that it reads, and then how its upload ended."""
 
     def report(event):
@@ -34,13 +34,22 @@ async def serve(address, encodings):
         report("complete")
         return b""
 
+    async def deny(message, context):
+        await context.abort(grpc.StatusCode.UNAUTHENTICATED)
+
+    class Denial(grpc.GenericRpcHandler):
+        """What gRPC's example of an authenticating interceptor gives a call without a token."""
+
+        def service(self, details):
+            return grpc.unary_unary_rpc_method_handler(deny) if others == "denied" else None
+
     options = {
         "compression_enabled_algorithms_bitset": ENCODINGS[encodings],
         "max_receive_message_length": -1,
     }
     server = grpc.aio.server(options=[(f"grpc.{name}", value) for name, value in options.items()])
     methods = {"Upload": grpc.stream_unary_rpc_method_handler(upload)}
-    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Test", methods)])
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Test", methods), Denial()])
     server.add_insecure_port(address)
     await server.start()
     report("listening")
@@ -63,8 +72,9 @@ class Rig:
         assert b"listening" in process.stderr.readline()
         return process
 
-    async def start_server(self, encodings):
-        self.server = self.spawn(sys.executable, __file__, self.upstream, encodings, stdout=subprocess.PIPE)
+    async def start_server(self, encodings, others="unknown"):
+        command = [sys.executable, __file__, self.upstream, encodings, others]
+        self.server = self.spawn(*command, stdout=subprocess.PIPE)
         assert await self.seen() == "listening"
 
     async def seen(self):
@@ -80,11 +90,11 @@ class Rig:
 
 
 @asynccontextmanager
-async def proxied_server(encodings):
+async def proxied_server(*options):
     with ExitStack() as stack:
         rig = Rig(stack)
         async with asyncio.timeout(30):
-            await rig.start_server(encodings)
+            await rig.start_server(*options)
             async with grpc.aio.insecure_channel(rig.inlet, [("grpc.enable_http_proxy", 0)]) as rig.channel:
                 yield rig
 
@@ -154,6 +164,29 @@ def test_an_upload_whose_deadline_passes_in_a_pause_does_not_look_complete():
             rig.far.send_signal(SIGSTOP)
             await asyncio.sleep(0.85)
             rig.far.send_signal(SIGCONT)
+            assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
+def test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete():
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload(timeout=3)
+            rig.far.send_signal(SIGSTOP)
+            await call.code()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.parametrize("encodings", ["all", "gzip"])
+def test_an_upload_does_not_wait_for_a_server_that_denies_other_calls(encodings):
+    async def run():
+        async with proxied_server(encodings, "denied") as rig:
+            call = await rig.begin_upload(timeout=1.9)
+            call.cancel()
             assert await rig.seen() == "cut"
 
     asyncio.run(run())

@@ -81,7 +81,10 @@ async fn metadata_that_is_too_long_fails_only_its_own_call() {
 #[tokio::test]
 async fn a_breach_of_the_protocol_leaves_each_call_that_had_started_with_a_status() {
     let control_character = raw::open(99, "/", b"\0\x01a\x01\x01");
-    for breach in [frame(SETTINGS, 0, 1, &[]), raw::open(99, "/", b"\xff\x10"), control_character] {
+    let only_padding = frame(DATA, raw::PADDED, 1, &[0]).repeat(200);
+    for breach in
+        [frame(SETTINGS, 0, 1, &[]), raw::open(99, "/", b"\xff\x10"), control_character, only_padding]
+    {
         let witness = Witness::default();
         let server = serve(Server::new(witness.service()));
         let mut behind_its_back = std::net::TcpStream::connect(proxy_in(&server).await).unwrap();

@@ -85,10 +85,14 @@ async fn find_encoding(connection: &Connection, server: &Uri) -> Result<Option<&
                 .header("te", "trailers")
                 .header(ENCODING_KEY, encoding);
         let (response, mut stream) = connection.start(request.body(())?)?;
-        stream.send_data(Bytes::new(), true)?;
+        // Without a message, the asyncio server never answers a unary call, even to deny it. No handler sees this one.
+        stream.send_data([FALSE_MESSAGE_START, &[0; RANDOM_BYTES]].concat().into(), true)?;
         match tokio::time::timeout(REFUSED_WITHIN, connection.probing.or_give_up(response)).await {
             Ok(Err(_)) if connection.probing.is_given_up() => return Err("it does not answer".into()),
-            Ok(Err(error)) => return Err(error.into()),
+            // Older cores answer the false message with a reset.
+            Ok(Err(error)) if !error.is_reset() || error.reason() == Some(Reason::REFUSED_STREAM) => {
+                return Err(error.into());
+            }
             Ok(Ok(response)) if refuses(response.headers(), encoding) => {}
             _ => return Ok(Some(encoding)),
         }
