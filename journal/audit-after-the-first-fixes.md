@@ -6,7 +6,7 @@ An independent review, by someone who wrote none of the library, ran [the audit]
 
 ## The runs
 
-There was one, of every scene, on the commit "Move a name on though its calls are cancelled, and know a denial in any locale":
+The first was of every scene, on the commit "Move a name on though its calls are cancelled, and know a denial in any locale":
 
     lab/audit/run --seed 11
 
@@ -24,6 +24,15 @@ Each of the 52 rules caught a doctored record. **68 promises held, 4 were broken
 | `burst` | up to 10,948 responses went 500 ms without a byte | held | [mended](bug-burst-of-responses-waits-for-late-threads.md) |
 
 The other ten scenes broke nothing. In `incast` the short calls' P99 was 8.1 and 6.1 times their unloaded median, and TCP's was higher. In `overload` 27, 26 and 26 shards finished, where 26, 19 and 27 fit.
+
+Two shorter runs followed, in the same conditions, on "Show that heavy loss can still stall a backlog, and record the rest of the review":
+
+| Command | Calls | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 12 burst pulls starve overload heal loss` | 849,878 | The first four held. In `heal` 1,448 calls ended after 2 s, the latest at 2,153 ms, and 63 overran a shorter timeout. In `loss` 45,792 requests took over 500 ms, and at most 1,047 |
+| `lab/audit/run --seed 11 heal` | 509,898 | 3,424 calls ended after 2 s, the latest at 2,147 ms, and 478 overran a shorter timeout |
+
+So `heal` was much worse than in the first run, even on the same seed.
 
 ## What this does not show
 
