@@ -44,7 +44,18 @@ An independent review found five holes in the fix, and mended them. It saw each 
 | A push that met silence in its commit, was resumed and then cancelled did not tell its peer | It keeps the ticket of its last commit across `resume` | `a_push_that_was_resumed_while_its_commit_went_on_can_still_be_cancelled` |
 | `lanebreak cp` died of Ctrl-C or SIGTERM without telling its peer | It tells it first, for up to a second, and then dies of the signal. It says so if that was too late | `a_push_that_is_interrupted_in_its_commit_replaces_nothing_afterwards` |
 | After Ctrl-C in Python's `push_file`, the endpoint closed before the peer was told | Giving up a transfer in its commit waits up to a second for it | `test_a_push_that_is_interrupted_in_its_commit_replaces_nothing_once_its_process_has_gone` |
-| A cancellation that came too late was lost if the task then ended, so a parent that awaited it ran on | It goes on to that parent, which only asyncio's private `_fut_waiter` names | `cancelled_through_its_parents_after_the_rename` |
+| A cancellation that came too late was lost if the task then ended, so a parent that awaited it ran on | It goes on to that parent, which only private attributes of asyncio name | `cancelled_through_its_parents_after_the_rename` |
 
 Run them by `cargo test -p lanebreak-transfer --test transfers cancels::`, `cargo test -p lanebreak-lab --test operating interrupted_in_its_commit` and
 `scripts/test-python -k transfer_commits`.
+
+A second review attacked those five.
+
+- **The last could cancel a task twice**, and is mended. A parent that had heard of its own cancellation, and awaited the transfer's task as it cleaned up, was cancelled again.
+  The parents are now noted at the instant at which the cancellation comes through them, each with its earlier count. The three scenes whose names end in
+  `a_parent_that_is_cleaning_up` failed first.
+- It cancelled and timed out a pull after its rename through `wait_for`, `gather`, `shield`, `TaskGroup` and one or two tasks, on Python 3.11, 3.12 and 3.13, and on 3.11 with
+  tasks in pure Python too. None was lost, and no other task was cancelled. With tasks that hide the private attributes nothing is raised, but a parent's cancellation is lost.
+  A timeout around `gather`, `shield`, a `TaskGroup` or 3.11's `wait_for` fires whatever the transfer says, since asyncio raises it there itself.
+- It sent SIGINT or SIGTERM to 100 runs of `cp`, at random moments around a slow commit. Each that exited with 0 or said that it was too late had made its file, and no other made it, then or later.
+  With the server stopped, `cp` died after 1.0 s, and at once on a second signal.

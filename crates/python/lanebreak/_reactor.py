@@ -69,10 +69,14 @@ class Reactor:
             raise
 
 
-async def wait(operation: "_native.Operation[T]", seconds: float | None = None) -> bool:
-    """Until an operation has ended, or for `seconds`. Says whether it has ended."""
+async def wait(
+    operation: "_native.Operation[T]",
+    seconds: float | None = None,
+    future: "asyncio.Future[bool] | None" = None,
+) -> bool:
+    """Until an operation has ended, or for `seconds`. Says whether it has ended, through `future` if given."""
     reactor = Reactor.running()
-    ended: asyncio.Future[bool] = reactor.loop.create_future()
+    ended: asyncio.Future[bool] = future or reactor.loop.create_future()
 
     def check(is_late: bool = False) -> None:
         if not ended.done() and ((has_ended := operation.poll(reactor.bell, token)) or is_late):

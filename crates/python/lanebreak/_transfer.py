@@ -14,6 +14,8 @@ from .errors import Error, Unsynced
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
+# From the nearest, each with how often it had been cancelled before.
+_Parents: TypeAlias = "list[tuple[asyncio.Task[Any], int]]"
 
 _REPORT_EVERY_SECONDS = 0.1
 
@@ -60,12 +62,12 @@ class Transfer(Generic[T]):
         cancellations = _cancellations()
         with self._start(self._resume_for) as operation, _noting_a_commit(operation):
             try:
-                while not await wait(operation, _REPORT_EVERY_SECONDS):
+                while not await wait(operation, _REPORT_EVERY_SECONDS, pause := _Pause()):
                     self._report(operation)
             except asyncio.CancelledError as cancelled:
                 if not operation.cancel() or _cancellations() <= cancellations:
                     raise
-                return await _outcome_despite(cancelled, operation, cancellations)
+                return await _outcome_despite(cancelled, operation, cancellations, pause.cancelled_parents)
             self._report(operation)
             return operation.result()
 
@@ -93,12 +95,15 @@ def _cancellations() -> int:
 
 
 async def _outcome_despite(
-    cancelled: asyncio.CancelledError, operation: "_native.Operation[T]", cancellations: int
+    cancelled: asyncio.CancelledError,
+    operation: "_native.Operation[T]",
+    cancellations: int,
+    parents: _Parents,
 ) -> T:
     """If the destination has been replaced, says so, and leaves the cancellation for the task's next `await`."""
     task = asyncio.current_task()
     assert task
-    cancel_again = partial(_cancel_again, task, cancelled, cancellations, _cancelled_parents(task))
+    cancel_again = partial(_cancel_again, task, cancelled, cancellations, parents)
     await wait(operation)
     try:
         result = operation.result()
@@ -111,23 +116,53 @@ async def _outcome_despite(
     return result
 
 
-def _cancelled_parents(task: "asyncio.Task[Any]") -> "list[asyncio.Task[Any]]":
-    """A task that awaits another leaves its own cancellation to that one. Only a private attribute says which."""
-    for parent in asyncio.all_tasks():
-        if (
-            sys.version_info >= (3, 11)
-            and getattr(parent, "_fut_waiter", None) is task
-            and parent.cancelling()
-        ):
-            return [parent, *_cancelled_parents(parent)]
-    return []
+class _Pause(asyncio.Future[bool]):
+    """A task that awaits another leaves its own cancellation to that one. This notes which did, as it comes through.
+
+    A moment later they could not be told from one that has heard of its own, and stops the other as it cleans up.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._task = asyncio.current_task()
+        self._earlier = dict(_ancestors(self._task))
+        self.cancelled_parents: _Parents = []
+
+    def cancel(self, msg: Any = None) -> bool:
+        self.cancelled_parents = self._through(self._task)
+        return super().cancel(msg)
+
+    def _through(self, task: "asyncio.Task[Any] | None") -> _Parents:
+        for parent, cancellations in _parents(task):
+            earlier = self._earlier.get(parent, max(cancellations - 1, 0))
+            if cancellations > earlier:
+                return [(parent, earlier), *self._through(parent)]
+        return []
+
+
+def _ancestors(task: "asyncio.Task[Any] | None") -> _Parents:
+    found = _parents(task)
+    for parent, _ in found:
+        found.extend(_parents(parent))
+    return found
+
+
+def _parents(task: "asyncio.Task[Any] | None") -> _Parents:
+    """The tasks that await this one. Only private attributes say which, and without those there are none."""
+    found: _Parents = []
+    if sys.version_info >= (3, 11):
+        for callback, *_ in getattr(task, "_callbacks", None) or ():
+            parent: Any = getattr(callback, "__self__", None)
+            if getattr(parent, "_fut_waiter", None) is task:
+                found.append((parent, parent.cancelling()))
+    return found
 
 
 def _cancel_again(
     task: "asyncio.Task[Any]",
     cancelled: asyncio.CancelledError,
     cancellations: int,
-    parents: "list[asyncio.Task[Any]]",
+    parents: _Parents,
 ) -> None:
     # A timeout around the transfer has taken its cancellation back by now.
     if sys.version_info >= (3, 11) and task.cancelling() > cancellations:
@@ -136,4 +171,5 @@ def _cancel_again(
             task.cancel(*cancelled.args)
         elif parents:
             # This runs once the parent has had the result.
-            task.get_loop().call_soon(_cancel_again, parents[0], cancelled, 0, parents[1:])
+            parent, earlier = parents[0]
+            task.get_loop().call_soon(_cancel_again, parent, cancelled, earlier, parents[1:])

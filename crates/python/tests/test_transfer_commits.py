@@ -90,6 +90,57 @@ async def timed_out_through_its_parent_after_the_rename(pull, path):
     await asyncio.sleep(0.01)
 
 
+async def stopped_by_a_parent_that_is_cleaning_up(pull, path):
+    async def parent():
+        child = asyncio.create_task(pull())
+        try:
+            await asyncio.sleep(10)
+        except asyncio.CancelledError:
+            child.cancel()
+            await child
+            await asyncio.sleep(0.01)
+
+    task = asyncio.create_task(parent())
+    await until(path.exists)
+    task.cancel()
+    await asyncio.wait([task])
+    assert not task.cancelled(), "it was cancelled once, and heard of it twice"
+
+
+async def timed_out_through_a_parent_that_is_cleaning_up(pull, path):
+    asyncio.current_task().cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.sleep(10)
+    await timed_out_through_its_parent_after_the_rename(pull, path)
+
+
+async def cancelled_past_a_parent_that_is_cleaning_up(pull, path):
+    async def cancel_the_child():
+        await until(path.exists)
+        child.cancel()
+
+    asyncio.current_task().cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.sleep(10)
+    child, cancelling = asyncio.create_task(pull()), asyncio.create_task(cancel_the_child())
+    await child
+    await asyncio.sleep(0.01)
+    await cancelling
+
+
+async def cancelled_through_a_parent_that_has_only_just_begun_to_wait(pull, path):
+    async def parent():
+        child = asyncio.create_task(pull())
+        await until(path.exists)
+        asyncio.get_running_loop().call_soon(task.cancel)
+        await child
+        await asyncio.sleep(2)
+
+    task = asyncio.create_task(parent())
+    await asyncio.wait([task])
+    assert task.cancelled(), "the cancellation was lost"
+
+
 async def given_up_after_the_rename(pull, path):
     def give_up(_):
         if path.exists():
@@ -114,6 +165,10 @@ async def failed_after_the_rename(pull, path):
         (cancelled_after_the_rename, f"{SLOW}:when=2"),
         (cancelled_through_its_parents_after_the_rename, f"{SLOW}:when=2"),
         (timed_out_through_its_parent_after_the_rename, f"{SLOW}:when=2"),
+        (stopped_by_a_parent_that_is_cleaning_up, f"{SLOW}:when=2"),
+        (timed_out_through_a_parent_that_is_cleaning_up, f"{SLOW}:when=2"),
+        (cancelled_past_a_parent_that_is_cleaning_up, f"{SLOW}:when=2"),
+        (cancelled_through_a_parent_that_has_only_just_begun_to_wait, f"{SLOW}:when=2"),
         (given_up_after_the_rename, f"{SLOW}:when=2"),
         (failed_after_the_rename, "error=EIO:when=2"),
     ],
