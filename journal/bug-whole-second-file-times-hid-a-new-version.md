@@ -31,3 +31,4 @@ On such a file system each push takes up to a tick longer, and so does sending a
 ## Review
 
 An independent review read the fix and ran the first reproduction again. Without the wait it saw both tests fail, that of the pull in four runs of five. It found no hole.
+A read that was still under way could keep the old inode from being used again. The test now waits for those, and without the fix failed in ten runs of ten.

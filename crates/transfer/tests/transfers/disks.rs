@@ -91,6 +91,10 @@ fn where_times_are_whole_seconds_a_pull_does_not_mix_two_files_that_had_one_inod
         let mut pull = client.pull(server.address(), "a");
         gate.wait_until_reached();
         eventually("the pull has some of the first", || pull.progress().done_bytes > 0);
+        eventually("no read keeps the inode from being used again", || {
+            let mut open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            !open.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|file| file == path))
+        });
         fs::remove_file(&path).and_then(|()| fs::write(&path, &versions[1])).unwrap();
         gate.open();
         assert!(pull.wait().unwrap() == versions[1], "it is a mix");
