@@ -4,6 +4,8 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 
@@ -16,6 +18,26 @@ const F_SETSIG: libc::c_int = 10;
 /// False only if every write from now on will move the file's times.
 pub(crate) fn are_possible(file: &File) -> bool {
     !(is_strict(file) && has_no_writer(file))
+}
+
+/// Writes a piece back if it is dirty, so that the next write to it through a map faults, and moves the file's times.
+pub(crate) fn expose(file: &File, piece: &Range<u64>) -> io::Result<()> {
+    // To the kernel, no length means the rest of the file.
+    if piece.is_empty() || !is_strict(file) {
+        return Ok(());
+    }
+    let every_page =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let (start, length) = (piece.start as _, (piece.end - piece.start) as _);
+    // SAFETY: the descriptor is open, and the rest are integers.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, every_page) } == 0 {
+        return Ok(());
+    }
+    match io::Error::last_os_error() {
+        // A sandbox may forbid the call.
+        error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => Ok(()),
+        error => Err(error),
+    }
 }
 
 fn is_strict(file: &File) -> bool {

@@ -1,9 +1,10 @@
 //! A file that goes back and forth between two versions through a memory map, and so keeps its times.
 
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::{expect_failure, skip};
 use lanebreak_transfer::Draft;
 use memmap2::MmapMut;
 use tempfile::NamedTempFile;
@@ -53,10 +54,10 @@ impl Draft for Flipping<Box<dyn Draft>> {
     }
 }
 
-#[test]
+/// Pushes such a file from `folder`, and gives the check that no mix has arrived.
 #[allow(unsafe_code)]
-fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
-    let (file, store) = (NamedTempFile::new_in("/dev/shm").unwrap(), store());
+fn push_from(folder: &Path) -> impl FnOnce() + use<> {
+    let (file, store) = (NamedTempFile::new_in(folder).unwrap(), store());
     file.as_file().set_len(LENGTH as u64).unwrap();
     // SAFETY: nothing else writes to the file, or shortens it.
     let map = unsafe { MmapMut::map_mut(file.as_file()) }.unwrap();
@@ -64,8 +65,26 @@ fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_m
     flipping.flip_for(0);
     let server = serve(flipping);
     let result = bind(builder()).push(server.address(), "a", Source::file(&file).unwrap()).wait();
-    expect_failure("bug-bytes-changed-back-through-a-map-go-unnoticed", "it is a mix", || {
+    assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
+    move || {
         let ends = store.get("a").map(|object| (object[0], object[LENGTH - 1]));
         assert!(ends.is_none_or(|(first, last)| first == last), "it is a mix: {result:?}");
-    });
+    }
+}
+
+#[test]
+fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
+    let check = push_from(Path::new("/dev/shm"));
+    expect_failure("bug-bytes-changed-back-through-a-map-go-unnoticed", "it is a mix", check);
+}
+
+#[test]
+fn a_file_on_disk_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
+    const EXT4_XFS_AND_BTRFS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+    let program = std::env::current_exe().unwrap();
+    let folder = program.parent().unwrap();
+    if !EXT4_XFS_AND_BTRFS.contains(&(rustix::fs::statfs(folder).unwrap().f_type as u32)) {
+        return skip("it needs ext4, XFS or btrfs");
+    }
+    push_from(folder)();
 }
