@@ -138,6 +138,51 @@ fn a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed() 
 }
 
 #[test]
+fn a_cancelled_pull_that_comes_back_late_from_its_last_sync_spoils_no_later_pull() {
+    for (is_draft_deleted, sync_fails) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ([_, copy], (reached, is_reached), (release, is_released)) = (Copy::both(), channel(), channel());
+        at_next_sync(&copy.folder(), Synced::Draft, move || {
+            reached.send(()).unwrap();
+            is_released.recv().unwrap()
+        });
+        let mut first = copy.start();
+        is_reached.recv().unwrap();
+        // Each resume gives the pull a new decision, which the late thread must not take for its own.
+        for _ in 0..2 {
+            first.cancel();
+            assert!(matches!(first.wait(), Err(TransferError::Cancelled)));
+            first.resume();
+        }
+        first.cancel();
+        assert!(matches!(first.wait(), Err(TransferError::Cancelled)));
+
+        fs::write(copy.served.path().join("source"), "newer").unwrap();
+        let late_draft = File::open(draft_in(&copy.folder())).unwrap();
+        if is_draft_deleted {
+            fs::remove_file(draft_in(&copy.folder())).unwrap();
+        }
+        let (is_second_at_its_draft, release_second) = hold_next_sync(&copy.folder(), Synced::Draft);
+        let mut second = copy.start();
+        if is_draft_deleted {
+            is_second_at_its_draft.recv().unwrap();
+        } else {
+            assert!(is_second_at_its_draft.recv_timeout(std::time::Duration::from_millis(100)).is_err());
+        }
+        release.send(if sync_fails { fail() } else { Ok(()) }).unwrap();
+        if is_draft_deleted {
+            // The late thread has ended once its lock is free.
+            late_draft.lock().unwrap();
+        } else {
+            is_second_at_its_draft.recv().unwrap();
+        }
+        assert_eq!(copy.contents(), "old");
+        drop(release_second);
+        second.wait().unwrap();
+        assert_eq!(copy.final_contents(), "newer");
+    }
+}
+
+#[test]
 fn a_commit_syncs_the_file_and_every_folder_on_its_path_whichever_push_made_them() {
     for was_tried_before in [false, true] {
         let root = TempDir::new().unwrap();
