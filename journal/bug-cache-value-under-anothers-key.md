@@ -27,3 +27,8 @@ The start comes from the operating system. Nothing else in the cache or the comm
 ## Cost
 
 None known.
+
+## Review
+
+An independent review made 20,000 tables of tickets, each after the same seed, and no two began alike. It read the accounts of tickets, and
+found no use of `fastrand` outside the tests of the cache, the transfers or the commands. It did not try a fork.

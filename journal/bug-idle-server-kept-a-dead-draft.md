@@ -28,3 +28,9 @@ The case `it_gets_a_draft_that_a_dead_push_left_with_an_idle_server` of `a_trans
 ## Cost
 
 One thread while a server remembers any push.
+
+## Review
+
+An independent review held a push's last sync for 34 s, and the push still landed. Fifty pushes to one server had one sweeping thread, which
+ended when the table was empty and came back with the next push. Ten servers that were dropped left none. By reading, a push that is forgotten
+wrongly only begins again. It found nothing.

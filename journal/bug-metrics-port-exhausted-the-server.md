@@ -34,3 +34,5 @@ An independent review flooded a real server with idle connections, with scrapes 
 under 1 MiB, and it kept no descriptor. But the idle flood pushed out 3% of prompt scrapes, and 23% of those whose request came 5 ms late.
 Room is now made at the cost of the address that has most connections. `a_flood_from_one_address_closes_no_connection_from_another` in
 `crates/cli/src/metrics_port_tests.rs` failed before that. A flood from the scraper's own address, or from 32 others, can still do it.
+
+A second review read that rule and its test, and found nothing.

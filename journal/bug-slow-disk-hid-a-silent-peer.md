@@ -35,3 +35,8 @@ An independent review read each place where a thread that comes back late goes o
 a pull which was cancelled in a last sync that hung gave no result until the disk let go. The second thread now watches that sync too, for a
 cancellation alone, and gives the result only if the commit can still be withdrawn.
 `a_pull_that_is_cancelled_in_a_last_sync_that_hangs_ends_and_can_be_resumed` in `crates/transfer/src/file_draft_tests.rs` failed before that.
+
+A second review attacked that. It cancelled and resumed a pull over and over during the hung sync, began a second pull to that path, with the
+draft deleted or not, and let the sync succeed or fail. The late thread neither renamed nor touched the other's draft:
+`a_cancelled_pull_that_comes_back_late_from_its_last_sync_spoils_no_later_pull`, in the same file. In 60 races of a cancellation with the end
+of a sync, 26 pulls succeeded and 34 were cancelled, and the file always agreed with the result.

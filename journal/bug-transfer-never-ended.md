@@ -56,3 +56,8 @@ limits and load.
 That is not the only way to starve it: one run keeps about three cores busy. Of 20 runs, four at a time on three cores and with the open cases
 beside them, 16 passed. The other four were one batch, in which unrelated cases of all four ended as `Silent`; what held them up was not found.
 The open cases now run apart.
+
+A second review checked the replaced test. Limits and load are as they were, each of the 13 cases runs in a network of its own, a failure
+planted in one fails the test, and failures planted in the open cases do not. One case depends on a race: the calls of
+`it_waits_for_a_server_whose_memory_is_taken` must take the memory before its push has moved 50 MB. In 35 runs on three cores it moved at most
+5.4 MB. By reading, the rule for overdue requests adds no endless wait but the one that the guide names: refused, while others are served.

@@ -27,3 +27,8 @@ draft and begin again. The commands that serve raise their soft limit.
 
 A process with fewer than 48 descriptors to spare has one draft open at a time.
 Opening a draft takes about a hundred more system calls; not measured.
+
+## Review
+
+An independent review ran ten pushes and ten pulls to files, of 3 MB each, three times, while the process's limit changed every few
+milliseconds between none, a few and a hundred to spare, and once stayed at none for 2.5 s. All succeeded, with the right bytes.
