@@ -32,7 +32,7 @@ Two shorter runs followed, in the same conditions, on "Show that heavy loss can 
 | `lab/audit/run --seed 12 burst pulls starve overload heal loss` | 849,878 | The first four held. In `heal` 1,448 calls ended after 2 s, the latest at 2,153 ms, and 63 overran a shorter timeout. In `loss` 45,792 requests took over 500 ms, and at most 1,047 |
 | `lab/audit/run --seed 11 heal` | 509,898 | 3,424 calls ended after 2 s, the latest at 2,147 ms, and 478 overran a shorter timeout |
 
-So `heal` was much worse than in the first run, even on the same seed. Between them, the endpoint's own thread began to catch up for its runtime. A fourth run, of that scene and seed just before that change, was stopped for want of time and gave no verdict.
+So `heal` was much worse than in the first run, even on the same seed. Between them, the endpoint's own thread began to catch up for its runtime. But a fourth run, `lab/audit/run --seed 11 heal` on the commit just before that change, had 864 and 28. It was stopped once it had played, and judged with `--judge`. The runs vary too much to blame the change, and show no gain from it.
 
 ## What this does not show
 

@@ -18,7 +18,7 @@ The guard that needs no lock fired at 1.95 s whatever the call's timeout.
 An independent review's sketch mended the spinning and the guard: 682 late calls where there had been 4,034. What is left is the rush itself.
 
 In the test below the runtime's own timers were as late as its calls, since its workers took the long turns of the rush. Now the endpoint's own thread takes those while the partition is behind its timers, and the application leaves its calls as mail (`express/catch_up.rs`).
-The latest call of a run was 210 to 458 ms late before (6 runs), and 74 to 115 ms after (6 runs). The promise allows 100, so this stays open. [The audit's scene](audit-after-the-first-fixes.md) had 150 late calls in one run before this change, and 1,448 and 3,424 in two after it. Whether the change is why was not found.
+The latest call of a run was 210 to 458 ms late before (6 runs), and 74 to 115 ms after (6 runs). The promise allows 100, so this stays open. [The audit's scene](audit-after-the-first-fixes.md) had 150 and 864 calls over 2 s in two runs before this change, and 1,448 and 3,424 in two after it. That is too few runs to blame it, but shows no gain.
 
 Releasing the waiting calls 256 a turn, with no spinning for a lock that has been asked for, gave 144 to 167 ms by itself (3 runs), and was not kept.
 Not tried: not sending the calls with too little time left to be answered.
