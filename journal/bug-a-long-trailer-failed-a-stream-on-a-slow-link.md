@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --lib -- a_trailer_goes_with_a_streams_first_call
 ## Cost
 
 A stream with such a trailer takes more calls.
+
+## Review
+
+An independent review read the fix and ran its test. It found nothing, and made no attack of its own.

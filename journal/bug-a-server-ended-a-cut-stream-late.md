@@ -32,3 +32,8 @@ cargo test -p lanebreak-stream --lib -- a_late_answer_does_not_hide_a_cut_from_t
 ## Cost
 
 The wire has the lag as four bytes of metadata, which fit in the envelope's padding. The server's news is older by a round trip, so [a saturated client](bug-streams-end-on-a-saturated-thread.md) loses streams sooner.
+
+## Review
+
+An independent review put a relay between two processes, with 24 streams of different ages. After a cut, one way or both, both ends had ended by 1.91 s. A pause of 0.88 s of either process ended none at round trips of 0 and 40 ms,
+even with 3% loss. [At 80 ms it did](bug-a-servers-own-hold-counted-as-silence.md). The application's metadata reached its handler unchanged, though it looked like a lag. A false lag can only move the end of its sender's own stream.

@@ -29,3 +29,7 @@ cargo test -p lanebreak-stream --lib -- room_that_was_promised_for_a_chunk_is_no
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix and ran its test. It found nothing, and made no attack of its own.

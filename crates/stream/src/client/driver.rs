@@ -35,6 +35,8 @@ pub struct Driver {
     heard: Heard,
     /// When its last answer came.
     answered: Heard,
+    /// When that answer left the server, at the earliest.
+    sent: Heard,
     /// What `answered` was at our last call, but at most a [`HOLD`] after `heard`. Pings count from this, so what either end
     /// knows of the other gets no older than both together, and an idle stream's `Pull`s leave no need for one.
     told: Heard,
@@ -52,8 +54,9 @@ impl Drop for Ender {
 impl Driver {
     /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
     pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
-        let (heard, now) = (Heard::at(opened_at), Instant::now());
-        Self { stream, deadline, heard, answered: Heard::at(now), told: Heard::at(now.min(opened_at + HOLD)) }
+        let (heard, sent, now) = (Heard::at(opened_at), Heard::at(opened_at), Instant::now());
+        let (answered, told) = (Heard::at(now), Heard::at(now.min(opened_at + HOLD)));
+        Self { stream, deadline, heard, answered, sent, told }
     }
 
     /// Runs until the responses have ended, or their reader has gone.
@@ -181,12 +184,15 @@ impl Driver {
         let (heard_at, answered_at) = (self.heard.when(), self.answered.when());
         self.told.renew(answered_at.min(heard_at + HOLD));
         let (endpoint, asked_at) =
-            (endpoint.with_metadata(Lag(answered_at - heard_at).encode()), Instant::now());
+            (endpoint.with_metadata(Lag(answered_at - self.sent.when()).encode()), Instant::now());
         let endpoint = endpoint.with_timeout(answered_at + SILENCE - asked_at);
         let answer =
             endpoint.call(peer, *method, ask.encode(self.stream.id)).await.map_err(|error| error.failure)?;
         self.answered.renew(Instant::now());
         self.heard.renew(asked_at);
+        // A `Pull` that brings nothing has been held to the end.
+        let was_held = matches!(ask, Ask::Pull(_)) && answer.is_empty();
+        self.sent.renew(if was_held { asked_at + HOLD } else { asked_at });
         Ok(answer)
     }
 }

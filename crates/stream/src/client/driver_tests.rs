@@ -40,3 +40,28 @@ async fn a_call_that_was_held_for_the_usual_time_is_not_followed_by_a_ping_befor
         at = pinged.recv() => assert!(at.unwrap() > opened_at + 2 * HOLD),
     }
 }
+
+/// The server counts the lag as silence, and would have that much less left for a pause or a queue.
+#[tokio::test]
+async fn the_hold_of_a_pull_that_brought_nothing_is_no_lag() {
+    let (lags, mut lag) = tokio::sync::mpsc::unbounded_channel();
+    let server = Handler::tokio(move |call| {
+        let _ = lags.send(Lag::decode(call.metadata()).0);
+        async {
+            sleep(HOLD).await;
+            Ok(Bytes::new())
+        }
+    });
+    let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
+    let endpoint = builder.bind("127.0.0.1:0").unwrap();
+    let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now());
+    let driver = Driver::new(Opened { client, id: StreamId(1), ended: true }, opened_at, Deadline(None));
+
+    driver.ask(Ask::Pull(Wanted { offset: Default::default(), most_bytes: 1 })).await.unwrap();
+    let took = opened_at.elapsed();
+    driver.ask(Ask::Ping).await.unwrap();
+    driver.ask(Ask::Ping).await.unwrap();
+    lag.recv().await;
+    assert!(lag.recv().await.unwrap() <= took - HOLD);
+    assert!(lag.recv().await.unwrap() >= HOLD, "a ping is never held");
+}

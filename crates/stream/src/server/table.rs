@@ -46,7 +46,8 @@ pub struct Table(Mutex<HashMap<Key, Arc<Stream>>>);
 
 impl Table {
     /// Keeps `stream`, and lets its `handler` run for as long as it lasts.
-    pub fn keep(self: &Arc<Self>, key: Key, stream: Stream, handler: Task<()>, deadline: Deadline) {
+    pub fn keep(self: &Arc<Self>, key: Key, mut stream: Stream, handler: Task<()>, deadline: Deadline) {
+        stream.welcomed_at = Instant::now();
         let stream = Arc::new(stream);
         self.streams().insert(key, stream.clone());
         let kept = Kept { table: self.clone(), key, stream };
@@ -67,7 +68,7 @@ impl Table {
     /// The stream that a client has just spoken of, in a call which shows that both ways worked at `heard_at`.
     pub fn find(&self, key: Key, heard_at: Instant) -> Result<Arc<Stream>, Refused> {
         let stream = self.streams().get(&key).cloned().ok_or(Refused::Forgotten)?;
-        stream.heard.renew(heard_at);
+        stream.heard.renew(heard_at.max(stream.welcomed_at));
         Ok(stream)
     }
 
@@ -101,6 +102,8 @@ pub struct Stream {
     pushed: sync::Mutex<Pushed>,
     pulled: sync::Mutex<Outgoing>,
     heard: Heard,
+    /// When the `Open` was answered. Any later call shows that both ways worked then.
+    welcomed_at: Instant,
     closed: Notify,
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -121,7 +124,8 @@ impl Stream {
         place: Arc<OwnedSemaphorePermit>,
     ) -> Self {
         let (pushed, pulled, closed) = Default::default();
-        Self { client, requests, responses, pushed, pulled, heard: Heard::at(opened), closed, _place: place }
+        let (heard, welcomed_at) = (Heard::at(opened), opened);
+        Self { client, requests, responses, pushed, pulled, heard, welcomed_at, closed, _place: place }
     }
 
     /// Takes a part at once. After the last of a chunk, it waits a while for room for another.

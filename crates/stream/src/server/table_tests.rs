@@ -39,3 +39,14 @@ async fn a_client_that_ignores_a_full_window_is_refused() {
     while push_piece(&stream, &mut outgoing).await.unwrap() {}
     assert!(matches!(push_piece(&stream, &mut outgoing).await, Err(Refused::NoRoom)));
 }
+
+/// Or a pause that begins as its hold ends would leave too little time for a handshake and two pings on a long path.
+#[tokio::test]
+async fn the_hold_of_an_open_is_no_silence_once_its_client_has_called_again() {
+    let (table, (stream, ..), opened_at) = (Arc::new(Table::default()), stream(), Instant::now());
+    let key = Key { client: stream.client, id: StreamId(1) };
+    tokio::time::sleep(HOLD / 10).await;
+    table.keep(key, stream, Task::spawn(async {}), Deadline(None));
+    assert!(table.streams()[&key].heard.when() <= opened_at);
+    assert!(table.find(key, opened_at).unwrap().heard.when() >= opened_at + HOLD / 10);
+}

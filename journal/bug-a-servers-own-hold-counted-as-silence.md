@@ -1,0 +1,33 @@
+# A pause of 0.88 s ended a stream on a long path
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+Two processes had a relay with a round trip of 80 ms between them, and one was stopped for 0.88 s. Long calls that were about 0.7 s old ended "session lost".
+
+## Cause
+
+[The lag](bug-a-server-ended-a-cut-stream-late.md) counted from when the answered call was made, and so included the server's own hold: 0.7 s for an `Open`, and 0.3 s for a `Pull`. After the pause the server
+needed a handshake and two pings within 0.3 s. But to notice a cut in time it need only count from when its answer left.
+
+## Fix
+
+Any later call shows the server that its answer to the `Open` arrived. A `Pull` that brings nothing was held for 0.3 s, and the client takes that off the lag.
+
+The client must still count from when it made the `Open`. If that needed a handshake too, it has 0.3 s for three and a half round trips. So at 80 ms, on busy cores, 5 of 48 long calls still timed out when their server paused. At 40 ms none did.
+
+## Test
+
+- `the_hold_of_an_open_is_no_silence_once_its_client_has_called_again`, in `crates/stream/src/server/table_tests.rs`
+- `the_hold_of_a_pull_that_brought_nothing_is_no_lag`, in `crates/stream/src/client/driver_tests.rs`
+
+```text
+cargo test -p lanebreak-stream --lib the_hold_of
+```
+
+## Cost
+
+None known.
