@@ -141,3 +141,37 @@ async fn a_late_answer_does_not_hide_a_cut_from_the_server() {
     sleep(Duration::from_millis(1)).await;
     assert_eq!(server.open_streams(), 0);
 }
+
+/// The server pauses as it answers the `Open`. Every call takes two round trips, as the first do on either side of a pause,
+/// since a handshake goes before them.
+#[test]
+fn a_pause_as_the_hold_of_an_open_ends_is_ridden_out_on_a_long_path() {
+    const PAUSE: Duration = Duration::from_millis(880);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    let call = async {
+        let server = Arc::new(Server::new(|mut stream: Exchange| async move {
+            sleep(SILENCE).await;
+            Ok(stream.responses.send("done").await?)
+        }));
+        let handler = Handler::tokio(move |call| {
+            let (server, (_, ask)) = (server.clone(), Ask::decode(call.body().clone()).unwrap());
+            let pause = if matches!(ask, Ask::Open(..)) { PAUSE } else { Duration::ZERO };
+            async move {
+                let answer = server.answer(call).await;
+                sleep(pause + 2 * ROUND_TRIP).await;
+                answer
+            }
+        });
+        let builder = Endpoint::builder().keys(lanebreak::Key::generate());
+        let endpoint = builder.handle("talk", handler.for_streams()).bind("127.0.0.1:0").unwrap();
+        Client::new(&endpoint, endpoint.address(), "talk").call("").await
+    };
+    let answer = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(call);
+    lanebreak_test_support::expect_failure(
+        "bug-a-pause-ends-a-new-long-call-on-a-long-path",
+        "both ends lived",
+        || {
+            answer.expect("both ends lived");
+        },
+    );
+}

@@ -1,0 +1,29 @@
+# A pause of just under 0.9 s ends a new long call on a long path
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+At a round trip of 80 ms, on busy cores, 5 of 48 long calls ended "unknown: timed out" when their server was stopped for 0.88 s. They were 0.67 to 0.8 s old, and the first calls of their endpoints. At 40 ms none did.
+
+## Cause
+
+The client [counts silence from when it made the `Open`](bug-a-cut-stream-ended-late.md), which the server holds for 0.7 s. That and the pause leave 0.3 s, for the `Open`, a ping, and a handshake before each.
+
+## What was tried
+
+[The server's side is mended](bug-a-servers-own-hold-counted-as-silence.md). A shorter hold would give the client more time, and cost more calls. That was not tried.
+
+## Test
+
+`a_pause_as_the_hold_of_an_open_ends_is_ridden_out_on_a_long_path`, in `crates/stream/src/server/liveness_tests.rs`, is expected to fail.
+
+```text
+cargo test -p lanebreak-stream --lib a_pause_as_the_hold
+```
+
+## Cost
+
+None.
