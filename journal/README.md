@@ -151,6 +151,9 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [The promises](the-promises.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
+| [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
+| [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
 | [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
@@ -175,3 +178,167 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [The first version at scale](the-first-version-at-scale.md) | 10,000 simulated hosts, 2,400 processes and 51 VMs | in part, [the second version on separate machines](the-second-version-on-separate-machines.md) |
 | [Scale before the release](scale-before-the-release.md) | Older runs of the same | [the first version at scale](the-first-version-at-scale.md) |
 | [The baseline](baseline.md) | The first commit that did the main job | [the second baseline](second-baseline.md) |
+
+## Open bugs
+
+The [README](../README.md#known-issues) ranks them. A name such as `known-3` is the one that an independent review of 416700f gave a bug, and one such as W5 is from [the list of promises](the-promises.md#weakenings).
+
+| Entry | Found as |
+|---|---|
+| [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
+| [With 1 to 3% of loss across 10 ms, short calls wait most of a second at their caller](bug-loss-across-a-distance-holds-calls-back.md) | audit-5 |
+| [One full interface holds up the long messages for all others](bug-one-full-interface-holds-up-the-others.md) | bulk-7 |
+| [Calls to many dead hosts of the same subnet make calls to a healthy one fail](bug-dead-neighbours-fail-calls-to-a-live-peer.md) | bulk-8 |
+| [Delay that is not the caller's own queue shuts its window for good](bug-ambient-delay-shuts-the-window.md) | known-3 |
+| [One overloaded port sheds the calls to other, idle hosts](bug-one-overloaded-port-sheds-other-calls.md) | known-5 |
+| [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
+| [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
+| [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
+| [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | pages-1 |
+| [Grants overflow the port](bug-grants-overflow-the-port.md) | pages-3 |
+| [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | pages-4 |
+| [A handler starts long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
+| [If a closing server's one packet is lost, its caller's next call ends "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
+| [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | W5 |
+| [Beside hundreds of other suspects, one that returns is refused for over a second](bug-hundreds-of-suspects-are-probed-slowly.md) | W14 |
+| [A transfer whose own path is broken waits ten minutes, and not 30 s, while other transfers crowd its server](bug-a-broken-path-is-taken-for-a-crowd.md) | an independent review |
+| [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
+| [If the wall clock steps forward and back again while a server is paused, a handler can start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
+| [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | an independent review |
+| [A transfer that smaller calls keep off its link for 30 s fails as `Stalled`](bug-a-flood-of-calls-stalls-a-transfer.md) | an independent review |
+| [A message got no byte for over 500 ms while other peers filled the memory](bug-a-message-got-no-byte-while-others-filled-the-memory.md) | an independent review |
+| [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | an independent review |
+| [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | an independent review |
+| [A pause of just under 0.9 s ends a new long call on a long path](bug-a-pause-ends-a-new-long-call-on-a-long-path.md) | an independent review |
+| [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | reading the code |
+| [An outsider that outruns a first hello and a first frame has responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |
+| [A file that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
+| [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | reading the code |
+| [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
+| [Under LMCache, engines that compute different KV for one model's name share it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
+| [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
+| [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
+| [Two wakers that block keep the other tasks of their endpoint from seeing their calls end](bug-wakers-that-block-hold-up-other-calls.md) | an independent review |
+
+## Mended bugs
+
+| Entry | Found as |
+|---|---|
+| [In a burst of 12,000 responses, messages go up to a second without a byte](bug-burst-of-responses-waits-for-late-threads.md) | audit-6 |
+| [Steady shorter traffic starves a long message until it is refused](bug-steady-shorter-traffic-starves-a-long-message.md) | bulk-1 |
+| [With 1 or 2% of random loss and some jitter, pulls that fit are refused](bug-loss-amid-jitter-refuses-pulls-that-fit.md) | bulk-2 |
+| [A long request is held so long that its handler cannot finish in time](bug-a-long-request-leaves-its-handler-no-time.md) | bulk-3 |
+| [Thousands of messages from one sender wait over 500 ms for a byte](bug-thousands-of-messages-from-one-sender-stall.md) | bulk-4 |
+| [A message that waits for memory never gets it while shorter ones keep coming](bug-a-message-waits-for-memory-for-ever.md) | bulk-5 |
+| [Without offloads, a sender whose link is full sends its packets again and again](bug-half-sent-batches-are-sent-again.md) | bulk-6 |
+| [An endpoint silently takes another program's port and datagrams](bug-an-endpoint-takes-another-programs-port.md) | bulk-9 |
+| [A server with many callers does not come back from a pause of half a second](bug-server-does-not-come-back-from-a-pause.md) | known-1, audit-1 |
+| [With no fault at all, calls are shed because they take 30 ms](bug-slow-calls-are-shed.md) | known-2, proto-4 |
+| [Behind 750 ms of delay no call ever leaves](bug-no-call-leaves-behind-a-long-queue.md) | known-4 |
+| [A suspect that returns behind a cut path is refused for seconds](bug-returning-suspect-is-refused.md) | known-7, audit-4 |
+| [A message that only trickles keeps a healthy one from memory](bug-trickling-message-keeps-the-memory.md) | known-8 |
+| [Early ECN marks make one megabyte miss its deadline on an idle link](bug-early-marks-make-a-message-late.md) | known-9 |
+| [Behind a bottleneck slower than the NIC, waiting messages fill it at the top priority](bug-waiting-messages-fill-a-slower-bottleneck.md) | pages-2 |
+| [A member stalled a server for seconds with 3 MB of cancellations](bug-a-members-call-numbers-stalled-a-server.md) | proto-1 |
+| [A member made a server hold memory without bound](bug-a-member-held-memory-without-bound.md) | proto-2 |
+| [A hostile server filled its caller's send queue, and calls to other servers failed](bug-a-server-filled-its-callers-queue.md) | proto-3 |
+| [Beyond 4,022 running calls a server ignored its caller](bug-a-server-ignored-calls-beyond-four-thousand.md) | proto-5, second-10 |
+| [Healthy servers with slow handlers were hedged far beyond the budget](bug-slow-servers-were-hedged-beyond-the-budget.md) | proto-6 |
+| [A member got the calls that were addressed to another server, and answered them](bug-a-member-got-another-servers-calls.md) | proto-7 |
+| [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |
+| [A response that arrived after a server's goodbye undid it](bug-a-late-response-undid-a-goodbye.md) | proto-10 |
+| [After a server was forked anew, a stalled push destroyed a later one, and a pull mixed two versions](bug-forked-servers-drew-the-same-tickets.md) | python-1 |
+| [One HTTP request could kill a decode engine, and a few hundred could use up its memory](bug-vllm-client-killed-or-filled-a-decoder.md) | python-2, python-9 |
+| [One exception made an `AsyncEndpoint` deaf, and other calls on its loop never ended](bug-python-loop-went-deaf.md) | python-3 |
+| [An exception that could not be put in words ended the serving](bug-python-wordless-exception-ended-serving.md) | python-4 |
+| [In Python, a stream looked complete after one wait for an item was given up](bug-python-cut-stream-looked-complete.md) | python-5 |
+| [A buffer was still written after Ctrl-C had ended its call](bug-python-buffer-written-after-ctrl-c.md) | python-6 |
+| [A decoder loaded the KV of another adapter that had the same name](bug-vllm-loaded-another-adapters-kv.md) | python-7 |
+| [On a busy host, a Python call that had lent a buffer ended late](bug-lent-buffer-came-back-late.md) | python-8, audit-3 |
+| [An endpoint never served once its first `handle()` had raised](bug-python-never-served-after-a-refused-handler.md) | python-10 |
+| [Absurd messages and arguments crashed the interpreter](bug-python-absurd-messages-crashed.md) | python-11 |
+| [A burst of requests makes the endpoint's own calls end up to 0.7 s late](bug-a-burst-of-requests-makes-calls-end-late.md) | runtime-1 |
+| [On a runtime full of the application's tasks, a call ends 0.5 s after a timer does](bug-a-call-ends-long-after-a-timer-on-a-full-runtime.md) | runtime-2 |
+| [One failed start of a thread stops all name lookups for good](bug-one-failed-thread-stops-all-lookups.md) | runtime-3 |
+| [A call on a closed endpoint can hang for ever](bug-a-call-on-a-closed-endpoint-hangs.md) | runtime-4 |
+| [A tower service starts after its deadline, or is "executed" without having run](bug-a-tower-service-starts-late-or-is-said-to-have-run.md) | runtime-5 |
+| [Timers fire at only 16,000 a second while a runtime reads the socket](bug-timers-fire-slowly-while-a-runtime-reads.md) | runtime-6 |
+| [The deadline guard ignores shorter timeouts, and can be 0.3 s late](bug-the-deadline-guard-ignores-shorter-timeouts.md) | runtime-7 |
+| [Hanging lookups fail calls to good names](bug-hanging-lookups-fail-calls-to-good-names.md) | runtime-8 |
+| [While the resolver is down, one slow call loses a live peer](bug-a-live-peer-is-lost-while-the-resolver-is-down.md) | runtime-9 |
+| [One-way messages never move on from a name's dead address](bug-a-name-never-moves-on-from-a-dead-address.md) | runtime-10 |
+| [A message's destructor deadlocks the endpoint, closes it, or aborts the process](bug-a-destructor-deadlocks-closes-or-aborts.md) | runtime-11 |
+| [`connect` ignores its timeout](bug-connect-ignores-its-timeout.md) | runtime-12 |
+| [`close` can return with a port still bound](bug-close-returns-with-a-port-bound.md) | runtime-13 |
+| [A request that waits too long for a worker ends "unknown", not "not executed"](bug-a-request-that-never-got-a-worker-ends-unknown.md) | runtime-14 |
+| [A member answered the calls between two other hosts, without seeing their packets](bug-a-member-answered-for-another-host.md) | second-1 |
+| [A stream or long call to a plain method ran that handler twice, or without end](bug-a-stream-ran-a-plain-handler-twice.md) | second-3 |
+| [A cancelled transfer replaced its file afterwards](bug-a-cancelled-transfer-replaced-its-file-afterwards.md) | second-4 |
+| [A pull that had found an empty object emptied a newer copy](bug-a-pull-emptied-a-newer-copy.md) | second-5 |
+| [A file that gives its length as 0 was copied as empty, with success](bug-a-file-of-proc-was-copied-as-empty.md) | second-6 |
+| [300 KB of compressed headers took nearly 2 GiB in the proxies](bug-compressed-headers-exhausted-the-proxies.md) | second-7 |
+| [If the wall clock steps back while a server is paused, handlers start after their deadlines](bug-a-clock-that-steps-back-starts-handlers-late.md) | second-8 |
+| [With `panic = "abort"`, awaiting a call on a Tokio runtime without I/O aborts the process](bug-a-runtime-without-io-aborts-the-process.md) | second-9 |
+| [A push failed with the new contents in place](bug-a-failed-push-had-replaced-its-file.md) | second-11 |
+| [The 16th quick restart failed a push, and blamed its object](bug-sixteenth-restart-failed-a-push.md) | second-12 |
+| [After a failed sync, running `cp` again confirmed bytes that were not on disk](bug-a-copy-was-confirmed-after-its-write-back-failed.md) | storage-1 |
+| [A push landed in a folder that had been renamed, and replaced the file there](bug-a-push-landed-in-a-renamed-folder.md) | storage-2 |
+| [A transfer never ended behind a blocked bulk port, a small MTU or a disk that hung](bug-transfer-never-ended.md) | storage-3 |
+| [Values that came with metadata made a cache hold memory without bound](bug-cache-pinned-metadata.md) | storage-4 |
+| [A draft that was a hard link, or another user's file, was written in place](bug-a-planted-draft-was-written-in-place.md) | storage-5 |
+| [A pull to `/dev/null` replaced the device with a regular file](bug-a-pull-replaced-a-device.md) | storage-6 |
+| [An earlier push replaced a later, confirmed one](bug-an-earlier-push-inherited-a-later-ones-object.md) | storage-7, second-2 |
+| [Where file times are whole seconds, a pull returned a mix of two versions](bug-whole-second-file-times-hid-a-new-version.md) | storage-8 |
+| [An idle server kept a dead push's draft locked for ever](bug-idle-server-kept-a-dead-draft.md) | storage-9 |
+| [With no key, the metrics port used up a server's memory or its descriptors](bug-metrics-port-exhausted-the-server.md) | storage-10 |
+| [After a SIGHUP, a key that had left the file was accepted for ever](bug-removed-key-accepted-after-sighup.md) | storage-11 |
+| [A want of file descriptors failed transfers](bug-want-of-descriptors-failed-transfers.md) | storage-12 |
+| [A server whose log had gone died at SIGHUP, and did not drain at SIGTERM](bug-server-died-with-its-log.md) | storage-13 |
+| [A restarted cache stored a value under another's key](bug-cache-value-under-anothers-key.md) | storage-14 |
+| [`proxy in` dropped a client's connection, and a retry ran a handler twice](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md) | streams-1 |
+| [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md) | streams-2 |
+| [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md) | streams-3 |
+| [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md) | streams-4 |
+| [A cut item was delivered as whole when a `Receiver` was passed on](bug-a-cut-item-was-passed-on-as-whole.md) | streams-5 |
+| [A handler that called `finish()` was dropped, and its client was told that all went well](bug-a-handler-that-finished-its-responses-was-dropped.md) | streams-6 |
+| [One call made a gRPC server allocate 73 times its length, and another made it panic](bug-one-call-made-a-grpc-server-allocate-or-panic.md) | streams-7 |
+| [A member made one stream hold memory without bound](bug-one-stream-held-memory-without-bound.md) | streams-8 |
+| [An overload at the server ended streams whose ends both lived](bug-an-overloaded-server-ended-live-streams.md) | streams-9 |
+| [A client ended a cut stream after up to 2.5 s](bug-a-cut-stream-ended-late.md) | streams-10 |
+| [A long call failed at 1.9 s if its handler computed before its first `await`](bug-a-long-call-died-if-its-handler-computed-first.md) | streams-11 |
+| [A stream died if the future that opened it was not polled for two seconds](bug-a-stream-died-while-its-opening-was-not-polled.md) | streams-12 |
+| [`proxy in` never exited on SIGTERM while a silent connection was open](bug-proxy-in-never-exited-beside-a-silent-connection.md) | streams-13 |
+| [With `handler_on`, a stream's handler started after its stream had timed out](bug-a-streams-handler-started-after-its-timeout.md) | streams-14 |
+| [A file that was written through a memory map was delivered as a mix of two versions](bug-a-write-through-a-memory-map-went-unnoticed.md) | W16 |
+| [After each lull, a batch waited for a dead cache server again](bug-dead-cache-server-waited-for-again.md) | W17 |
+| [A transfer whose own disk was slow did not notice that its peer had gone](bug-slow-disk-hid-a-silent-peer.md) | W16 |
+| [One damaged hello after an outage ended a call with "wrong key"](bug-a-damaged-hello-passed-for-a-wrong-key.md) | reading the code |
+| [A server that froze behind `proxy out` was noticed only by the deadline](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) | an independent review |
+| [A long trailer failed a quick stream on a slow link](bug-a-long-trailer-failed-a-stream-on-a-slow-link.md) | an independent review |
+| [A push failed because its peer had no object of that name](bug-a-push-failed-as-not-found.md) | an independent review |
+| [A push replaced a link to a folder with a file](bug-a-push-replaced-a-link-to-a-folder.md) | an independent review |
+| [A long request ran after its key had been removed](bug-a-request-ran-after-its-key-was-removed.md) | an independent review |
+| [A request that was larger than the server's memory was told to try again](bug-a-request-too-large-was-called-an-overload.md) | an independent review |
+| [A server kept a cut stream's handler for over two seconds](bug-a-server-ended-a-cut-stream-late.md) | an independent review |
+| [A gRPC server was told of time that its client had already spent](bug-a-server-was-told-of-time-already-spent.md) | an independent review |
+| [A grpcio server that had turned `deflate` off refused every upload through `proxy out`](bug-a-server-without-deflate-refused-every-upload.md) | an independent review |
+| [A pause of 0.88 s ended a stream on a long path](bug-a-servers-own-hold-counted-as-silence.md) | an independent review |
+| [A fast stream ended if either endpoint had little memory](bug-a-stream-outgrew-a-small-endpoints-memory.md) | reading the code |
+| [A stream that ended in the middle of an item looked complete](bug-a-stream-that-ended-inside-an-item-looked-complete.md) | an independent review |
+| [A stream's handler was given a deadline that ignored the time already spent](bug-a-streams-handler-believed-in-time-already-spent.md) | an independent review |
+| [A member that announced and cancelled long requests stalled the bulk lane](bug-announced-messages-stalled-the-bulk-lane.md) | the test of a member with any habits, after other fixes |
+| [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
+| [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
+| [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
+| [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
+| [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |
+| [Passing requests on in the middle of a long item ended their stream](bug-passing-requests-on-took-back-promised-room.md) | an independent review |
+| [Given a set of keys, the Python cache stored each value under the wrong one](bug-python-cache-paired-a-set-of-keys-at-random.md) | an independent review |
+| [Ctrl-C was lost if it came just as a call failed](bug-python-ctrl-c-was-swallowed.md) | reading the code |
+| [A Python generator ran on the first of several requests, and its client was told of success](bug-python-generator-took-part-of-an-upload.md) | reading the code |
+| [An outsider that outran a first hello had responses sent to a third party](bug-responses-went-to-a-forged-address.md) | an independent review |
+| [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
+| [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |
+| [Without keys, a client could have a decoder load KV of its own making](bug-vllm-client-could-serve-its-own-kv.md) | reading the code |
+| [A non-causal model could take KV that was made for a shorter prompt](bug-vllm-non-causal-model-took-a-prefix.md) | reading the code |
+| [The threads of every rank used the first GPU](bug-vllm-threads-used-the-first-gpu.md) | reading the code |
