@@ -35,3 +35,7 @@ As for those two.
 
 An independent review ran `lab starve` on ten quiet cores, which scales it to 31%. No call failed on three seeds, plain or tuned, and the slowest took 0.7 s. At 416700f one plain run failed 2,655 of 8,522.
 The same load at 5 and at 7 Gbit/s failed none in one run each, and was quicker than TCP. So it did not see the collapse, but had too few cores for the whole scenario.
+
+## At full scale
+
+On 32 idle cores, `lanebreak lab starve` then failed no call in seven runs, where 416700f failed 4,663 to 8,948. With `--hosts tuned` it failed none in six runs and 1,784 in one, where 416700f failed over 20,000. All were of one seed.
