@@ -2,26 +2,32 @@
 
 Found as: audit-5
 
-Status: open
+Status: mended
 
 ## How it showed
 
-On real processes, at 14,000 calls a second, 692 to 26,821 requests a run took over 500 ms to reach their handlers, where TCP's took under 100. In one run 30,486 calls were shed too. In the simulator the slowest take up to 1.5 s.
+On real processes, at 14,000 calls a second, 692 to 26,821 requests a run took over 500 ms to reach their handlers, where TCP's took under 100. In one run 30,486 calls were shed too. A later audit counted 51,444. In the simulator the slowest took up to 1.9 s, and as long at 416700f, so it does not explain that rise.
 
 ## Cause
 
-After a loss, `express/caller/window.rs` caps the path's base round trip at 2 ms. On any longer path every answer seems to have queued, so each random loss cuts the window.
+`express/caller/window.rs` capped the path's base round trip at 2 ms. On any longer path every answer seemed to have queued, so each random loss cut the window. Worse, a few lost packets of many calls each passed for a shallow buffer, whose target of 4 ms no answer could meet.
 
-## What was tried
+## Fix
 
-An independent review's sketch took the session's least round trip as it was. The median fell from about 400 ms to 11. But the cap is there for sessions that begin in a queue, so a fix should trust only a least round trip that did not fall when the window was cut.
+The cap is there for sessions that begin behind a full buffer, and such a buffer drops much. So a session's least round trip is now trusted while four in five of its answers show no loss, and the cap holds otherwise (`baseline.rs`, rule R6). A path of under 2 ms is treated as before.
+
+In the simulator, across 4, 10 and 20 ms with 0.5 to 4% of loss, on seeds 4 to 9, no call fails, the median is the round trip, and the slowest call takes 270 ms. The audit's scene has not been run again on real processes.
+
+To trust every least round trip cures this too. But where forty callers join an overload of a port of 25 KB, 15,749 to 19,031 calls then end unknown. With the cap, and with this fix, 2,369 to 2,809 do.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`. The two `a_little_loss_` tests fail with the cap alone, and the third fails with no cap.
 
-    cargo test -p lanebreak-sim --test sim a_little_loss_across_ten_milliseconds_keeps_no_call_waiting
+    cargo test -p lanebreak-sim --test sim -- a_little_loss_ sessions_that_begin_behind_a_full_buffer
 
 ## Cost
 
-None yet.
+Where a port is truly overloaded and sessions begin in its queue or 10 ms away, it drops up to 14% more packets. With 80 callers 10 ms from a port of 60 KB, 48 to 69 calls end unknown, against 36 to 45, and the longest stall on three seeds is 1,228 ms, against 939. With 16 callers, 10 ms away, the port completes 13 to 26% more calls.
+
+A session's first 32 answers, and one whose answers show over 20% of loss, still have the cap.

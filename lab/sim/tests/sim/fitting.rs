@@ -2,7 +2,7 @@
 
 use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{Action, Host, MS, SECOND, Topology, US, recovery};
+use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery};
 use rayon::prelude::*;
 
 use crate::loads::{
@@ -171,16 +171,45 @@ fn a_restart_costs_no_call_that_begins_seconds_later() {
 /// 14,000 calls a second on idle links.
 #[test]
 fn a_little_loss_across_ten_milliseconds_keeps_no_call_waiting() {
-    expect_failure("bug-loss-across-a-distance-holds-calls-back", "a call took", || {
-        let load = |name, percent| {
-            let steps = Steps::new(0..7_000, 14_000, 0..1, 1..4).of(20);
-            Load::new(name, distant(4, 10), steps).with(Action::Loss, 0..1, 1_000..9_000, percent)
-        };
-        assert_each(&[load("loss-1", 1.0), load("loss-3", 3.0)], |_, workload, history| {
-            let calls = workload.trace.iter().zip(&history.calls);
-            let slowest_ms = calls.map(|(row, call)| (call.ended_ns.unwrap() - row.start_ns) / MS).max()?;
-            (slowest_ms >= 500).then(|| format!("a call took {slowest_ms} ms"))
-        });
+    let load = |name, percent| {
+        let steps = Steps::new(0..7_000, 14_000, 0..1, 1..4).of(20);
+        Load::new(name, distant(4, 10), steps).with(Action::Loss, 0..1, 1_000..9_000, percent)
+    };
+    assert_no_call_waits(&[load("loss-1", 1.0), load("loss-3", 3.0)]);
+}
+
+#[test]
+fn a_little_loss_keeps_no_call_waiting_in_sessions_that_begin_under_it_at_any_distance() {
+    let load = |name, hosts, round_trip_ms| {
+        let steps = Steps::new(0..4_000, 14_000, 0..1, 1..hosts).of(36);
+        let load = Load::new(name, distant(hosts, round_trip_ms), steps);
+        Load { options: COLD, ..load }.with(Action::Loss, 0..1, 0..9_000, 3.0)
+    };
+    assert_no_call_waits(&[load("cold-10-ms", 4, 10), load("cold-20-ms", 4, 20), load("cold-wide", 40, 10)]);
+}
+
+fn assert_no_call_waits(loads: &[Load]) {
+    assert_each(loads, |_, workload, history| {
+        let calls = workload.trace.iter().zip(&history.calls);
+        let slowest_ms = calls.map(|(row, call)| (call.ended_ns.unwrap() - row.start_ns) / MS).max()?;
+        (slowest_ms >= 500).then(|| format!("a call took {slowest_ms} ms"))
+    });
+}
+
+/// Rule R6. Forty callers join forty that overload a port, whose full buffer looks to them like a path of 4 ms. If they
+/// believe that, they go on sending into it, and over 15,000 calls end unknown where they could have been shed.
+#[test]
+fn sessions_that_begin_behind_a_full_buffer_do_not_take_it_for_distance() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(81) };
+    let steps = |span_ms, calls_per_s, callers| Steps {
+        request_bytes: 2_048,
+        ..Steps::new(span_ms, calls_per_s, callers, 0..1)
+    };
+    let mut load = Load { options: COLD, ..Load::new("latecomers", topology, steps(0..2_500, 5_000, 1..41)) };
+    load.steps.push(steps(1_000..6_000, 6_000, 41..81));
+    assert_each(&[load], |_, _, history| {
+        let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+        (unknown > 5_000).then(|| format!("{unknown} calls ended unknown"))
     });
 }
 

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::baseline::Baseline;
 use super::socket_queue::SocketQueue;
 use super::window::{Probation, Signal};
 use super::{CallHandle, Timer};
@@ -38,6 +39,7 @@ pub(super) struct Session {
     /// That call was with its handler when it was probed, and the next is expected to be.
     pub has_slow_handlers: bool,
     pub probation: Probation,
+    baseline: Baseline,
     pub queue: SocketQueue,
     pub due: Time,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
@@ -62,6 +64,7 @@ impl Session {
             response_time: Duration::ZERO,
             has_slow_handlers: false,
             probation: Probation::default(),
+            baseline: Baseline::default(),
             queue: SocketQueue::default(),
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
@@ -122,9 +125,11 @@ impl Session {
         // Frames that were under way together met the same delays, and say nothing of jitter.
         let earlier =
             (self.timed_at >= self.sampled.0).then(|| std::mem::replace(&mut self.sampled, (now, rtt)).1);
+        self.baseline.on_answer(lost_at.is_some());
         Signal {
             rtt,
             least_rtt,
+            is_least_trusted: self.baseline.is_trusted(),
             fall: earlier.map(|earlier| earlier.saturating_sub(rtt)),
             lost_at,
             is_starved,

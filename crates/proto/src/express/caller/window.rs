@@ -63,6 +63,8 @@ pub(super) struct Signal {
     /// Without the time spent in either host.
     pub rtt: Duration,
     pub least_rtt: Duration,
+    /// The session loses too little to have been behind a full buffer all along.
+    pub is_least_trusted: bool,
     /// How far the round trip has fallen since the peer's last sample. A peer gives one for each round trip.
     pub fall: Option<Duration>,
     /// When a try left that is now known to be lost.
@@ -135,14 +137,14 @@ impl Window {
         probation: &mut Probation,
         backlog: Option<Duration>,
     ) {
-        let Signal { rtt, least_rtt, fall, lost_at, is_starved } = signal;
+        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, is_starved } = signal;
         let wait = backlog.unwrap_or_default();
         if let Some(fall) = fall {
             let parts = FALL_PARTS[usize::from(self.limit.is_some())];
             self.mean_fall = (self.mean_fall * (parts - 1) + fall) / parts;
         }
-        // A session that began in the queue has never seen its path empty, and no path in a data centre is longer.
-        let base_rtt = least_rtt.min(SHALLOW_TARGET_DELAY);
+        // A session that began in the queue has never seen its path empty. While that may be so, the path is taken to be short.
+        let base_rtt = if is_least_trusted { least_rtt } else { least_rtt.min(SHALLOW_TARGET_DELAY) };
         let (target, ease) = match self.overflow.is_shallow(now) {
             true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
             false => (least_rtt + TARGET_DELAY, wait / WAIT_PARTS),
