@@ -30,11 +30,11 @@ Where `memory_bytes` is too small for a chunk of every waiting message, one that
 
 ## Review
 
-An independent review ran up to 4,000 messages from one to four peers into 4 MB and 16 MB of simulated memory, beside the code from before this round. They took as long, and the accounts returned to zero.
+An independent review ran up to 4,000 messages from one to four peers into 4 MB and 16 MB of simulated memory, beside 416700f. They took as long, and the accounts returned to zero.
 It found two faults:
 
 - A turn without room was skipped, so nothing showed that the message's sender had died. Each message of two dead peers got a buffer in its turn, and a live peer's call took 1.47 s
   instead of 0.42 s. Such a turn is now a probe, which is also paced as the others are: `waiting_messages_of_dead_senders_get_no_buffers_though_their_turns_had_no_room`.
 - The cost above falls on other peers too, and breaks a promise. That is [open](bug-a-message-got-no-byte-while-others-filled-the-memory.md).
 
-A session's calls beyond about 2,830 at once were refused as *overloaded* with 4 MB, 16 MB or 100 MB of memory, and none of 3,000 with 2 GB. Before this round all 3,000 were served with 4 MB and 16 MB.
+A session's calls beyond about 2,830 at once were refused as *overloaded* with 4 MB, 16 MB or 100 MB of memory, and none of 3,000 with 2 GB. At 416700f all 3,000 were served with 4 MB and 16 MB. That [has been mended](bug-a-burst-of-long-requests-was-refused.md).

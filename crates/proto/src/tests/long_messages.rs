@@ -315,3 +315,26 @@ fn what_waits_a_long_time_in_a_queue_is_not_sent_over_and_over() {
         assert!(bytes < 5 * length / 2, "{bytes} bytes from host {slow_sender} for {length}");
     }
 }
+
+/// Rule O7. A session with this much memory has room for 2,830 long requests at once, and the link needs 0.16 s for all.
+#[test]
+fn long_requests_beyond_their_sessions_share_wait_for_room() {
+    let page = payload(20_000);
+    for pages in [3_000, 6_000, 10_000] {
+        let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+        let calls = Vec::from_iter((0..pages).map(|_| network.call(1, 0, SINK, page.clone())));
+        let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+        assert!(failures.is_empty(), "{} of {pages} failed, such as {:?}", failures.len(), failures[0]);
+        network.assert_nothing_is_left();
+    }
+}
+
+/// Rule O7.
+#[test]
+fn long_requests_that_never_find_room_are_refused_in_time() {
+    let (mut network, shard) =
+        (Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() }), payload(1_000_000));
+    let calls = Vec::from_iter((0..6_000).map(|_| network.call(1, 0, SINK, shard.clone())));
+    let unknown = calls.into_iter().filter(|&call| matches!(network.finish(call), Err(Failure::Unknown(_))));
+    assert_eq!(unknown.count(), 0);
+}
