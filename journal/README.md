@@ -186,7 +186,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | Entry | Found as |
 |---|---|
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
-| [With 1 to 3% of loss across 10 ms, short calls wait most of a second at their caller](bug-loss-across-a-distance-holds-calls-back.md) | audit-5 |
 | [One full interface holds up the long messages for all others](bug-one-full-interface-holds-up-the-others.md) | bulk-7 |
 | [Calls to many dead hosts of the same subnet make calls to a healthy one fail](bug-dead-neighbours-fail-calls-to-a-live-peer.md) | bulk-8 |
 | [Delay that is not the caller's own queue shuts its window for good](bug-ambient-delay-shuts-the-window.md) | known-3 |
@@ -224,6 +223,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 
 | Entry | Found as |
 |---|---|
+| [With 1 to 3% of loss across 10 ms, short calls wait most of a second at their caller](bug-loss-across-a-distance-holds-calls-back.md) | audit-5 |
 | [In a burst of 12,000 responses, messages go up to a second without a byte](bug-burst-of-responses-waits-for-late-threads.md) | audit-6 |
 | [Steady shorter traffic starves a long message until it is refused](bug-steady-shorter-traffic-starves-a-long-message.md) | bulk-1 |
 | [With 1 or 2% of random loss and some jitter, pulls that fit are refused](bug-loss-amid-jitter-refuses-pulls-that-fit.md) | bulk-2 |
@@ -312,6 +312,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A file that was written through a memory map was delivered as a mix of two versions](bug-a-write-through-a-memory-map-went-unnoticed.md) | W16 |
 | [After each lull, a batch waited for a dead cache server again](bug-dead-cache-server-waited-for-again.md) | W17 |
 | [A transfer whose own disk was slow did not notice that its peer had gone](bug-slow-disk-hid-a-silent-peer.md) | W16 |
+| [A burst of some thousands of long requests from one caller was refused in part](bug-a-burst-of-long-requests-was-refused.md) | an independent review |
 | [One damaged hello after an outage ended a call with "wrong key"](bug-a-damaged-hello-passed-for-a-wrong-key.md) | reading the code |
 | [A server that froze behind `proxy out` was noticed only by the deadline](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) | an independent review |
 | [A long trailer failed a quick stream on a slow link](bug-a-long-trailer-failed-a-stream-on-a-slow-link.md) | an independent review |
