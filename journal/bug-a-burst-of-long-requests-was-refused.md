@@ -26,3 +26,13 @@ A long request that finds its session full is ignored, and so comes again, while
 ## Cost
 
 In a true overload those requests are refused after 1.2 s, and not at once, and their retries use the caller's budget meanwhile.
+
+## Review
+
+An independent review ran twelve bursts of 6,000 to 30,000 requests of 20 KB to 1 MB in virtual time, with up to 5% of loss, round trips of up to 10 ms and timeouts from 0.75 s, each beside 150 short calls that fail fast.
+It ran them with the fix, without it, and at 416700f. No request ran twice, and no call was failed as a suspect's. The siege's `member` tests pass. Four bursts that were half refused or worse are now served whole. It found these costs:
+
+- In an overload with loss, some refusals become "unknown": 141 of 6,000 requests of 1 MB with 3% of loss across 5 ms, against none without the fix and 321 at 416700f. Without loss none did.
+- In an overload the same caller's short calls wait longer, up to 1.7 s where they took 25 ms (1.9 s at 416700f), and more of them end *overloaded*: up to 113 of 150, against 20 (87 at 416700f).
+- Short calls are refused even beside a burst that fits. That is [open](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md).
+- With a timeout of 0.75 s a request can hardly wait: 157 of 6,000 of 20 KB were refused, against none at 416700f.

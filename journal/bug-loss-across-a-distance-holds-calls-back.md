@@ -31,3 +31,11 @@ In `lab/sim/tests/sim/fitting.rs`. The two `a_little_loss_` tests fail with the 
 Where a port is truly overloaded and sessions begin in its queue or 10 ms away, it drops up to 14% more packets. With 80 callers 10 ms from a port of 60 KB, 48 to 69 calls end unknown, against 36 to 45, and the longest stall on three seeds is 1,228 ms, against 939. With 16 callers, 10 ms away, the port completes 13 to 26% more calls.
 
 A session's first 32 answers, and one whose answers show over 20% of loss, still have the cap.
+
+## Review
+
+An independent review ran 1,500 fresh seeds from each of the swarm's four ranges, and none failed. It also ran twenty callers at a port of 50 Mbit/s with 25 to 150 KB of buffer, up to 10 ms away, with the fix and with the cap alone.
+In thirty steady or bursty loads, from about two thirds of the link's rate to all of it, the same number of calls failed either way: none, but for one load.
+
+It found a cost where the sessions begin during another twenty callers' overload, with 1% of loss, and then keep the link nearly full. Over twenty seeds and about 246,000 calls, with a port of 60 KB, 1,482 calls failed across 10 ms, against 42 with the cap alone,
+and 208 within a rack, against none. All but three were refusals. At a rate 12% lower the figures were 20 against none, and 13 against 22. Whether TCP would carry those loads in time was not measured.
