@@ -338,6 +338,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Ctrl-C was lost if it came just as a call failed](bug-python-ctrl-c-was-swallowed.md) | reading the code |
 | [A Python generator ran on the first of several requests, and its client was told of success](bug-python-generator-took-part-of-an-upload.md) | reading the code |
 | [An outsider that outran a first hello had responses sent to a third party](bug-responses-went-to-a-forged-address.md) | an independent review |
+| [Short calls are refused while a burst of the same caller's long requests fills its session](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md) | an independent review |
 | [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
 | [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |
 | [Without keys, a client could have a decoder load KV of its own making](bug-vllm-client-could-serve-its-own-kv.md) | reading the code |

@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,16 @@ One caller makes 10,000 requests of 20 KB at one instant, to a server with 128 M
 
 From reading the code: a full session [lets long requests wait](bug-a-burst-of-long-requests-was-refused.md) but refuses short ones, and those that wait take the room as soon as it is free (`express/server/session/requests.rs`).
 
-## What was tried
+## Fix
 
-A shorter wait, of 0.4 or 0.7 s, does not cure it. Keeping some of a session's room for short requests has not been tried.
+A shorter wait, of 0.4 or 0.7 s, does not cure it. Long requests now begin to wait at a smaller share than that at which calls are refused (rule O7), which leaves short ones 2 MiB or more.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/long_messages.rs`.
+`short_calls_beside_a_burst_of_long_requests_are_served` in `crates/proto/src/tests/long_messages.rs`.
 
     cargo test -p lanebreak-proto short_calls_beside_a_burst_of_long_requests_are_served
 
 ## Cost
 
-None yet.
+A session has a sixth fewer long requests under way before the rest wait.

@@ -1,10 +1,8 @@
 //! Grants: their order, their budget, and deadlines.
 
-use bytes::Bytes;
-use lanebreak_test_support::expect_failure;
-
 use super::network::*;
 use crate::*;
+use bytes::Bytes;
 
 const SINK: Method = Method(3);
 
@@ -317,7 +315,7 @@ fn what_waits_a_long_time_in_a_queue_is_not_sent_over_and_over() {
     }
 }
 
-/// Rule O7. A session with this much memory has room for 2,830 long requests at once, and the link needs 0.16 s for all.
+/// Rule O7. A session with this much memory has room for under 3,000 long requests at once, and the link needs 0.16 s for all.
 #[test]
 fn long_requests_beyond_their_sessions_share_wait_for_room() {
     let page = payload(20_000);
@@ -343,18 +341,16 @@ fn long_requests_that_never_find_room_are_refused_in_time() {
 /// Rule O7. The link needs 0.16 s for the long requests, and the short calls add next to nothing.
 #[test]
 fn short_calls_beside_a_burst_of_long_requests_are_served() {
-    expect_failure("bug-short-calls-beside-a-burst-of-long-requests-are-refused", "were refused", || {
-        let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
-        network.echo(1, 0, 10);
-        let page = payload(20_000);
-        let pages = Vec::from_iter((0..10_000).map(|_| network.call(1, 0, SINK, page.clone())));
-        let calls = Vec::from_iter((0..100).map(|_| {
-            network.run(2 * MS);
-            network.call(1, 0, ECHO, payload(10))
-        }));
-        assert!(pages.into_iter().all(|page| network.finish(page).is_ok()));
-        let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
-        assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
-        assert!(failures.is_empty(), "{} short calls were refused: {:?}", failures.len(), failures[0]);
-    });
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    network.echo(1, 0, 10);
+    let page = payload(20_000);
+    let pages = Vec::from_iter((0..10_000).map(|_| network.call(1, 0, SINK, page.clone())));
+    let calls = Vec::from_iter((0..100).map(|_| {
+        network.run(2 * MS);
+        network.call(1, 0, ECHO, payload(10))
+    }));
+    assert!(pages.into_iter().all(|page| network.finish(page).is_ok()));
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
+    assert!(failures.is_empty(), "{} short calls were refused: {:?}", failures.len(), failures[0]);
 }

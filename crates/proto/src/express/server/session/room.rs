@@ -13,6 +13,8 @@ const MAX_HELD_BYTES: usize = 1 << 30;
 const PARTS_OF_FREE: usize = 3;
 /// Its new calls are refused sooner, which leaves room for their verdicts and for the answers of those that run.
 const PARTS_OF_FREE_FOR_CALLS: usize = 4;
+/// Long requests, which can wait, are held off sooner still, which leaves room for short ones.
+const PARTS_OF_FREE_FOR_LONG_CALLS: usize = 5;
 
 impl Session {
     pub(super) fn may_keep_more<T>(&self, turn: &Turn<'_, T>) -> bool {
@@ -21,6 +23,10 @@ impl Session {
 
     pub(super) fn may_start_call<T>(&self, turn: &Turn<'_, T>) -> bool {
         self.tally.committed() * PARTS_OF_FREE_FOR_CALLS < free_bytes(turn)
+    }
+
+    pub(super) fn may_start_long_call<T>(&self, turn: &Turn<'_, T>) -> bool {
+        self.tally.committed() * PARTS_OF_FREE_FOR_LONG_CALLS < free_bytes(turn)
     }
 
     /// Replaces `old` by `new` in the session's tally and the partition's.
