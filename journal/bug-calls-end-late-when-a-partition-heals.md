@@ -18,7 +18,18 @@ The guard that needs no lock fired at 1.95 s whatever the call's timeout.
 An independent review's sketch mended the spinning and the guard: 682 late calls where there had been 4,034. What is left is the rush itself.
 
 In the test below the runtime's own timers were as late as its calls, since its workers took the long turns of the rush. Now the endpoint's own thread takes those while the partition is behind its timers, and the application leaves its calls as mail (`express/catch_up.rs`).
-The latest call of a run was 210 to 458 ms late before (6 runs), and 74 to 115 ms after (6 runs). The promise allows 100, so this stays open. [The audit's scene](audit-after-the-first-fixes.md) had 150 and 864 calls over 2 s in two runs before this change, and 1,448 and 3,424 in two after it. That is too few runs to blame it, but shows no gain.
+The latest call of a run was 210 to 458 ms late before (6 runs), and 74 to 115 ms after (6 runs). The promise allows 100, so this stays open. [The audit's scene](audit-after-the-first-fixes.md) had 150 and 864 calls over 2 s in two runs before this change, and 1,448 and 3,424 in two after it.
+So an independent review ran that scene eight times, on one commit with the change on and with it switched off, in turn:
+
+| Seed | Calls over 2 s, on | off | The latest in ms, on | off | Shorter timeouts overrun, on | off | The worst overrun in ms, on | off |
+|---|---|---|---|---|---|---|---|---|
+| 31 | 1,710 | 2,170 | 2,120 | 2,204 | 47 | 69 | 200 | 212 |
+| 32 | 2,154 | 196 | 2,188 | 2,043 | 75 | 33 | 243 | 140 |
+| 33 | 0 | 3,468 | | 2,143 | 0 | 212 | | 242 |
+| 34 | 1,993 | 2,617 | 2,159 | 2,131 | 183 | 474 | 219 | 216 |
+| All | 5,857 | 8,451 | 2,188 | 2,204 | 305 | 788 | 243 | 242 |
+
+With it fewer calls were late on three seeds of four, and the worst were as late. Runs differ by more than the two sides do, so this shows no harm and proves no gain. The change stays.
 
 Releasing the waiting calls 256 a turn, with no spinning for a lock that has been asked for, gave 144 to 167 ms by itself (3 runs), and was not kept.
 Not tried: not sending the calls with too little time left to be answered.
