@@ -34,9 +34,33 @@ Two shorter runs followed, in the same conditions, on "Show that heavy loss can 
 
 So `heal` was much worse than in the first run, even on the same seed. Between them, the endpoint's own thread began to catch up for its runtime. But a fourth run, `lab/audit/run --seed 11 heal` on the commit just before that change, had 864 and 28. It was stopped once it had played, and judged with `--judge`. The runs vary too much to blame the change, and show no gain from it.
 
+## Later runs
+
+Another independent review ran `heal` on seeds 31 to 34, each with catching up on and off, on "Show a pause that ends a new long call on a long path, as an expected failure".
+Seven of the eight runs broke P2 and P11, and none broke anything else. [The figures](bug-calls-end-late-when-a-partition-heals.md) show no harm from the change.
+
+It then ran every scene on "List every open bug in the README, and what has changed in the changelog", again on ten cores of a busy machine:
+
+    lab/audit/run --seed 21
+
+That judged 1,566,808 calls, 2,824 streams, 2,806 gRPC calls, 1,339 transfers and 38,501 cache requests, beside 1,082,932 calls by TCP.
+The faults were 34 kills (3 with an empty disk, and 3 with an old one), 8 drains, 32 pauses, 44 cuts, 10 spells of loss, 2 dead paths and 6 changes of key.
+Each of the 51 rules that judged anything caught a doctored record. **67 promises held, 4 were broken, and 59 were not judged**: those below, and P4 (Fast).
+
+| Scene | Verdict | Bug |
+|---|---|---|
+| `heal` | **P2 and P11 broken**: 2,325 calls ended after 2 s, the latest at 2,170 ms, and 37 overran a shorter timeout | [open](bug-calls-end-late-when-a-partition-heals.md) |
+| `loss` | **P5 and P21 broken**: 1,798 requests took over 500 ms, and at most 719. None failed | [open then](bug-loss-across-a-distance-holds-calls-back.md) |
+
+The other fourteen scenes broke nothing. But in `suspect` 96 calls outlasted their timer by over 100 ms, and by up to 311, while sleeping threads were on time. The rules did not count them against the library, and they were not traced.
+
+After the fix for `loss`, on "Take the loss across a distance off the known issues", that scene alone held on seed 21, once: none of 261,036 calls failed or took too long.
+
+`lab/blackbox/run.py --seconds 20 --seed 211` was started for `rust` and for `tuned`. The review's own limit of 38 s stopped each before it printed anything, so neither has a verdict.
+
 ## What this does not show
 
 One seed does not show a cure: `behind`, `python` and `burst` each passed on some seed at 416700f. Whether a fix or the busy machine made `loss` worse was not traced.
 
-Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. `lab/blackbox` was not run.
+Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. `lab/blackbox` gave no verdict.
 No scene has floods of pages, which [still fail on real processes](bug-a-backlog-of-pages-feeds-itself.md).
