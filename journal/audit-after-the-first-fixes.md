@@ -56,11 +56,11 @@ The other fourteen scenes broke nothing. But in `suspect` 96 calls outlasted the
 
 After the fix for `loss`, on "Take the loss across a distance off the known issues", that scene alone held on seed 21, once: none of 261,036 calls failed or took too long.
 
-`lab/blackbox/run.py --seconds 20 --seed 211` was started for `rust` and for `tuned`. The review's own limit of 38 s stopped each before it printed anything, so neither has a verdict.
+`lab/blackbox/run.py --seconds 20 --seed 211` was started for `rust` and for `tuned`. The review's own limit of 38 s stopped each before it printed anything. Run again side by side, on five cores each and on that same commit, `rust` passed, and `tuned` was stopped again, at 58 s.
 
 ## What this does not show
 
 One seed does not show a cure: `behind`, `python` and `burst` each passed on some seed at 416700f. Whether a fix or the busy machine made `loss` worse was not traced.
 
-Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. `lab/blackbox` gave no verdict.
+Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. No other layer of `lab/blackbox` was run.
 No scene has floods of pages, which [still fail on real processes](bug-a-backlog-of-pages-feeds-itself.md).
