@@ -64,3 +64,15 @@ One seed does not show a cure: `behind`, `python` and `burst` each passed on som
 
 Not judged: P7, P9, P24 to P27, P31 to P34, P37, P44, P51, P58, P62, P66, P70, P74 to P76, P84, P86, P90, P93 to P103, P106 to P120, and P122 to P130. No other layer of `lab/blackbox` was run.
 No scene has floods of pages, which [still fail on real processes](bug-a-backlog-of-pages-feeds-itself.md).
+
+## `loss` on three fresh seeds
+
+A further independent review checked [the fix for `loss`](bug-loss-across-a-distance-holds-calls-back.md) on "Keep some of a full session's room for short calls", with ten cores of a shared machine. It made no other runs.
+
+| Command | Calls | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 31 loss burst behind` | 262,332 in `loss`, 24,000 in `burst` and 25,595 in `behind` | held |
+| `lab/audit/run --seed 32 loss` | 264,924 | held |
+| `lab/audit/run --seed 33 loss` | 261,612 | held |
+
+Every call succeeded. In each run 15 promises held, P5 and P21 among them, none was broken, and 115 were not judged.

@@ -16,7 +16,7 @@ On real processes, at 14,000 calls a second, 692 to 26,821 requests a run took o
 
 The cap is there for sessions that begin behind a full buffer, and such a buffer drops much. So a session's least round trip is now trusted while four in five of its answers show no loss, and the cap holds otherwise (`baseline.rs`, rule R6). A path of under 2 ms is treated as before.
 
-In the simulator, across 4, 10 and 20 ms with 0.5 to 4% of loss, on seeds 4 to 9, no call fails, the median is the round trip, and the slowest call takes 270 ms. The audit's scene has not been run again on real processes.
+In the simulator, across 4, 10 and 20 ms with 0.5 to 4% of loss, on seeds 4 to 9, no call fails, the median is the round trip, and the slowest call takes 270 ms. The audit's scene [now holds on real processes](#on-real-processes).
 
 To trust every least round trip cures this too. But where forty callers join an overload of a port of 25 KB, 15,749 to 19,031 calls then end unknown. With the cap, and with this fix, 2,369 to 2,809 do.
 
@@ -39,3 +39,15 @@ In thirty steady or bursty loads, from about two thirds of the link's rate to al
 
 It found a cost where the sessions begin during another twenty callers' overload, with 1% of loss, and then keep the link nearly full. Over twenty seeds and about 246,000 calls, with a port of 60 KB, 1,482 calls failed across 10 ms, against 42 with the cap alone,
 and 208 within a rack, against none. All but three were refusals. At a rate 12% lower the figures were 20 against none, and 13 against 22. Whether TCP would carry those loads in time was not measured.
+
+## On real processes
+
+An independent review made these runs, and no others, on "Keep some of a full session's room for short calls", with ten cores of a shared machine.
+
+| Command | Calls | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 31 loss burst behind` | 262,332 in `loss`, 24,000 in `burst` and 25,595 in `behind` | held |
+| `lab/audit/run --seed 32 loss` | 264,924 | held |
+| `lab/audit/run --seed 33 loss` | 261,612 | held |
+
+No call failed, and the rule that a request arrives within 500 ms (`moves.short`) was never broken. In each run that rule caught a doctored record. These seeds were not run without the fix.
