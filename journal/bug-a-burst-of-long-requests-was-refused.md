@@ -34,5 +34,5 @@ It ran them with the fix, without it, and at 416700f. No request ran twice, and 
 
 - In an overload with loss, some refusals become "unknown": 141 of 6,000 requests of 1 MB with 3% of loss across 5 ms, against none without the fix and 321 at 416700f. Without loss none did.
 - In an overload the same caller's short calls wait longer, up to 1.7 s where they took 25 ms (1.9 s at 416700f), and more of them end *overloaded*: up to 113 of 150, against 20 (87 at 416700f).
-- Short calls are refused even beside a burst that fits. That is [open](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md).
+- Short calls are refused even beside a burst that fits. That was [open then](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md).
 - With a timeout of 0.75 s a request can hardly wait: 157 of 6,000 of 20 KB were refused, against none at 416700f.
