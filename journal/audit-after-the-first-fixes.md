@@ -56,7 +56,7 @@ The other fourteen scenes broke nothing. But in `suspect` 96 calls outlasted the
 
 After the fix for `loss`, on "Take the loss across a distance off the known issues", that scene alone held on seed 21, once: none of 261,036 calls failed or took too long.
 
-`lab/blackbox/run.py --seconds 20 --seed 211` was started for `rust` and for `tuned`. The review's own limit of 38 s stopped each before it printed anything. Run again side by side, on five cores each and on that same commit, `rust` passed, and `tuned` **broke `no_needless_errors` once** in 102,193 calls: a request of 14 MB ended `NotExecuted(Overloaded)` after 1.865 s. That was not traced. Its other rules held, and the limit of 58 s stopped it after it had printed them.
+`lab/blackbox/run.py --seconds 20 --seed 211` was started for `rust` and for `tuned`. The review's own limit of 38 s stopped each before it printed anything. Run again side by side, on five cores each and on that same commit, `rust` passed, and `tuned` **broke `no_needless_errors` once** in 102,193 calls: a request of 14 MB ended `NotExecuted(Overloaded)` after 1.865 s. Throughout that call every host and the relay were waiting for cores, and three transfers to the same host took 2.5 to 3.7 s. No TCP ran beside it, so whether it fitted is not known. If it did, it is of the kind of [an open bug](bug-steady-pushes-collapse-a-busy-receiver.md). Its other rules held, and the limit of 58 s stopped it after it had printed them.
 
 ## What this does not show
 

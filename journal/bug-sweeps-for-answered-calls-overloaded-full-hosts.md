@@ -30,3 +30,7 @@ Eight seeds now fail 1,168 calls in all and at most 1,125 on one, against 4,109 
 
 An answer that is never acknowledged is kept up to 500 ms past its deadline, as at 416700f.
 In the table of scenarios, `chaos` went from 729 errors to 732, and its queue from 174 KB to 192.
+
+## Review
+
+An independent review read the fix, and ran no attack. It found no hole: the search is bounded, and an unfinished call's deadline is never passed over.
