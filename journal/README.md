@@ -202,6 +202,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Beside hundreds of other suspects, one that returns is refused for over a second](bug-hundreds-of-suspects-are-probed-slowly.md) | W14 |
 | [A transfer whose own path is broken waits ten minutes, and not 30 s, while other transfers crowd its server](bug-a-broken-path-is-taken-for-a-crowd.md) | an independent review |
 | [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
+| [A burst of thousands of long requests with a short timeout is refused in part](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) | an independent review |
 | [If the wall clock steps forward and back again while a server is paused, a handler can start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | an independent review |
 | [A transfer that smaller calls keep off its link for 30 s fails as `Stalled`](bug-a-flood-of-calls-stalls-a-transfer.md) | an independent review |

@@ -40,6 +40,8 @@ A push of 1 GB from tmpfs takes 1.5 s for 1.0, since the file is read twice.
 | A transfer that smaller calls keep off its link fails after 30 s, where it waited for ever | [open](bug-a-flood-of-calls-stalls-a-transfer.md) |
 | With little memory, a waiting message can go 0.8 s without a byte, where it took memory without bound | [open](bug-a-message-got-no-byte-while-others-filled-the-memory.md) |
 | On a path of 80 ms, a pause of just under 0.9 s can end a new long call | [open](bug-a-pause-ends-a-new-long-call-on-a-long-path.md) |
+| Thousands of long requests at one instant are refused in part, if their timeout is under a second | [open](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) |
+| A lossy port that is nearly full sheds more short calls | [mended](bug-loss-across-a-distance-holds-calls-back.md) |
 | A gRPC server that ignores `proxy out` for 1.4 s loses its open calls | [mended](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) |
 | A push whose order among its rivals cannot be known fails | [mended](bug-an-earlier-push-inherited-a-later-ones-object.md) |
 

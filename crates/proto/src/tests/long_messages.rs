@@ -1,5 +1,7 @@
 //! Grants: their order, their budget, and deadlines.
 
+use lanebreak_test_support::expect_failure;
+
 use super::network::*;
 use crate::*;
 use bytes::Bytes;
@@ -353,4 +355,18 @@ fn short_calls_beside_a_burst_of_long_requests_are_served() {
     let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
     assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
     assert!(failures.is_empty(), "{} short calls were refused: {:?}", failures.len(), failures[0]);
+}
+
+/// Rule O7. The link needs 0.1 s for all.
+#[test]
+fn a_burst_of_long_requests_with_a_short_timeout_is_served() {
+    expect_failure("bug-a-burst-of-long-requests-with-a-short-timeout-is-refused", "Overloaded", || {
+        let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+        let page = payload(20_000);
+        let calls = Vec::from_iter((0..6_000).map(|_| {
+            network.start(1, NewCall { timeout: 600 * MS, ..network.new_call(0, SINK, page.clone()) }).0
+        }));
+        let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+        assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
+    });
 }

@@ -1,0 +1,28 @@
+# A burst of thousands of long requests with a short timeout is refused in part
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+Of 10,000 requests of 20 KB that one caller made at one instant, 7,167 failed with a timeout of 0.6 s and 1,494 with 0.8 s, though the link needed 0.16 s. With 0.8 s, 3 of 100 short calls beside them were refused too.
+It is new since 416700f, which served 6,000 such requests with a timeout of 0.75 s.
+
+## Cause
+
+A full session lets a long request [come again](bug-a-burst-of-long-requests-was-refused.md) only while it has over 0.7 s left. The server is told the time that is left, and not how long the call has waited.
+
+## What was tried
+
+No fix yet. The server could let a request wait for as long as it has more time than the session's long requests need at the measured rate.
+
+## Test
+
+An expected failure in `crates/proto/src/tests/long_messages.rs`.
+
+    cargo test -p lanebreak-proto a_burst_of_long_requests_with_a_short_timeout
+
+## Cost
+
+None yet.
