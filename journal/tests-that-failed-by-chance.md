@@ -65,6 +65,12 @@ The last was chosen because it leaves messages of one length in their order. The
 Wrong guesses. Without the bulk threads' long time slice, the cache's hardest cases failed 5 times in 40 beside three busy loops a core, and 12 with it: not the whole cause.
 The longest stall of the lab on two cores was blamed on memory that the hypervisor had yet to back, which takes 6 ms a huge page. Touching it first changed nothing.
 
+## A descriptor over 1023
+
+`test_the_cache_and_its_clients_follow_a_rotation_with_no_miss` failed in one run of the suite, and passed in three. Its stand-in for LMCache's adapter waited with `select`, which refuses a descriptor over 1023.
+On loopback and 32 cores a cache's client has 16 endpoints and 225 descriptors, which it keeps after `close` until it is dropped. An expected failure's traceback kept two such clients until the garbage collector
+next ran, and whether it had run was chance. Running only the files from `test_connector.py` to `test_operating.py` failed six times in six. The tests now wait with `poll`, with the same limits.
+
 ## What still fails on a swamped machine
 
 These were left as they are, since their limits are the promises.

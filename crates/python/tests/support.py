@@ -1,6 +1,7 @@
 """Small helpers that the tests share."""
 
 import random
+import select
 import subprocess
 import sys
 import textwrap
@@ -19,6 +20,13 @@ def eventually(happened):
     while not happened():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.002)
+
+
+def becomes_readable(descriptor, seconds):
+    """Not by `select`, which refuses a descriptor over 1023: a cache's client has hundreds on a host with many cores."""
+    watch = select.poll()
+    watch.register(descriptor, select.POLLIN)
+    return bool(watch.poll(seconds * 1000))
 
 
 def counted(client, peer, name):

@@ -4,7 +4,6 @@ import ctypes
 import itertools
 import random
 import re
-import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +12,7 @@ from pathlib import Path
 
 import numpy
 import pytest
-from support import can_resize, eventually, pattern
+from support import becomes_readable, can_resize, eventually, pattern
 
 from lanebreak import Cache, errors
 from lanebreak.lmcache import Connector
@@ -31,7 +30,7 @@ class Adapter:
         self.connector.close()
 
     def finish(self, number):
-        while select.select([self.connector.event_fd()], [], [], 10)[0]:
+        while becomes_readable(self.connector.event_fd(), 10):
             for completed, ok, error, results in self.connector.drain_completions():
                 assert completed == number
                 self.error = error
@@ -145,7 +144,7 @@ def test_a_batch_that_is_cut_off_has_let_go_of_its_buffers_when_it_completes(sta
     with closing(Adapter([server], link_gbps=0.1, streams=1)) as adapter:
         buffer = bytearray(10_000_000)
         number = adapter.connector.submit_batch_set(["key"], [buffer])
-        select.select([adapter.connector.event_fd()], [], [], 10)
+        becomes_readable(adapter.connector.event_fd(), 10)
         assert adapter.connector.drain_completions() == []
         server.kill()
         assert adapter.finish(number) == (False, [False]) and can_resize(buffer)

@@ -16,9 +16,12 @@ def length_of(key):
 
 
 def use(connector):
+    watch = select.poll()
+    watch.register(connector.event_fd(), select.POLLIN)
+
     def results_of(batch):
         while True:
-            select.select([connector.event_fd()], [], [])
+            watch.poll()
             for number, _, _, results in connector.drain_completions():
                 if number == batch:
                     return time.monotonic(), results

@@ -110,7 +110,9 @@ def the_later_of_two_pushes_wins(spoilt):
 
 def a_cache_forgets_the_least_recently_used(spoilt):
     def results_of(batch):
-        while select.select([cache.event_fd()], [], [], 5)[0]:
+        watch = select.poll()
+        watch.register(cache.event_fd(), select.POLLIN)
+        while watch.poll(5_000):
             for number, _, _, results in cache.drain_completions():
                 if number == batch:
                     return results
