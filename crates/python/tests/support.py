@@ -23,7 +23,7 @@ def eventually(happened):
 
 
 def becomes_readable(descriptor, seconds):
-    """Not by `select`, which refuses a descriptor over 1023: a cache's client has hundreds on a host with many cores."""
+    """Not by `select`, which refuses a descriptor over 1023: on many cores, a cache's client has hundreds."""
     watch = select.poll()
     watch.register(descriptor, select.POLLIN)
     return bool(watch.poll(seconds * 1000))
