@@ -7,7 +7,7 @@ use lanebreak_workload::scenarios;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Decides everything. Seeds from 1000000 on are kept for reporting: do not debug with them
+    /// Decides everything. Seeds 1000000..10000000 are kept for reporting: do not debug with them. Higher ones are harder
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
     /// Where to write topology.json, trace.csv and faults.csv

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use lanebreak_runner::Machine;
-use lanebreak_workload::recovery::{self, Case};
+use lanebreak_workload::recovery::{self, Case, Judgement};
 use rayon::prelude::*;
 
 use super::interrupt;
@@ -42,7 +42,13 @@ impl Arguments {
         ensure!(!names.is_empty(), "the cases are {}", recovery::names().join(", "));
         let runs = Vec::from_iter(names.iter().flat_map(|name| self.seeds.clone().map(move |it| (name, it))));
         let build = |name, seed| recovery::build(name, seed, self.scale);
-        let print = |name, seed, line| println!("{name:<20}{seed:>4} {line}");
+        let mut exit_code = ExitCode::SUCCESS;
+        let mut print = |name, seed, Judgement { line, breaks_a_rule }| {
+            println!("{name:<20}{seed:>4} {line}");
+            if breaks_a_rule {
+                exit_code = ExitCode::FAILURE;
+            }
+        };
         if self.lab {
             let machine = Machine::claim()?;
             machine.warning().iter().for_each(|warning| println!("{warning}"));
@@ -55,12 +61,12 @@ impl Arguments {
                 print(name, *seed, line?);
             }
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(exit_code)
     }
 
-    fn in_the_lab(&self, case: &Case, seed: u64, machine: &Machine) -> anyhow::Result<String> {
+    fn in_the_lab(&self, case: &Case, seed: u64, machine: &Machine) -> anyhow::Result<Judgement> {
         if case.workload.topology.hosts() > MOST_LAB_HOSTS {
-            return Ok("is only for the simulator".into());
+            return Ok(Judgement { line: "is only for the simulator".into(), breaks_a_rule: false });
         }
         let scenario = ScenarioArguments { seed, hosts: hosts(case), warm: case.warm, ..Default::default() };
         let options = scenario.lab_options(self.transport, &case.workload.topology);
@@ -70,7 +76,7 @@ impl Arguments {
     }
 }
 
-fn simulated(case: &Case, seed: u64) -> anyhow::Result<String> {
+fn simulated(case: &Case, seed: u64) -> anyhow::Result<Judgement> {
     let (hosts, warm) = (hosts(case).into(), case.warm);
     let options = lanebreak_sim::Options { seed, hosts, warm, stand_ins: true, ..Default::default() };
     Ok(recovery::judge(case, |workload| lanebreak_sim::simulate(workload, options, |_| ()))?)

@@ -15,7 +15,7 @@ use super::transport::TransportName;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// From A up to but not including B, or one seed. Those from 1000000 on are kept for reporting, and are not named
+    /// From A up to but not including B, or one seed. Those in 1000000..10000000 are kept for reporting, and are not named
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..100")]
     seeds: Range<u64>,
     /// Run them one by one in the lab, beside TCP, in place of the simulator. Needs root, or `unshare -Ur`

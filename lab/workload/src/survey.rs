@@ -87,9 +87,9 @@ impl Finding {
         }
     }
 
-    /// Whether a rule was broken, or a call failed of a load that fits.
+    /// Whether a rule was broken, or a call failed or a message stalled in a load that fits.
     pub fn has_failed(&self) -> bool {
-        self.breaks_a_rule || self.has_errors && self.did_fit != Some(false)
+        self.breaks_a_rule || (self.has_errors || self.has_stalled) && self.did_fit != Some(false)
     }
 
     /// Infinite if more than one step in a hundred failed.

@@ -1,5 +1,5 @@
 use super::{Finding, Survey, Yardstick};
-use crate::{CallRecord, Execution, History, Host, MS, Outcome, Row, Topology, Workload};
+use crate::{Action, CallRecord, Execution, Fault, History, Host, MS, Outcome, Row, Topology, Workload};
 
 /// A step of one call, and a pull.
 fn workload() -> Workload {
@@ -34,6 +34,15 @@ fn a_survey_gives_the_share_with_no_error_the_cost_of_bulk_and_errors_by_kind() 
 fn an_error_counts_only_if_tcp_carried_the_load_in_time() {
     let failed = |tcp_ms| finding(1, Outcome::Unknown, tcp_ms).has_failed();
     assert!(failed(None) && failed(Some(1_200)) && !failed(Some(1_201)));
+}
+
+#[test]
+fn a_stall_fails_a_load_that_fits_though_it_has_a_fault() {
+    let jittery = Workload { faults: vec![Fault::outage(0, Action::Jitter, 0, MS)], ..workload() };
+    let mut stalled = history(&[(3, Outcome::Ok), (600, Outcome::Ok)]);
+    let over_tcp = stalled.clone();
+    stalled.counters.longest_stall_ms = Some(500.0);
+    assert!(Finding::new(1, &jittery, &stalled, Yardstick::Tcp(&over_tcp)).has_failed());
 }
 
 #[test]

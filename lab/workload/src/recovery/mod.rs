@@ -23,8 +23,16 @@ fn timed<'a>(workload: &'a Workload, history: &History) -> Vec<Timed<'a>> {
     }))
 }
 
-/// Has `run` carry the case's workload, and says in a line how that went.
-pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> Result<String, E> {
+/// How a case went.
+pub struct Judgement {
+    /// The figures, and any rule that was broken.
+    pub line: String,
+    /// Whether one was.
+    pub breaks_a_rule: bool,
+}
+
+/// Has `run` carry the case's workload, and says how that went.
+pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> Result<Judgement, E> {
     let history = run(&case.workload)?;
     let (calls, counters) = (timed(&case.workload, &history), &history.counters);
     let figure = match case.figure {
@@ -53,7 +61,8 @@ pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> R
         |wanted: fn(Outcome) -> bool| history.calls.iter().filter(|call| wanted(call.outcome)).count();
     let verdicts = Report::new(&case.workload, &history).verdicts;
     let broken = verdicts.iter().filter(|verdict| verdict.status == Status::Broken);
-    Ok(format!(
+    let breaks_a_rule = broken.clone().next().is_some();
+    let line = format!(
         "{:>7} fail {:>5} unknown {:.3} packets {:>6} drops, stall {:>4.0} ms, {figure}{}",
         count(Outcome::is_error),
         count(|outcome| outcome == Outcome::Unknown),
@@ -61,7 +70,8 @@ pub fn judge<E>(case: &Case, run: impl Fn(&Workload) -> Result<History, E>) -> R
         counters.switch_drops + counters.kernel_drops,
         counters.longest_stall_ms.unwrap_or_default(),
         String::from_iter(broken.map(|verdict| format!(", BROKE {}", verdict.promise))),
-    ))
+    );
+    Ok(Judgement { line, breaks_a_rule })
 }
 
 fn between<'a>(calls: &'a [Timed<'a>], from_ns: u64, to_ns: u64) -> &'a [Timed<'a>] {
@@ -103,3 +113,6 @@ fn whole_steps(calls: &[Timed], capacity_per_s: f64, crosses: fn(&Row) -> bool) 
     }
     format!("{:.0}% to whole steps, {others_failed} others fail", 20.0 * carried as f64 / capacity_per_s)
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@
 //! slow handler and a response together take at most the 1.2 s that TCP is allowed, with the rest of the rate to spare.
 
 use super::SPAN_NS;
-use crate::{Action, Host, MS, Row, Topology, Workload};
+use crate::{Action, Fault, Host, MS, Row, Topology, Workload};
 
 const USABLE: f64 = 0.7;
 const LONGEST_BACKLOG_NS: u64 = 500 * MS;
@@ -21,6 +21,8 @@ const HOST: Cost = Cost { message_ns: 15_000.0, byte_ns: 0.7 };
 const LAB: Cost = Cost { message_ns: 5_000.0, byte_ns: 0.7 };
 /// The window that a sender is taken to have when jitter stretches its round trip.
 const WINDOW_BYTES: f64 = 500_000.0;
+/// The round trip that a sender is taken to have, without jitter, when loss cuts its window.
+const ROUND_TRIP_NS: f64 = 200_000.0;
 
 #[derive(Clone, Copy)]
 struct Cost {
@@ -54,7 +56,7 @@ pub(super) struct Fluid {
 }
 
 impl Fluid {
-    /// The workload's network with no traffic. Each of its faults is taken to last throughout.
+    /// The workload's network with no traffic. Each of its faults but a pause is taken to last throughout.
     pub fn new(Workload { topology, faults, .. }: &Workload) -> Self {
         let mut fluid = Self {
             topology: topology.clone(),
@@ -63,15 +65,20 @@ impl Fluid {
             uplinks: vec![Link::new(topology.uplink_gbps); topology.racks as usize],
             lab: Resource::new(LAB),
         };
+        let worst =
+            |action| faults.iter().filter(|it| it.action == action).map(|it| it.value).fold(0.0, f64::max);
+        // A round trip may cross two ports with jitter, each twice.
+        let round_trip_ns = ROUND_TRIP_NS + 4.0 * worst(Action::Jitter) * 1e3;
         for fault in faults {
             for host in fault.target.hosts(fault.action, topology) {
-                fluid.hinder(host, fault.action, fault.value);
+                fluid.hinder(host, fault, round_trip_ns);
             }
         }
         fluid
     }
 
-    fn hinder(&mut self, host: Host, action: Action, value: f64) {
+    fn hinder(&mut self, host: Host, fault: &Fault, round_trip_ns: f64) {
+        let Fault { action, value, .. } = *fault;
         let Link { up, down } = &mut self.links[host.index()];
         match action {
             Action::Busy => self.processors[host.index()].slow_by(1.0 + value / 100.0),
@@ -81,6 +88,15 @@ impl Fluid {
                 // A round trip may cross two such ports, each twice.
                 let byte_ns = 4.0 * value * 1e3 / WINDOW_BYTES;
                 [up, down].into_iter().for_each(|way| way.cost.byte_ns = way.cost.byte_ns.max(byte_ns));
+            }
+            Action::Loss => {
+                // Mathis's law, for a packet that may cross two such ports.
+                let byte_ns = round_trip_ns * (2.0 * value / 100.0).sqrt() / self.topology.mtu as f64;
+                [up, down].into_iter().for_each(|way| way.cost.byte_ns = way.cost.byte_ns.max(byte_ns));
+            }
+            Action::Pause => {
+                let stopped = [up, down, &mut self.processors[host.index()]];
+                stopped.into_iter().for_each(|resource| resource.stop(fault.at_ns, fault.duration_ns));
             }
             _ => unreachable!("{action:?} is never drawn"),
         }
@@ -135,6 +151,10 @@ impl Resource {
 
     fn add(&mut self, at_ns: u64, wire_bytes: f64) {
         self.work_ns[(at_ns / SLOT_NS) as usize] += self.cost.message_ns + wire_bytes * self.cost.byte_ns;
+    }
+
+    fn stop(&mut self, at_ns: u64, duration_ns: u64) {
+        self.work_ns[(at_ns / SLOT_NS) as usize] += USABLE * duration_ns as f64;
     }
 
     fn keeps_up(&self) -> bool {

@@ -1,22 +1,24 @@
-//! Traffic that nobody designed. A seed draws a network, its conditions, and a mix of [`motifs`].
+//! Traffic that nobody designed. A seed draws a network, its conditions, and a mix of [`motifs`]. High ones add [`hardships`].
 //!
 //! Whatever is drawn is kept only if the whole still fits by the [`fluid`] model, so no call of it may fail.
 //! A seed means the same only while the same things are drawn in the same order.
 
 mod fluid;
+mod hardships;
 mod motifs;
 #[cfg(test)]
 mod tests;
 
-use std::ops::{Range, RangeFrom};
+use std::ops::Range;
 
 use self::fluid::Fluid;
+use self::hardships::{Hardship, SEEDS_EACH};
 use self::motifs::{BULK, Motif, SHORT, Setting};
 use super::builder::Builder;
 use crate::{Action, Fault, Host, MS, SECOND, Target, Topology, Workload};
 
 /// These seeds are run only to report, never to debug, so that they stay traffic that no fix was fitted to.
-pub const RESERVED_SEEDS: RangeFrom<u64> = 1_000_000..;
+pub const RESERVED_SEEDS: Range<u64> = 1_000_000..SEEDS_EACH;
 
 /// Every row starts within this time.
 const SPAN_NS: u64 = 3 * SECOND;
@@ -26,17 +28,26 @@ const TRIES: i32 = 12;
 /// The workload of `seed`.
 pub fn generate(seed: u64) -> Workload {
     let mut builder = Builder::new(seed, 1.0);
-    draw(&mut builder);
+    let hardships = Hardship::draw(seed, &mut builder);
+    draw(&mut builder, &hardships);
     builder.finish()
 }
 
-fn draw(builder: &mut Builder) {
+fn draw(builder: &mut Builder, hardships: &[Hardship]) {
     builder.workload.topology = topology(builder);
     let hub = Host(builder.rng.u32(..builder.workload.topology.hosts()));
     builder.workload.faults = conditions(builder, hub);
+    for hardship in hardships {
+        let Some(fault) = hardship.fault(builder, hub) else { continue };
+        builder.workload.faults.retain(|other| other.action != fault.action);
+        builder.workload.faults.push(fault);
+    }
 
     let mut fluid = Fluid::new(&builder.workload);
     let whole = Setting { hub, span: 0..SPAN_NS, size: 1.0 };
+    for motif in hardships.iter().filter_map(|hardship| hardship.motif()) {
+        add(builder, &mut fluid, motif, whole.clone());
+    }
     add(builder, &mut fluid, motifs::steps, whole.clone());
     let bulk = builder.pick(&BULK);
     add(builder, &mut fluid, bulk, whole);

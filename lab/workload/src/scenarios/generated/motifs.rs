@@ -155,7 +155,7 @@ fn service_ns(builder: &mut Builder, slowest_ns: u64) -> u64 {
 }
 
 /// From one to all of the other hosts, and the hub too if asked.
-fn crowd(builder: &mut Builder, hub: Host, with_hub: bool) -> Vec<Host> {
+pub(super) fn crowd(builder: &mut Builder, hub: Host, with_hub: bool) -> Vec<Host> {
     let mut others =
         Vec::from_iter((0..builder.workload.topology.hosts()).map(Host).filter(|&host| host != hub));
     builder.rng.shuffle(&mut others);

@@ -1,5 +1,6 @@
 use super::fluid::Fluid;
 use super::generate;
+use super::hardships::SEEDS_EACH;
 use crate::{Action, Fault, Host, MS, Row, SECOND, Topology, Workload};
 
 /// Whether host 0 can take so many shards of 10 MB at once, on links of 1 Gbit/s.
@@ -46,5 +47,29 @@ fn fifty_seeds_reach_every_size_direction_and_condition() {
         let with =
             workloads.iter().filter(|workload| workload.faults.iter().any(|fault| fault.action == action));
         assert!((5..25).contains(&with.count()), "{action:?}");
+    }
+}
+
+#[test]
+fn each_range_of_high_seeds_draws_its_hardship_in_a_valid_workload_that_fits() {
+    fn many(workload: &Workload, holds: fn(&Row) -> bool) -> bool {
+        workload.trace.iter().filter(|row| holds(row)).count() > 3_000
+    }
+    let signs: [fn(&Workload) -> bool; 6] = [
+        |it| many(it, |row| row.service_ns > 2 * MS),
+        |it| many(it, |row| (4_000..256_000).contains(&row.size())),
+        |it| it.faults.iter().any(|fault| fault.action == Action::Jitter && fault.value >= 10_000.0),
+        |it| it.faults.iter().any(|fault| fault.action == Action::Loss),
+        |it| it.faults.iter().any(|fault| fault.action == Action::Pause),
+        |it| it.faults.len() > 1,
+    ];
+    for (range, shows) in (1..).zip(signs) {
+        let workloads = Vec::from_iter((0..4).map(|seed| generate(range * SEEDS_EACH + seed)));
+        assert!(workloads.iter().any(shows), "range {range}");
+        for workload in workloads {
+            let dir = tempfile::tempdir().unwrap();
+            workload.write(dir.path()).unwrap();
+            assert!(Workload::read(dir.path()).is_ok() && Fluid::new(&workload).admit(&workload.trace));
+        }
     }
 }
