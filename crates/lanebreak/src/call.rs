@@ -232,3 +232,7 @@ impl<T> fmt::Debug for Call<T> {
         f.debug_struct("Call").field("ended", &self.slot.has_ended()).finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+#[path = "call_tests.rs"]
+mod tests;

@@ -36,6 +36,8 @@ pub(crate) struct Slot {
 #[derive(Default)]
 struct Contents {
     result: Option<Result<Bytes, Box<Failure>>>,
+    /// How one leg of a hedged call has failed, while the other goes on.
+    foreseen: Option<Box<Failure>>,
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
     waker: Option<Guarded<Waker>>,
@@ -109,10 +111,16 @@ impl Slot {
         self.deadline + GRACE
     }
 
+    /// Has the call end with `failure`, and not "unknown", if it becomes overdue.
+    pub fn foresee(&self, failure: &Failure) {
+        self.contents().foreseen = Some(Box::new(failure.clone()));
+    }
+
     /// Returns whether the call has ended, by this or otherwise.
     pub fn end_if_overdue(&self, now: Time) -> bool {
         if now >= self.overdue_at() {
-            self.fill(Err(Failure::Unknown(Doubt::TimedOut)));
+            let foreseen = self.contents().foreseen.as_deref().cloned();
+            self.fill(Err(foreseen.unwrap_or(Failure::Unknown(Doubt::TimedOut))));
         }
         self.has_ended()
     }

@@ -141,12 +141,13 @@ impl State {
         let Self { express, dispatcher, meter, drain, .. } = self;
         let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;
         *other_paths_seem_closed = partition.lanes().source_ports.confer(express);
-        let more = express.finish_turn(
-            now,
-            read,
-            &mut Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted },
-            sends,
-        );
+        let failed_legs = Vec::new();
+        let mut events =
+            Events { now, partition, dispatcher, meter, ended, cancelled, has_accepted, failed_legs };
+        let more = express.finish_turn(now, read, &mut events, sends);
+        for (call, failure) in events.failed_legs {
+            express.hedged_token(call).into_iter().for_each(|ending| ending.slot().foresee(&failure));
+        }
         // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
         for (ending, result) in &*ended {
             if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
@@ -197,6 +198,7 @@ struct Events<'a> {
     ended: &'a mut Vec<(Ending, Result<Bytes, Failure>)>,
     cancelled: &'a mut Vec<Arc<Cancellation>>,
     has_accepted: &'a mut bool,
+    failed_legs: Vec<(CallHandle, Failure)>,
 }
 
 impl Sink<Ending> for Events<'_> {
@@ -205,6 +207,10 @@ impl Sink<Ending> for Events<'_> {
             Event::Ended(ending, result) => {
                 self.meter.call_ended(&ending, &result);
                 self.ended.push((ending, result));
+                None
+            }
+            Event::LegFailed(call, failure) => {
+                self.failed_legs.push((call, failure));
                 None
             }
             Event::Request(request) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::CallHandle;
 use crate::failure::{Failure, Status, Verdict};
 use crate::memory::Buffer;
 use crate::payload::Payload;
@@ -76,6 +77,9 @@ pub enum Answer {
 pub enum Event<T> {
     /// A call has ended. Every call does, once.
     Ended(T, Result<Bytes, Failure>),
+    /// One leg of this hedged call has run and failed, and the call ends so unless the other
+    /// succeeds. It is for a driver that may have to end the call without us (rule F7).
+    LegFailed(CallHandle, Failure),
     /// A long request has begun to arrive. Answering now with a verdict saves moving it.
     Announced {
         /// What to answer it by.

@@ -98,6 +98,11 @@ impl<T> Express<T> {
         self.caller.settle_hedges(now, &mut self.shared);
     }
 
+    /// The token of a hedged call that has not ended.
+    pub fn hedged_token(&self, call: CallHandle) -> Option<&T> {
+        self.caller.hedged_token(call)
+    }
+
     /// Answers a request. Ignored if the request has been answered or given up.
     pub fn answer(&mut self, now: Time, id: RequestId, answer: Answer) {
         self.server.answer(now, id, answer, &mut self.shared);

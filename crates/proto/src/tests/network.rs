@@ -244,7 +244,7 @@ impl Network {
                     self.executed.push((index, request));
                 }
                 Event::Cancelled(id) => self.cancelled.push(id),
-                Event::Announced { .. } | Event::Suspect(_) => {}
+                Event::Announced { .. } | Event::LegFailed(..) | Event::Suspect(_) => {}
             }
         }
         while let Some(handoff) = host.express.poll_handoff() {

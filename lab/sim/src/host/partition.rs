@@ -185,6 +185,8 @@ impl Sink<Token> for Events<'_, '_, '_> {
             Event::Suspect(peer) => self.suspects.push(peer),
             // A handler that has started runs to its end.
             Event::Announced { .. } | Event::Cancelled(_) => {}
+            // Only the protocol ends a call here.
+            Event::LegFailed(..) => {}
         }
         None
     }
