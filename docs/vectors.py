@@ -11,7 +11,7 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
-PARAMETERS = pack(">6H", 1472, 8192, 1401, 2048, 8192, 65535)
+PARAMETERS = pack(">6H", 1472, 8192, 1397, 2048, 8192, 65535)
 
 
 def expand(key, info, length):
@@ -47,9 +47,10 @@ def piece(flags, length, offset, data):
 
 
 STAMP = pack(">I", 3)
+READING = pack(">I", 8)
 ECHO = STAMP + pack(">HI", 5, 6)
 FRAMES = {
-    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + piece(2, 5, 0, b"hello")),
+    "request": frame(1, STAMP + pack(">IQI", 2, fnv1a(b"echo"), 1_000_000) + READING + piece(2, 5, 0, b"hello")),
     "probe": frame(2, pack(">HH", 0, 65535) + STAMP),
     "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
@@ -58,6 +59,7 @@ FRAMES = {
     "working": frame(7, ECHO),
     "answered": frame(8, ECHO),
     "fetch": frame(10, pack(">HH", 10, 20) + STAMP),
+    "clock": frame(11, READING),
     "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
 }
 
@@ -89,8 +91,8 @@ def packets(key):
         return seal(label + message, grant << 32 | chunk, header, body)
 
     return {
-        "hello": sign(b"\x01\x01" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
-        "welcome": sign(b"\x02\x01" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS),
+        "hello": sign(b"\x01\x02" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
+        "welcome": sign(b"\x02\x02" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),
@@ -102,7 +104,7 @@ def packets(key):
     }
 
 
-HINTS = {"reject": b"\x03\x01" + NONCE, "misdirected": b"\x07\x01" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(79)}
+HINTS = {"reject": b"\x03\x02" + NONCE, "misdirected": b"\x07\x02" + NONCE, "reset": pack(">BQ", 4, SESSION) + bytes(79)}
 for prefix, vectors in [("", HINTS), ("frame.", FRAMES), ("keyed.", packets(KEY)), ("keyless.", packets(None))]:
     for name, vector in vectors.items():
         print(prefix + name, vector.hex())

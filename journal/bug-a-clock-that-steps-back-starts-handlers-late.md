@@ -14,7 +14,7 @@ The kernel stamps packets by the wall clock, so a step back shortened the time t
 
 ## Fix
 
-Each socket remembers how the two clocks stood when it was last empty. After a step back, a stamp is read by whichever side of the step it can be from. If it can be from either, the packet is dropped, and a caller that still waits sends it again. A step forward and back again within one pause [is not seen](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md).
+Each socket remembers how the two clocks stood when it was last empty. After a step back, a stamp is read by whichever side of the step it can be from. If it can be from either, the packet is dropped, and a caller that still waits sends it again. A step forward and back again within one pause is not seen, and [was mended otherwise](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md).
 
 ## Test
 

@@ -1,8 +1,8 @@
-# If the wall clock steps forward and back again while a server is paused, a handler can start after its deadline
+# If the wall clock steps forward and back again while a server is paused, a handler could start after its deadline
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,17 +12,19 @@ It is what is left of [a step back](bug-a-clock-that-steps-back-starts-handlers-
 
 The kernel stamps packets by the wall clock. Steps are found by comparing the two clocks at each read, and two that cancel out between reads leave no trace there. A request that came between them seems younger by the size of the step.
 
-## What was tried
+## Fix
 
-Nothing was built. Dropping packets with a stamp in the future would catch only steps that are longer than the wait, and would leave a process deaf for good if its clock is faked to be behind the kernel's.
-A `timerfd` with `TFD_TIMER_CANCEL_ON_SET` tells of every step. It could be read after each long gap between reads, and what the socket holds then be dropped.
+Whether a handler starts no longer rests on the kernel's stamps. A request [states its deadline on the server's monotonic clock](bug-a-held-request-starts-after-its-deadline.md), which nobody can step (rule D4).
+The wait in the socket is still misjudged, which now only puts off telling a running handler of its deadline.
 
 ## Test
 
-`crates/lanebreak/src/express/port_tests.rs`, marked as expected to fail. A fix by `timerfd` must pass its news in.
+`crates/proto/src/tests/deadlines.rs`: `a_request_does_not_start_late_if_its_wait_in_the_socket_is_not_known`.
 
-    cargo test -p lanebreak --lib forward_and_back
+    cargo test -p lanebreak-proto --lib wait_in_the_socket
+
+It replaces `a_step_of_the_wall_clock_forward_and_back_shortens_no_wait`, which asked the socket's reader to know the wait. The new test hands the server the same request, 3.9 s old and taken to be new, and demands that it does not start.
 
 ## Cost
 
-None.
+None of its own.

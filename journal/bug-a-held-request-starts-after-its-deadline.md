@@ -1,8 +1,8 @@
-# A handler starts long after its call's deadline
+# A handler started long after its call's deadline
 
 Found as: proto-8
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,22 +11,28 @@ A caller of wide steps was stopped for 3 s. After 4 of 10 such pauses, some hand
 
 ## Cause
 
-`time_left` is fixed when a request is queued, and the server counts it from the request's arrival (rule D1). Time in the caller's queue and in the network is not counted.
+`time_left` is fixed when a request is queued, and the server counted only that, from the request's arrival (rule D1). Time in the caller's queue and in the network was not counted.
 
-## What was tried
+## Fix
 
-No fix was written. A design was worked through: the server tracks each session's least `arrival - stamp`, and takes any excess off `time_left`. It needs:
+A server tells its clock, in each welcome and every 100 ms beside its answers. Each request states its deadline on that clock, and no handler starts after that (rule D4).
+A reading is old when it arrives, so the stated deadline errs early, by the way back.
 
-- stamps that the server may read, which is a change of the wire, and a way to unwrap them, since they come round after 4.3 s;
-- an allowance for drift, so it bounds the lateness and cannot make it zero;
-- a new start when the caller's clock has stood still, as in a paused virtual machine. Otherwise all its calls would be refused as expired, which is worse than this bug.
+It can be far too early, if the caller's clock has stood still or the reading was held up. So a request that seems late on arrival is not refused. It is left unrecorded, and its caller is told the time and asked for it again.
+Only a caller that still waits does so. For the same reason the stated deadline decides only whether a handler starts: one that runs is stopped by the old, later deadline, or by its caller.
+
+Having the server track the least `arrival - stamp` was not built. It cannot tell a held request from a clock that has stood still, and errs late by the way there.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/restarts.rs`: `a_request_that_the_network_has_held_past_its_deadline_does_not_start`. The test after it guards the other side.
+`crates/proto/src/tests/deadlines.rs`: `a_request_that_the_network_has_held_past_its_deadline_does_not_start`, and others for both sides: long paths, and clocks that drift, stand still or come round.
 
-    cargo test -p lanebreak-proto --lib restarts
+    cargo test -p lanebreak-proto --lib deadlines
 
 ## Cost
 
-None yet.
+- Wire version 2. A request's frame and a welcome each have 4 more bytes, and a session's answers 13 more every 100 ms.
+- A caller whose clock has stood still pays a round trip, once. If it stood for just under a call's timeout, that call has only the rest in which to start.
+- Clocks are now compared by their rates. A server whose clock is slower by 100 parts in a million can start a handler about 0.3 ms late, and one whose clock has stood still, later by that time, until it is next heard.
+- `Request::deadline` is still the later one.
+- The table of simulated scenarios moved as any change of a packet's length moves it. The worst: the short calls' P99 went from 181 to 199 us in `shuffle` and from 38 to 41 ms in `saturate`, the peak port from 6 to 50 KB in the two `uplink-path` scenarios, and `steps-kill` has 267 errors for 266.

@@ -27,6 +27,7 @@ field("cutoff", 2, "uint16", "Priority cutoff")
 field("waited_us", 4, "uint32", "Greeting for (us)")
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
+field("clock", 4, "uint32", "Server's clock (us)")
 field("filler", 79, "bytes", "Padding")
 field("number", 8, "uint64", "Packet number")
 field("priority", 1, "uint8", "Priority", base.DEC, nil, 0x07)
@@ -45,7 +46,7 @@ local TERMS = "packet_bytes short_bytes prefix_bytes cutoff cutoff cutoff"
 local BULK = "priority tag grant chunk held_us"
 local kinds = {
     [0x01] = { "Hello", "version nonce key sent_at previous " .. TERMS .. " waited_us server_ip server_port", 0, "version key" },
-    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS, 0, "session" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation " .. TERMS .. " clock", 0, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "session filler", nil, "session" },
     [0x05] = { "From caller", "session number", ANY, "session number" },

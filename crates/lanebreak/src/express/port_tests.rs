@@ -29,19 +29,6 @@ fn a_step_back_of_the_wall_clock_shortens_no_wait() {
 }
 
 #[test]
-fn a_step_of_the_wall_clock_forward_and_back_shortens_no_wait() {
-    let bug = "bug-a-clock-that-steps-forward-and-back-starts-handlers-late";
-    lanebreak_test_support::expect_failure(bug, "seems to have waited", || {
-        let (wall_clock, now) = (SystemTime::UNIX_EPOCH + 9_000_000 * MS, Time(0) + 5_000 * MS);
-        // It came 3.9 s ago, while the clock was an hour ahead. Both steps are over, so the clocks stand as they did.
-        let stamp = wall_clock + 3_600_000 * MS - 3_900 * MS;
-        let arrival = arrival_across(Duration::ZERO, Some(stamp), wall_clock, now - 4_000 * MS..=now);
-        let waited = arrival.map(|at| now - at);
-        assert!(waited.is_none_or(|waited| waited >= 3_900 * MS), "it seems to have waited {waited:?}");
-    });
-}
-
-#[test]
 fn hellos_wait_in_a_socket_of_their_own_and_hold_up_no_call() {
     let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
     let (peer, mut inbox) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::eager(1));

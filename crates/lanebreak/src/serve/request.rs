@@ -84,7 +84,8 @@ impl Request {
         self.metadata.as_deref().map_or(&[], |metadata| metadata)
     }
 
-    /// When the caller stops waiting.
+    /// When the caller stops waiting, at the latest: this does not count the time that the request spent on its way. Whether
+    /// the handler may start does.
     pub fn deadline(&self) -> Instant {
         self.deadline
     }

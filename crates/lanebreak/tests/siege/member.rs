@@ -136,8 +136,9 @@ impl Request {
             ((above_floor as u32).to_be_bytes(), Method::named(method).0.to_be_bytes());
         let piece =
             [&[u8::from(one_way) << 1][..], &length.to_be_bytes(), &[0; 2], &sent.to_be_bytes()].concat();
-        [&[0; 4][..], &above_floor, &method, &1_900_000_u32.to_be_bytes(), &piece, &vec![0; sent.into()]]
-            .concat()
+        // A server's clock starts at 0, and no test lasts until it shows this.
+        let (time_left, start_by) = (1_900_000_u32.to_be_bytes(), 2_000_000_000_u32.to_be_bytes());
+        [&[0; 4][..], &above_floor, &method, &time_left, &start_by, &piece, &vec![0; sent.into()]].concat()
     }
 }
 

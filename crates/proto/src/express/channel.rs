@@ -41,8 +41,10 @@ pub(super) struct Channel {
     /// What the outbox has for this session, and when that may leave. Only the outbox changes them.
     pub queued_bytes: Cell<usize>,
     pub nagle: Nagle,
+    /// At a server, when its clock is next to be told.
+    pub clock_due: Time,
     secret: Secret,
-    least_round_trip: Duration,
+    least_round_trip_ns: u32,
     /// The cipher for each direction, with the epoch that it is for. Both are made with the session, so that
     /// its first call costs no more than any other.
     sealer: (u64, Cipher),
@@ -73,8 +75,9 @@ impl Channel {
             opener: (0, secret.cipher(side.receives(0))),
             queued_bytes: Cell::new(0),
             nagle: Nagle::default(),
+            clock_due: Time(0),
             secret,
-            least_round_trip: MAX_RTT,
+            least_round_trip_ns: MAX_RTT.as_nanos() as u32,
             next_number: 0,
             seen: ReplayWindow::default(),
         }
@@ -87,11 +90,11 @@ impl Channel {
 
     /// Takes note of a time that was at least one round trip.
     pub fn on_round_trip(&mut self, time: Duration) {
-        self.least_round_trip = self.least_round_trip.min(time);
+        self.least_round_trip_ns = self.least_round_trip().min(time).as_nanos() as u32;
     }
 
     pub fn least_round_trip(&self) -> Duration {
-        self.least_round_trip
+        Duration::from_nanos(self.least_round_trip_ns.into())
     }
 
     /// Fills in the header and trailer of `packet`, and seals what lies between.
@@ -153,7 +156,7 @@ impl Channel {
             secret: self.secret.clone(),
             layout: Layout { length, head_bytes, chunk_bytes: chunk_bytes_in(self.packet_bytes()) },
             deadline,
-            round_trip: self.least_round_trip,
+            round_trip: self.least_round_trip(),
         })
     }
 }

@@ -55,8 +55,10 @@ pub struct Request {
     pub method: Method,
     /// The request.
     pub body: Bytes,
-    /// After this the caller has given up, and the handler must not start.
+    /// After this the caller has given up. It may have done so sooner, by the time that the request spent on its way.
     pub deadline: Time,
+    /// Until this the caller surely waits. After it the handler must not start (rule D2).
+    pub start_by: Time,
     /// The caller wants an empty response as soon as the handler starts.
     pub one_way: bool,
 }

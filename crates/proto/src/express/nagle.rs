@@ -27,16 +27,15 @@ pub(super) fn is_small(says: Says, packet_bytes: usize) -> bool {
 pub(super) struct Nagle {
     /// When all that it had was last sent.
     sent_at: Time,
-    /// The queue that its latest answer showed, and when that should have drained.
-    queue: Duration,
+    /// When its latest answer came, and when the queue that this showed should have drained.
+    answered_at: Time,
     drained_at: Time,
 }
 
 impl Nagle {
     /// Takes an answer that took `delay` longer than it would have with no queue in the network or in either socket.
     pub fn on_answer(&mut self, now: Time, delay: Duration) {
-        self.queue = delay.saturating_sub(LEAST_QUEUE);
-        self.drained_at = now + self.queue;
+        (self.answered_at, self.drained_at) = (now, now + delay.saturating_sub(LEAST_QUEUE));
     }
 
     pub fn on_sent(&mut self, now: Time) {
@@ -45,6 +44,7 @@ impl Nagle {
 
     /// When the session may send again.
     pub fn until(&self) -> Time {
-        (self.sent_at + (self.queue / SENDS_PER_QUEUE).min(MAX_GAP)).min(self.drained_at)
+        let queue = self.drained_at - self.answered_at;
+        (self.sent_at + (queue / SENDS_PER_QUEUE).min(MAX_GAP)).min(self.drained_at)
     }
 }

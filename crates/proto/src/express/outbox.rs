@@ -26,7 +26,7 @@ use super::nagle::{self, Nagle};
 use crate::path::Path;
 use crate::timers::Timers;
 use crate::units::{Priority, Seq, SessionId, Time};
-use crate::wire::frame::{Frame, Says};
+use crate::wire::frame::{Frame, Reading, Says};
 use crate::wire::{self, Dropped, Transmit};
 
 /// How many frames of other sessions to look past, in search of more frames for the session being sent to.
@@ -43,6 +43,8 @@ const MAX_HANDSHAKES: usize = 16_384;
 const MAX_SERVER_BYTES: usize = 64 << 20;
 /// A session may hold one part in this many of what is free. Alone that is about what a socket's send buffer takes.
 const PARTS_OF_FREE: usize = 15;
+/// A server's clock goes ahead of its other frames this often, and never alone (rule D4). Clocks hardly drift meanwhile.
+const TELL_CLOCK_EVERY: Duration = Duration::from_millis(100);
 
 struct Waiting {
     owner: (Side, SessionId),
@@ -254,7 +256,14 @@ impl Outbox {
         let queue = &mut self.frames[priority.level()];
         let owner = (channel.side, channel.id);
         let (mut others, mut left, mut has_answer) = (0, channel.queued_bytes.get(), false);
+        let tells_clock = channel.side == Side::Server && now >= channel.clock_due;
+        if tells_clock {
+            channel.clock_due = now + TELL_CLOCK_EVERY;
+        }
         let mut batch = Batch::new(channel, buffer);
+        if tells_clock {
+            batch.add(Frame { seq: Seq(0), says: Says::Clock(Reading::of(now)) }, Bytes::new());
+        }
         for (_, slot) in queue.iter_mut() {
             // The notice of an answer must not be lost with it (rule R3).
             let is_notice = |waiting: &Waiting| matches!(waiting.frame.says, Says::Answered(_));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::hostile::member::{MEMBER, Member, usual_parameters};
+use super::hostile::member::{MEMBER, Member, far_ahead, usual_parameters};
 use super::network::*;
 use crate::units::{Seq, SessionId};
 use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
@@ -18,6 +18,7 @@ fn request(seq: u64, floor: u64, method: Method, length: usize) -> Frame {
         floor: Seq(floor),
         method,
         time_left: MAX_TIMEOUT,
+        start_by: far_ahead(),
         one_way: false,
         piece,
     };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
-use super::hostile::member::{MEMBER, Member, latest, send, usual_parameters};
+use super::hostile::member::{MEMBER, Member, far_ahead, latest, send, usual_parameters};
 use super::network::*;
 use crate::handoff::{Leg, LongMessage, MessageId, Order};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
@@ -25,6 +25,7 @@ fn request(seq: u64, length: usize, time_left: Duration) -> Frame {
             floor: Seq(0),
             method: ECHO,
             time_left,
+            start_by: far_ahead(),
             one_way: false,
             piece,
         },

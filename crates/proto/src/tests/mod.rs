@@ -5,6 +5,7 @@ mod bounds;
 mod bulk_lane;
 mod calls;
 #[cfg(test)]
+mod deadlines;
 mod failover;
 pub mod hostile;
 #[cfg(test)]

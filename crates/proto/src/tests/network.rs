@@ -39,6 +39,8 @@ pub struct Host {
     pub frozen: bool,
     /// Its express lane takes packets, but what it has to send piles up, as when it reads faster than it can send.
     pub cannot_send: bool,
+    /// How far its clock is ahead of the network's.
+    pub ahead: Duration,
     port_idle_at: Time,
 }
 
@@ -113,12 +115,17 @@ impl Network {
             bulk: Bulk::new(self.config.clone(), Box::new(Heap)),
             frozen: false,
             cannot_send: false,
+            ahead: Duration::ZERO,
             port_idle_at: Time(0),
         }
     }
 
     pub fn restart(&mut self, host: usize) {
         self.hosts[host] = self.incarnate(key(1).into());
+    }
+
+    pub fn clock(&self, host: usize) -> Time {
+        self.now + self.hosts[host].ahead
     }
 
     pub fn new_call(&self, to: usize, method: Method, body: Bytes) -> NewCall {
@@ -139,13 +146,15 @@ impl Network {
     pub fn start(&mut self, from: usize, call: NewCall) -> (usize, CallHandle) {
         self.results.push(None);
         let token = self.results.len() - 1;
-        (token, self.hosts[from].express.call(self.now, call, token))
+        let now = self.clock(from);
+        (token, self.hosts[from].express.call(now, call, token))
     }
 
     pub fn start_step(&mut self, from: usize, calls: Vec<NewCall>) -> Vec<usize> {
         let tokens = self.results.len()..self.results.len() + calls.len();
         self.results.resize(tokens.end, None);
-        self.hosts[from].express.step(self.now, calls.into_iter().zip(tokens.clone()), |_, _| ());
+        let now = self.clock(from);
+        self.hosts[from].express.step(now, calls.into_iter().zip(tokens.clone()), |_, _| ());
         tokens.collect()
     }
 
@@ -201,16 +210,21 @@ impl Network {
                 return;
             }
             let running = self.hosts.iter_mut().filter(|host| !host.frozen);
-            let timers =
-                running.flat_map(|host| [host.express.poll_timeout(), host.bulk.poll_timeout()]).flatten();
+            let timers = running
+                .flat_map(|host| {
+                    [host.express.poll_timeout(), host.bulk.poll_timeout()].map(|due| Some(due? - host.ahead))
+                })
+                .flatten();
             let next = timers.chain(self.in_flight.keys().next().map(|&(at, _)| at)).min();
             self.now = next.unwrap_or(end).clamp(self.now, end);
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let Packet { from, path, to, bytes, .. } = entry.remove();
                 let from = path.source(from).unwrap();
                 match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
-                    Some(host) if to.port() == 7400 => host.express.handle_packet(self.now, from, to, &bytes),
-                    Some(host) => host.bulk.handle_packet(self.now, &bytes, false),
+                    Some(host) if to.port() == 7400 => {
+                        host.express.handle_packet(self.now + host.ahead, from, to, &bytes)
+                    }
+                    Some(host) => host.bulk.handle_packet(self.now + host.ahead, &bytes, false),
                     None => {}
                 }
             }
@@ -218,7 +232,7 @@ impl Network {
     }
 
     fn turn(&mut self, index: usize, buffer: &mut [u8; MAX_BATCH_BYTES]) {
-        let (now, host) = (self.now, &mut self.hosts[index]);
+        let (now, host) = (self.clock(index), &mut self.hosts[index]);
         if host.frozen {
             return;
         }

@@ -1,4 +1,4 @@
-//! When a session is trusted with a new call, and when a request is too old to run (rules S5, D1 and D2).
+//! When a session is trusted with a new call (rules S3 and S5).
 
 use std::time::Duration;
 
@@ -100,37 +100,4 @@ fn a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
             assert_ne!(network.finish(calls[0]), Err(Failure::Unknown(Doubt::SessionLost)));
         }
     });
-}
-
-/// To the server this is the same as a caller that is paused between sealing a request and sending it.
-#[test]
-fn a_request_that_the_network_has_held_past_its_deadline_does_not_start() {
-    expect_failure("bug-a-held-request-starts-after-its-deadline", "a handler started", || {
-        for (timeout, held) in [(100, 1_000), (1_900, 3_000), (1_900, 4_400), (1_900, 45_000)] {
-            let mut network = Network::new(2);
-            network.echo(0, 1, 10);
-            network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
-            let call = NewCall { timeout: MS * timeout, ..network.new_call(1, HOLD, payload(10)) };
-            let (call, _) = network.start(0, call);
-            assert!(network.finish(call).is_err());
-            network.run(MS * held);
-            assert!(
-                network.executed.len() == 1,
-                "a handler started after {held} ms, of a call with {timeout}"
-            );
-        }
-    });
-}
-
-/// The other side of that: a quiet session or a slow path does not make a request late.
-#[test]
-fn a_request_that_is_delayed_within_its_deadline_does_start() {
-    let mut network = Network::new(2);
-    for held in [0, 1, 300, 0, 1_500, 0] {
-        network.script = Box::new(|_| on_time());
-        network.run(5_000 * MS);
-        network.echo(0, 1, 10);
-        network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
-        network.echo(0, 1, 10);
-    }
 }

@@ -12,7 +12,7 @@ use crate::crypto::{Purpose, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
 use crate::units::{Chunk, Chunks, GrantNumber, Seq, SessionId};
 use crate::wire::bulk::{Grant, Header};
-use crate::wire::frame::{Echo, Frame, Gap, MAX_FRAME_BYTES, Piece, Says, Stamp};
+use crate::wire::frame::{Echo, Frame, Gap, MAX_FRAME_BYTES, Piece, Reading, Says, Stamp};
 use crate::wire::handshake::{Hello, Preamble, Reject, Reset, Welcome};
 use crate::wire::{Dropped, SessionHeader, kind};
 use crate::*;
@@ -48,6 +48,10 @@ fn echo() -> Echo {
     Echo { stamp: Stamp::of(Time(3)), waited: 5 * US, held: 6 * US }
 }
 
+fn reading() -> Reading {
+    Reading::of(Time(8_000))
+}
+
 fn request() -> Vec<u8> {
     let piece = Piece { length: 5, offset: 0, again: false };
     let method = Method::named("echo");
@@ -56,6 +60,7 @@ fn request() -> Vec<u8> {
         floor: Seq(5),
         method,
         time_left: 1_000 * MS,
+        start_by: reading(),
         one_way: true,
         piece,
     };
@@ -91,7 +96,8 @@ fn handshakes_match_the_vectors() {
             incarnation: INCARNATION,
             parameters,
         };
-        for (name, bytes) in [("hello", hello.as_bytes()), ("welcome", welcome.as_bytes())] {
+        let welcome = [welcome.as_bytes(), reading().as_bytes()].concat();
+        for (name, bytes) in [("hello", hello.as_bytes()), ("welcome", &welcome)] {
             assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
         }
         assert_vector("reject", Reject::as_bytes(&preamble(kind::REJECT)));
@@ -115,6 +121,7 @@ fn frames_match_the_vectors() {
         ("missing", Says::Missing(Gap::new(10..20), echo())),
         ("working", Says::Working(echo())),
         ("answered", Says::Answered(echo())),
+        ("clock", Says::Clock(reading())),
     ] {
         assert_vector(&format!("frame.{name}"), &written(Frame { seq: Seq(7), says }, &[]));
     }
@@ -198,16 +205,16 @@ fn each_verdict_says_what_its_code_promises() {
 prop_compose! {
     fn any_frame()(
         (seq, behind, method) in (0..1_u64 << 61, any::<u32>(), any::<u64>()),
-        (kind, flags, micros) in (0..10_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
+        (kind, flags, micros) in (0..11_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
         (offset, beyond, data) in (0..40_000_usize, 0..1_usize << 27, prop::collection::vec(any::<u8>(), 0..50)),
     ) -> (Frame, Vec<u8>) {
         let (span, gap) = (Duration::from_micros(micros), Gap::new(offset..offset + data.len()));
         let piece = Piece { length: offset + data.len() + beyond, offset, again: flags[0] };
         let floor = Seq(seq.saturating_sub(behind.into()));
-        let stamp = Stamp::of(Time(method));
+        let (stamp, start_by) = (Stamp::of(Time(method)), Reading::of(Time(seq)));
         let echo = Echo { stamp, waited: span.min(Echo::MAX_WAITED), held: span };
         let says = [
-            Says::Request { stamp, floor, method: Method(method), time_left: span, one_way: flags[1], piece },
+            Says::Request { stamp, floor, method: Method(method), time_left: span, start_by, one_way: flags[1], piece },
             Says::Response { echo, failed: flags[1], piece },
             Says::Probe(gap, stamp),
             Says::Fetch(gap, stamp),
@@ -217,6 +224,7 @@ prop_compose! {
             Says::Working(echo),
             Says::Answered(echo),
             Says::Verdict(verdicts()[offset % 11]),
+            Says::Clock(start_by),
         ][kind];
         (Frame { seq: Seq(seq), says }, if kind < 2 { data } else { Vec::new() })
     }

@@ -23,6 +23,7 @@ const WORKING: u8 = 7;
 const ANSWERED: u8 = 8;
 const VERDICT: u8 = 9;
 const FETCH: u8 = 10;
+const CLOCK: u8 = 11;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -50,7 +51,15 @@ pub(crate) struct Frame {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Says {
     /// Caller: here is some of the request. Every call below `floor` has ended.
-    Request { stamp: Stamp, floor: Seq, method: Method, time_left: Duration, one_way: bool, piece: Piece },
+    Request {
+        stamp: Stamp,
+        floor: Seq,
+        method: Method,
+        time_left: Duration,
+        start_by: Reading,
+        one_way: bool,
+        piece: Piece,
+    },
     /// Caller: what became of it? I lack this of the response's head, so send that if it is small.
     Probe(Gap, Stamp),
     /// Caller: this of the response's head was lost, so send it again.
@@ -69,6 +78,8 @@ pub(crate) enum Says {
     Answered(Echo),
     /// Server: there will be no response.
     Verdict(Verdict),
+    /// Server: my clock showed this, or more, when this packet left. It is about no call.
+    Clock(Reading),
 }
 
 impl Says {
@@ -117,6 +128,31 @@ impl Stamp {
     /// The latest time with this stamp that is not after `now`.
     pub fn before(self, now: Time) -> Time {
         now - Duration::from_nanos((now.0 as u32).wrapping_sub(self.0.get()).into())
+    }
+}
+
+/// A time on a server's clock (rule D4). It is the low bits of its microseconds, which come round after 71 minutes: far
+/// longer than a call's number stays unrecorded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
+#[repr(C)]
+pub(crate) struct Reading(U32);
+
+impl Reading {
+    pub const ZERO: Self = Self(U32::ZERO);
+
+    pub fn of(time: Time) -> Self {
+        Self(((time.0 / 1_000) as u32).into())
+    }
+
+    /// How long after `other` it is, or zero.
+    pub fn since(self, other: Self) -> Duration {
+        let micros = self.0.get().wrapping_sub(other.0.get()).cast_signed();
+        Duration::from_micros(micros.try_into().unwrap_or(0))
+    }
+
+    /// What a clock that shows this at `from` shows at `to`, which may be earlier.
+    pub fn carried(self, from: Time, to: Time) -> Self {
+        Self(self.0.get().wrapping_add(Self::of(to).0.get()).wrapping_sub(Self::of(from).0.get()).into())
     }
 }
 
@@ -181,6 +217,7 @@ struct RawRequest {
     above_floor: U32,
     method: U64,
     time_left_us: U32,
+    start_by: Reading,
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable)]
@@ -230,13 +267,14 @@ impl Frame {
     pub fn write(&self, data: &[u8], out: &mut [u8]) -> (usize, usize) {
         let fields = &mut out[size_of::<RawStart>()..];
         let (kind, field_bytes, piece) = match self.says {
-            Says::Request { stamp, floor, method, time_left, one_way, piece } => {
+            Says::Request { stamp, floor, method, time_left, start_by, one_way, piece } => {
                 let above_floor = u32::try_from(self.seq.0 - floor.0).unwrap_or(u32::MAX).into();
                 let raw = RawRequest {
                     stamp,
                     above_floor,
                     method: method.0.into(),
                     time_left_us: to_micros(time_left),
+                    start_by,
                 };
                 (REQUEST, put(fields, &raw), Some((piece, if one_way { ONE_WAY } else { 0 })))
             }
@@ -251,6 +289,7 @@ impl Frame {
             Says::Working(echo) => (WORKING, put(fields, &RawEcho::from(echo)), None),
             Says::Answered(echo) => (ANSWERED, put(fields, &RawEcho::from(echo)), None),
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
+            Says::Clock(reading) => (CLOCK, put(fields, &reading), None),
         };
         let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
         let Some((piece, flag)) = piece else { return (at, 0) };
@@ -290,6 +329,7 @@ impl Frame {
                     floor: Seq(seq.0.checked_sub(raw.above_floor.get().into()).ok_or(Dropped::Malformed)?),
                     method: Method(raw.method.get()),
                     time_left: from_micros(raw.time_left_us).min(MAX_TIMEOUT),
+                    start_by: raw.start_by,
                     one_way: flags & ONE_WAY != 0,
                     piece,
                 }
@@ -311,6 +351,7 @@ impl Frame {
                 let known = verdicts(from_micros(raw.retry_after_us));
                 Says::Verdict(*known.get(usize::from(raw.code).wrapping_sub(1)).ok_or(Dropped::Malformed)?)
             }
+            CLOCK => Says::Clock(take(body)?),
             _ => return Err(Dropped::Malformed),
         };
         Ok(Some((Self { seq, says }, data)))

@@ -5,6 +5,7 @@
 use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::frame::Reading;
 use super::{Parameters, kind};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::ServerAddress;
@@ -39,7 +40,7 @@ pub(crate) struct Hello {
     pub server: ServerAddress,
 }
 
-/// Names the session to use: the previous one if it is live, else a new one. Signed.
+/// Names the session to use: the previous one if it is live, else a new one. A [`Reading`] follows it, as an extension. Signed.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Welcome {
@@ -70,5 +71,5 @@ impl Reset {
 /// It only changes the error that a call gets at its deadline.
 pub(crate) type Reject = Preamble;
 
-const _: () = assert!(size_of::<Welcome>() <= size_of::<Hello>());
+const _: () = assert!(size_of::<Welcome>() + size_of::<Reading>() <= size_of::<Hello>());
 const _: () = assert!(size_of::<Reset>() == HELLO_BYTES);

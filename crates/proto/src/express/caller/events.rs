@@ -53,6 +53,10 @@ impl<T> Caller<T> {
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        if let Says::Clock(reading) = says {
+            session.clock.on_reading(now - waited, reading);
+            return Ok(());
+        }
         if let Some(echo) = says.echo() {
             session.queue.on_echo(now - waited, echo);
             shared.outbox.on_answer(now, says, &mut session.channel);

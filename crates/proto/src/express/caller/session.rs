@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::baseline::Baseline;
+use super::server_clock::ServerClock;
 use super::socket_queue::SocketQueue;
 use super::window::{Probation, Signal};
 use super::{CallHandle, Timer};
@@ -41,6 +42,7 @@ pub(super) struct Session {
     pub probation: Probation,
     baseline: Baseline,
     pub queue: SocketQueue,
+    pub clock: ServerClock,
     pub due: Time,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
@@ -66,6 +68,7 @@ impl Session {
             probation: Probation::default(),
             baseline: Baseline::default(),
             queue: SocketQueue::default(),
+            clock: ServerClock::UNKNOWN,
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
             used_at: now,

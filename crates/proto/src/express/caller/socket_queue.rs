@@ -5,8 +5,6 @@
 //! one is waiting its turn, and a retry would only wait behind it. So each such answer restarts the wait for a retry,
 //! as in RFC 6298 (5.3). An answer to a newer try ends it, as in RACK.
 
-use std::time::Duration;
-
 use super::rto::MAX_RTO;
 use crate::units::Time;
 use crate::wire::frame::Echo;
@@ -16,8 +14,8 @@ use crate::wire::frame::Echo;
 pub(super) struct SocketQueue {
     sent_at: Time,
     read_at: Time,
-    /// How long it lay in the socket.
-    wait: Duration,
+    /// After that, twice as long as it lay in the socket.
+    lapses_at: Time,
 }
 
 impl SocketQueue {
@@ -26,7 +24,7 @@ impl SocketQueue {
         let (sent_at, read_at) = (echo.stamp.before(arrived_at), arrived_at - echo.held);
         if sent_at >= self.sent_at {
             let wait = if echo.waited < Echo::MAX_WAITED { echo.waited } else { read_at - sent_at };
-            *self = Self { sent_at, read_at, wait };
+            *self = Self { sent_at, read_at, lapses_at: read_at + 2 * wait };
         }
     }
 
@@ -35,7 +33,7 @@ impl SocketQueue {
         if sent_at < self.sent_at {
             return sent_at;
         }
-        (sent_at.max(self.read_at) + MAX_RTO).min(self.read_at + 2 * self.wait)
+        (sent_at.max(self.read_at) + MAX_RTO).min(self.lapses_at)
     }
 }
 

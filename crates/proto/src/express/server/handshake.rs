@@ -16,6 +16,7 @@ use crate::express::channel::{Channel, Side};
 use crate::path::Path;
 use crate::route::Route;
 use crate::units::{SessionId, Time};
+use crate::wire::frame::Reading;
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
 use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
 
@@ -67,11 +68,12 @@ impl Server {
             Some(id) => id,
             None => self.open_session(now, (from, to), hello, shared)?,
         };
-        self.welcome(id, hello, path, shared)
+        self.welcome(now, id, hello, path, shared)
     }
 
     fn welcome<T>(
         &self,
+        now: Time,
         id: SessionId,
         hello: &Hello,
         path: Path,
@@ -85,8 +87,9 @@ impl Server {
             incarnation: self.incarnation,
             parameters: channel.ours,
         };
-        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(welcome.as_bytes());
-        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[welcome.as_bytes(), &trailer])
+        let signed = [welcome.as_bytes(), Reading::of(now).as_bytes()].concat();
+        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(&signed);
+        shared.outbox.push_handshake(channel.local, (channel.peer, path), &[&signed, &trailer])
     }
 
     /// The only place where a session is made, and always under a new name (rule S2).

@@ -19,7 +19,9 @@ const BEHIND_AFTER: Duration = Duration::from_millis(10);
 
 pub(super) struct Served {
     pub seq: Seq,
+    /// Its caller stops waiting by the first of these, and not before the second (rules D1 and D4).
     pub deadline: Time,
+    pub start_by: Time,
     /// The caller's latest frame about it.
     pub asked: Asked,
     /// The piece that completed the request's head was a copy.

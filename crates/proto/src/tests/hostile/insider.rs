@@ -14,7 +14,7 @@ use crate::path::Path;
 use crate::tests::network::{ECHO, HOLD, MS, Network};
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId, Time};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
-use crate::wire::frame::{Echo, Frame, Gap, Piece, Says, Stamp};
+use crate::wire::frame::{Echo, Frame, Gap, Piece, Reading, Says, Stamp};
 use crate::wire::handshake::Reset;
 use crate::wire::{Parameters, kind};
 use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
@@ -135,6 +135,7 @@ impl Attack<'_> {
                 floor: Seq(seq.0 * u64::from(input.flag())),
                 method: input.pick(&[ECHO, HOLD]),
                 time_left: if input.flag() { input.micros() } else { MAX_TIMEOUT },
+                start_by: if input.flag() { reading(input) } else { member::far_ahead() },
                 one_way: false,
                 piece,
             },
@@ -216,6 +217,7 @@ fn remark(input: &mut Input<'_>) -> Says {
     let verdict = Says::Verdict(input.pick(&[Verdict::Cancelled, Verdict::Forgotten, Verdict::Panicked]));
     let end = input.number(63);
     let (ack, echo) = (Says::Ack { end: Seq(end) }, echo(input));
+    let clock = Says::Clock(reading(input));
     input.pick(&[
         Says::Probe(gap, echo.stamp),
         Says::Fetch(gap, echo.stamp),
@@ -225,7 +227,12 @@ fn remark(input: &mut Input<'_>) -> Says {
         Says::Working(echo),
         Says::Answered(echo),
         verdict,
+        clock,
     ])
+}
+
+fn reading(input: &mut Input<'_>) -> Reading {
+    Reading::of(Time(input.number(42)))
 }
 
 /// Any times at all, which the victim's timeout and window are then given.

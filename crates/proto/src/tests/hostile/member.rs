@@ -5,10 +5,10 @@ use zerocopy::IntoBytes;
 use crate::config::Config;
 use crate::crypto::{Keys, Purpose, Secret, TRAILER_BYTES};
 use crate::handoff::{Leg, MessageId};
-use crate::tests::network::{Network, Packet, US, address, key};
-use crate::units::{Priority, Seq, SessionId, Tag};
+use crate::tests::network::{MS, Network, Packet, US, address, key};
+use crate::units::{Priority, Seq, SessionId, Tag, Time};
 use crate::wire::bulk::{self, BARE_BYTES, Grant, Header, Layout};
-use crate::wire::frame::{Frame, MAX_FRAME_BYTES};
+use crate::wire::frame::{Frame, MAX_FRAME_BYTES, Reading};
 use crate::wire::handshake::{Hello, Preamble, Welcome};
 use crate::wire::{Parameters, Sealed, SessionHeader, VERSION, kind};
 use crate::{MAX_BATCH_BYTES, bulk_address};
@@ -20,6 +20,11 @@ const MOMENT: std::time::Duration = US;
 
 pub fn usual_parameters() -> Parameters {
     Config::default().parameters_for(address(0))
+}
+
+/// A time on a host's clock that no test reaches.
+pub fn far_ahead() -> Reading {
+    Reading::of(Time(0) + 2_000_000 * MS)
 }
 
 /// The member's end of one session.

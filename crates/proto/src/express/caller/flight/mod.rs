@@ -20,7 +20,7 @@ use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, Order};
 use crate::memory::Buffer;
 use crate::units::{Method, Seq, SessionId, Time};
-use crate::wire::frame::{Gap, Says, Stamp};
+use crate::wire::frame::{Gap, Reading, Says, Stamp};
 
 pub(super) struct Flight {
     pub session: SessionId,
@@ -35,6 +35,8 @@ pub(super) struct Flight {
     method: Method,
     one_way: bool,
     deadline: Time,
+    /// The deadline, as the first try stated it on the server's clock.
+    first_start_by: Reading,
     started_at: Time,
     request: Outgoing,
     /// The bulk lane has the rest of the request.
@@ -98,6 +100,7 @@ impl Flight {
             method: call.method,
             one_way: call.one_way,
             deadline,
+            first_start_by: session.clock.at(deadline),
             started_at: now,
             sending: request.is_long(),
             request,
@@ -180,8 +183,9 @@ impl Flight {
         shared: &mut Shared<T>,
     ) {
         let (floor, method, one_way) = (session.floor(), self.method, self.one_way);
-        let (stamp, time_left) = (Stamp::of(now), self.deadline - now);
-        let frame = |piece| Says::Request { stamp, floor, method, time_left, one_way, piece };
+        let (stamp, time_left, start_by) =
+            (Stamp::of(now), self.deadline - now, session.clock.at(self.deadline));
+        let frame = |piece| Says::Request { stamp, floor, method, time_left, start_by, one_way, piece };
         self.request.send(now, (self.seq, lacking), due, frame, &session.channel, shared);
     }
 }

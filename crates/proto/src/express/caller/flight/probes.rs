@@ -69,8 +69,18 @@ impl Flight {
                     shared,
                 );
             }
+            Reply::Working if self.sending && self.has_understated_deadline(session) => {
+                self.send_request(now, Some(Gap::NONE), None, session, shared);
+            }
             _ => shared.outbox.say(channel, self.seq, Says::Probe(self.lacking(), stamp)),
         }
+    }
+
+    /// Whether a better reading of the server's clock has shown that the request has notably more time than it said. A
+    /// long one would be refused once it was whole, unless it said so (rule D4).
+    fn has_understated_deadline(&self, session: &Session) -> bool {
+        session.clock.at(self.deadline).since(self.first_start_by)
+            > (self.deadline - self.started_at) / LAST_CHANCE_PARTS
     }
 
     /// What has yet to come of the response's head.

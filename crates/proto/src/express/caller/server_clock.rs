@@ -1,0 +1,38 @@
+//! What a caller knows of one server's clock, so that it can state deadlines on it (rule D4).
+//!
+//! A reading is taken before it leaves the server, so the server's clock shows at least that when it arrives. While both
+//! clocks keep one rate, a deadline that is worked out from it is thus never late. It is early by the time that the
+//! reading took to come, which an answer would need too. So the reading that came soonest is the best.
+
+use std::time::Duration;
+
+use crate::rtt::drift_over;
+use crate::units::Time;
+use crate::wire::frame::Reading;
+
+/// An older reading makes way for any new one, since the server's clock may have stood still meanwhile.
+const KEPT_FOR: Duration = Duration::from_secs(1);
+
+/// The best recent reading, and when it reached our host.
+pub(super) struct ServerClock {
+    reading: Reading,
+    arrived_at: Time,
+}
+
+impl ServerClock {
+    /// A guess, which any reading replaces.
+    pub const UNKNOWN: Self = Self { reading: Reading::ZERO, arrived_at: Time::NEVER };
+
+    pub fn on_reading(&mut self, arrived_at: Time, reading: Reading) {
+        let age = arrived_at - self.arrived_at;
+        let is_stale = self.arrived_at == Time::NEVER || age >= KEPT_FOR;
+        if is_stale || self.at(arrived_at).since(reading) <= drift_over(age) {
+            *self = Self { reading, arrived_at };
+        }
+    }
+
+    /// The least that the server's clock shows at this time of ours.
+    pub fn at(&self, time: Time) -> Reading {
+        self.reading.carried(self.arrived_at, time)
+    }
+}

@@ -1,0 +1,172 @@
+//! When a request is too old to run, by clocks that disagree (rules D1, D2 and D4).
+
+use std::time::Duration;
+
+use super::network::*;
+use crate::wire::kind;
+use crate::*;
+
+/// Holds what goes to the server, and what comes back, for so long.
+fn delay(network: &mut Network, there: Duration, back: Duration) {
+    network.script = Box::new(move |packet| vec![if host_at(packet.to) == 1 { there } else { back }]);
+}
+
+fn call_within(network: &mut Network, timeout: Duration, length: usize) -> usize {
+    network.start(0, NewCall { timeout, ..network.new_call(1, ECHO, payload(length)) }).0
+}
+
+/// To the server this is the same as a caller that is paused between sealing a request and sending it.
+#[test]
+fn a_request_that_the_network_has_held_past_its_deadline_does_not_start() {
+    for (timeout, held) in [(100, 1_000), (1_900, 3_000), (1_900, 4_400), (1_900, 45_000)] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
+        let call = NewCall { timeout: MS * timeout, ..network.new_call(1, HOLD, payload(10)) };
+        let (call, _) = network.start(0, call);
+        assert!(network.finish(call).is_err());
+        network.run(MS * held);
+        assert!(network.executed.len() == 1, "a handler started after {held} ms, of a call with {timeout}");
+    }
+}
+
+/// The other side of that: a quiet session or a slow path does not make a request late.
+#[test]
+fn a_request_that_is_delayed_within_its_deadline_does_start() {
+    let mut network = Network::new(2);
+    for held in [0, 1, 300, 0, 1_500, 0] {
+        network.script = Box::new(|_| on_time());
+        network.run(5_000 * MS);
+        network.echo(0, 1, 10);
+        network.script = Box::new(move |packet| vec![MS * held * u32::from(packet.to == address(1))]);
+        network.echo(0, 1, 10);
+    }
+}
+
+/// The path is slow already, so that no earlier packet shows the server what "on time" would be.
+#[test]
+fn a_handler_is_given_no_moment_beyond_its_callers_deadline_to_start() {
+    for (one_way, idle, length) in
+        [(0, 0, 10), (0, 700, 5_000), (20, 0, 10), (20, 700, 10), (1, 5_000, 20_000)]
+    {
+        for held in (0..300).step_by(7) {
+            let mut network = Network::new(2);
+            delay(&mut network, one_way * MS, one_way * MS);
+            network.echo(0, 1, 10);
+            network.run(idle * MS);
+            let (deadline, call) = (network.now + 200 * MS, call_within(&mut network, 200 * MS, length));
+            network.run(3 * one_way * MS * u32::from(idle > 750));
+            delay(&mut network, (one_way + held) * MS, one_way * MS);
+            let _ = network.finish(call);
+            network.run(1_000 * MS);
+            let start_by = network.executed.get(1).map(|(_, request)| request.start_by);
+            assert!(start_by.is_none_or(|at| at <= deadline), "{one_way} ms each way, and held for {held}");
+        }
+    }
+}
+
+/// The server's driver hands the request in as if it had only just come, as when the wall clock has been stepped forward and back.
+#[test]
+fn a_request_does_not_start_late_if_its_wait_in_the_socket_is_not_known() {
+    for waited in [1_901, 3_900, 45_000] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.hosts[1].frozen = true;
+        network.sent.clear();
+        network.call(0, 1, ECHO, payload(10));
+        network.run(waited * MS);
+        network.hosts[1].frozen = false;
+        for packet in network.sent.clone() {
+            network.inject(packet, network.now);
+        }
+        network.run(MS);
+        assert_eq!(network.executed.len(), 1, "after {waited} ms");
+    }
+}
+
+#[test]
+fn a_call_that_has_just_the_time_for_a_long_path_succeeds() {
+    for (there, back) in [(300, 300), (590, 10), (10, 590)] {
+        let mut network = Network::new(2);
+        delay(&mut network, there * MS, back * MS);
+        network.echo(0, 1, 10);
+        let call = call_within(&mut network, 601 * MS, 10);
+        assert_eq!(network.finish(call), Ok(payload(10)), "{there} ms there and {back} back");
+    }
+}
+
+/// To a caller, a server's clock leaps ahead when its own has stood still, as in a virtual machine that was paused.
+#[test]
+fn a_clock_that_has_stood_still_costs_no_call() {
+    for (leap, length) in [50, 1_800, 1_900, 5_000, 25_000]
+        .into_iter()
+        .flat_map(|ms| [10, 5_000, 20_000_000].map(|it| (ms * MS, it)))
+    {
+        for leaping in [0, 1] {
+            let mut network = Network::new(2);
+            network.port_rate = Rate::from_gbps(1.0);
+            network.echo(0, 1, 10);
+            network.hosts[leaping].ahead += leap;
+            let call =
+                NewCall { issued: network.clock(0), ..network.new_call(1, Method(3), payload(length)) };
+            let (call, _) = network.start(0, call);
+            assert!(network.finish(call).is_ok(), "{length} bytes, after host {leaping} has gained {leap:?}");
+        }
+    }
+}
+
+#[test]
+fn a_request_does_not_start_late_once_a_server_whose_clock_stood_still_has_been_heard_again() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.hosts[0].ahead += 20_000 * MS;
+    let call = |network: &mut Network| {
+        network.start(0, NewCall { issued: network.clock(0), ..network.new_call(1, ECHO, payload(10)) })
+    };
+    call(&mut network);
+    network.run(MS);
+    delay(&mut network, 1_901 * MS, Duration::ZERO);
+    call(&mut network);
+    network.run(5_000 * MS);
+    assert_eq!(network.executed.len(), 2);
+}
+
+/// The server's clock gains a tenth, which is a thousand times what a crystal's does.
+#[test]
+fn a_clock_that_drifts_costs_no_call_however_long_the_session_lasts() {
+    for gap in [MS, 90 * MS, 700 * MS, 20_000 * MS] {
+        let mut network = Network::new(2);
+        for _ in 0..300 {
+            let call = call_within(&mut network, 5 * MS, 10);
+            assert_eq!(network.finish(call), Ok(payload(10)), "every {gap:?}");
+            network.run(gap);
+            network.hosts[1].ahead += gap / 10;
+        }
+    }
+}
+
+#[test]
+fn a_welcome_that_was_held_up_costs_no_call() {
+    for held in [500, 940, 950, 1_500] {
+        let mut network = Network::new(2);
+        network.script =
+            Box::new(move |packet| vec![held * MS * u32::from(packet.bytes[0] == kind::WELCOME)]);
+        network.echo(0, 1, 10);
+    }
+}
+
+/// Readings come round after 2^32 microseconds.
+#[test]
+fn a_clock_whose_readings_come_round_costs_no_call_and_lets_none_start_late() {
+    for before in [10, 1_000, 3_000] {
+        let mut network = Network::new(2);
+        network.hosts[1].ahead = Time(1_000 << 32) - network.now - before * MS;
+        network.echo(0, 1, 10);
+        network.echo(0, 1, 10);
+        assert_eq!(network.hosts[0].express.counters().retransmits, 0);
+        delay(&mut network, 1_901 * MS, Duration::ZERO);
+        network.call(0, 1, ECHO, payload(10));
+        network.run(5_000 * MS);
+        assert_eq!(network.executed.len(), 2);
+    }
+}
