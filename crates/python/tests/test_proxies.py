@@ -212,5 +212,36 @@ def test_an_upload_that_is_cut_in_a_message_to_a_paused_server_does_not_look_com
     asyncio.run(run())
 
 
+@pytest.mark.xfail(reason="bug-grpcio-lost-the-tail-of-a-finished-upload")
+def test_a_finished_upload_that_is_cancelled_before_a_paused_server_has_read_it_does_not_look_complete():
+    uploads, tail = 8, 20
+
+    async def run():
+        async with proxied_server("all") as rig:
+            calls = [await rig.begin_upload() for _ in range(uploads)]
+            for call in calls * 100:
+                await call.write(b"m")
+                await rig.seen()
+            await asyncio.sleep(0.05)
+            rig.server.send_signal(SIGSTOP)
+            await asyncio.sleep(0.05)
+            for call in calls * tail:
+                await call.write(b"m")
+            for call in calls:
+                await call.done_writing()
+            await asyncio.sleep(0.1)
+            for call in calls:
+                call.cancel()
+            await asyncio.sleep(0.3)
+            rig.server.send_signal(SIGCONT)
+            seen = []
+            while seen.count("cut") + seen.count("complete") < uploads:
+                seen.append(await rig.seen())
+            return seen
+
+    seen = asyncio.run(run())
+    assert len(seen) - uploads >= tail * seen.count("complete")
+
+
 if __name__ == "__main__":
     asyncio.run(serve(*sys.argv[1:]))
