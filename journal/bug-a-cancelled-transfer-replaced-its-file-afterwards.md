@@ -59,3 +59,8 @@ A second review attacked those five.
   A timeout around `gather`, `shield`, a `TaskGroup` or 3.11's `wait_for` fires whatever the transfer says, since asyncio raises it there itself.
 - It sent SIGINT or SIGTERM to 100 runs of `cp`, at random moments around a slow commit. Each that exited with 0 or said that it was too late had made its file, and no other made it, then or later.
   With the server stopped, `cp` died after 1.0 s, and at once on a second signal.
+
+A third review found two more ways to lose a parent's cancellation after the rename, and mended them. It saw both scenes fail first.
+
+- It came while the transfer's own task was running, from `progress` or from a signal's handler: `cancelled_through_a_parent_while_it_runs`.
+- Two tasks awaited the transfer's task and both were cancelled, but only the first heard of it: `cancelled_through_two_parents_at_once`.

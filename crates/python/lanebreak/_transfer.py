@@ -14,8 +14,10 @@ from .errors import Error, Unsynced
 
 T = TypeVar("T")
 Path: TypeAlias = str | os.PathLike[str]
-# From the nearest, each with how often it had been cancelled before.
-_Parents: TypeAlias = "list[tuple[asyncio.Task[Any], int]]"
+# Each with how often it has been cancelled.
+_Tasks: TypeAlias = "list[tuple[asyncio.Task[Any], int]]"
+# Each with how often it had been cancelled before, and with its own that were cancelled.
+_Parents: TypeAlias = "list[tuple[asyncio.Task[Any], int, _Parents]]"
 
 _REPORT_EVERY_SECONDS = 0.1
 
@@ -59,11 +61,12 @@ class Transfer(Generic[T]):
             return operation.result()
 
     async def finish(self) -> T:
-        cancellations = _cancellations()
+        cancellations, pause = _cancellations(), _Pause()
         with self._start(self._resume_for) as operation, _noting_a_commit(operation):
             try:
-                while not await wait(operation, _REPORT_EVERY_SECONDS, pause := _Pause()):
+                while not await wait(operation, _REPORT_EVERY_SECONDS, pause):
                     self._report(operation)
+                    pause = _Pause(pause)
             except asyncio.CancelledError as cancelled:
                 if not operation.cancel() or _cancellations() <= cancellations:
                     raise
@@ -122,10 +125,14 @@ class _Pause(asyncio.Future[bool]):
     A moment later they could not be told from one that has heard of its own, and stops the other as it cleans up.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, last: "_Pause | None" = None) -> None:
         super().__init__()
         self._task = asyncio.current_task()
-        self._earlier = dict(_ancestors(self._task))
+        self._earlier: dict[asyncio.Task[Any], int] = dict(_ancestors(self._task))
+        self._cancellations: int = _cancellations()
+        if last and self._cancellations > last._cancellations:
+            # One came through while the task ran, as from a signal's handler, and will be delivered here.
+            self._earlier = last._earlier
         self.cancelled_parents: _Parents = []
 
     def cancel(self, msg: Any = None) -> bool:
@@ -133,23 +140,23 @@ class _Pause(asyncio.Future[bool]):
         return super().cancel(msg)
 
     def _through(self, task: "asyncio.Task[Any] | None") -> _Parents:
-        for parent, cancellations in _parents(task):
-            earlier = self._earlier.get(parent, max(cancellations - 1, 0))
-            if cancellations > earlier:
-                return [(parent, earlier), *self._through(parent)]
-        return []
+        return [
+            (parent, earlier, self._through(parent))
+            for parent, cancellations in _parents(task)
+            if cancellations > (earlier := self._earlier.get(parent, max(cancellations - 1, 0)))
+        ]
 
 
-def _ancestors(task: "asyncio.Task[Any] | None") -> _Parents:
+def _ancestors(task: "asyncio.Task[Any] | None") -> _Tasks:
     found = _parents(task)
     for parent, _ in found:
         found.extend(_parents(parent))
     return found
 
 
-def _parents(task: "asyncio.Task[Any] | None") -> _Parents:
+def _parents(task: "asyncio.Task[Any] | None") -> _Tasks:
     """The tasks that await this one. Only private attributes say which, and without those there are none."""
-    found: _Parents = []
+    found: _Tasks = []
     if sys.version_info >= (3, 11):
         for callback, *_ in getattr(task, "_callbacks", None) or ():
             parent: Any = getattr(callback, "__self__", None)
@@ -169,7 +176,7 @@ def _cancel_again(
         if not task.done():
             task.uncancel()
             task.cancel(*cancelled.args)
-        elif parents:
-            # This runs once the parent has had the result.
-            parent, earlier = parents[0]
-            task.get_loop().call_soon(_cancel_again, parent, cancelled, earlier, parents[1:])
+            return
+        # These run once the parents have had the result.
+        for parent, earlier, its_parents in parents:
+            task.get_loop().call_soon(_cancel_again, parent, cancelled, earlier, its_parents)

@@ -141,6 +141,35 @@ async def cancelled_through_a_parent_that_has_only_just_begun_to_wait(pull, path
     assert task.cancelled(), "the cancellation was lost"
 
 
+async def cancelled_through_a_parent_while_it_runs(pull, path):
+    """As by `asyncio.run`, whose handler of Ctrl-C cancels its task between any two lines."""
+
+    def cancel_the_parent(_):
+        if path.exists() and not task.cancelling():
+            task.cancel()
+
+    async def parent():
+        await asyncio.create_task(pull(progress=cancel_the_parent))
+        await asyncio.sleep(2)
+
+    task = asyncio.create_task(parent())
+    await asyncio.wait([task])
+    assert task.cancelled(), "the cancellation was lost"
+
+
+async def cancelled_through_two_parents_at_once(pull, path):
+    async def parent():
+        await child
+        await asyncio.sleep(2)
+
+    child, parents = asyncio.create_task(pull()), [asyncio.create_task(parent()) for _ in range(2)]
+    await until(path.exists)
+    for task in parents:
+        task.cancel()
+    await asyncio.wait(parents)
+    assert all(task.cancelled() for task in parents), "a cancellation was lost"
+
+
 async def given_up_after_the_rename(pull, path):
     def give_up(_):
         if path.exists():
@@ -169,6 +198,8 @@ async def failed_after_the_rename(pull, path):
         (timed_out_through_a_parent_that_is_cleaning_up, f"{SLOW}:when=2"),
         (cancelled_past_a_parent_that_is_cleaning_up, f"{SLOW}:when=2"),
         (cancelled_through_a_parent_that_has_only_just_begun_to_wait, f"{SLOW}:when=2"),
+        (cancelled_through_a_parent_while_it_runs, f"{SLOW}:when=2"),
+        (cancelled_through_two_parents_at_once, f"{SLOW}:when=2"),
         (given_up_after_the_rename, f"{SLOW}:when=2"),
         (failed_after_the_rename, "error=EIO:when=2"),
     ],
