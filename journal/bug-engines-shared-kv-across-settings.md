@@ -17,7 +17,7 @@ Both compared what shapes a page, and only some of what fills it.
 
 The vLLM connector also compares each entry of the model's resolved configuration, and the settings for the model, media and adapters that `_layout.py` lists.
 SGLang's keys have a digest of the settings that `sglang.py` lists. Both lists come from reading the engines' source.
-LMCache makes its own keys and shows its connector no settings, so [that part is open](bug-lmcache-shares-kv-between-unlike-engines.md).
+LMCache makes its own keys and shows its connector no settings, so [that part has a fix of its own](bug-lmcache-shares-kv-between-unlike-engines.md).
 
 ## Test
 

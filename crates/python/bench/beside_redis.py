@@ -55,7 +55,8 @@ def caches(binary, count=1):
         servers = [stack.enter_context(running(command, stderr=subprocess.PIPE)) for _ in range(count)]
         addresses = [server.stderr.readline().split()[-1] for server in servers]
         plugin = {"type": "native_plugin", "module_path": "lanebreak.lmcache", "class_name": "Connector"}
-        yield plugin | {"adapter_params": {"servers": addresses}}, [server.pid for server in servers]
+        plugin["adapter_params"] = {"servers": addresses, "tag": "bench"}
+        yield plugin, [server.pid for server in servers]
 
 
 @contextlib.contextmanager
@@ -175,7 +176,7 @@ def load_through_a_kill(settings, victim):
             "wrong bytes"
         )
     servers = settings["adapter_params"]["servers"]
-    server_of = lanebreak.lmcache.Connector(servers).server_of
+    server_of = lanebreak.lmcache.Connector(**settings["adapter_params"]).server_of
     for index, key in enumerate(client.keys):
         if server_of(encode_storage_key(key)) != servers[0]:
             assert all(hits[index] for hits, _ in rounds), "a live server's key missed"

@@ -305,8 +305,7 @@ def settings():
     yield "without_keys is refused at start, by name"
 
 
-def main():
-    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings]}
+def prepare():
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
         "VLLM_NO_USAGE_STATS": "1",
@@ -323,6 +322,11 @@ def main():
     (FOLDER / "key").write_text(lanebreak.generate_key())
     print(f"The engines' logs are in {FOLDER}", flush=True)
     make_model()
+
+
+def main():
+    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings]}
+    prepare()
     for name in sys.argv[1:] or checks:
         with running:
             for shown in checks[name]():

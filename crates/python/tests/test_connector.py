@@ -188,7 +188,6 @@ def test_keys_that_have_no_order_are_refused(start_cache):
         assert cache.set(numpy.array(["a", "b"]), numpy.zeros((2, 8))) == [True, True]
 
 
-@pytest.mark.xfail(reason="bug-lmcache-shares-kv-between-unlike-engines", strict=True, raises=AssertionError)
 def test_an_engine_misses_what_one_with_another_data_type_has_stored(start_cache):
     """LMCache's key is of the model, rank, group and tokens, and its buffer is of plain bytes."""
     server, keys = start_cache(), ["model@00000000@0@c0ffee"]

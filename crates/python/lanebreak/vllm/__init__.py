@@ -1,6 +1,7 @@
 """`LanebreakConnector` moves the KV cache from vLLM's prefill engines to its decode engines. See docs/vllm.md.
 
-_connector   vLLM's interface, and the only module that imports vLLM
+_connector   vLLM's interface. Only this and the next import vLLM
+_lmcache     `LanebreakLMCacheConnector`, which is apart from the rest: see docs/cache.md
 _layout      which engines are supported, and what two of them must agree on
 _offer       what a prefill engine gives out, as `kv_transfer_params`
 _scheduler   turns the scheduler's events into orders for the workers
@@ -11,18 +12,20 @@ _pools       a worker's blocks as buffers to send or fill: in place, or staged
 _tensors     PyTorch's part: tensors as pages, and copies to and from a GPU
 """
 
+import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from ._connector import LanebreakConnector
+    from ._lmcache import LanebreakLMCacheConnector as LanebreakLMCacheConnector
 
 __all__ = ["LanebreakConnector"]
+
+_MODULES = {"LanebreakConnector": "._connector", "LanebreakLMCacheConnector": "._lmcache"}
 
 
 def __getattr__(name: str) -> object:
     # Late, so that the other modules can be tested without vLLM.
-    if name != "LanebreakConnector":
+    if name not in _MODULES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    from ._connector import LanebreakConnector
-
-    return LanebreakConnector
+    return getattr(importlib.import_module(_MODULES[name], __name__), name)

@@ -1,0 +1,62 @@
+"""Stock vLLM engines on CPU, each with an LMCache server of its own, on one `lanebreak cache`.
+
+`scripts/check-vllm-lmcache` runs it. Give it the name of another connector, as MODULE:CLASS, to see what that does.
+"""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from check_vllm import FOLDER, PORTS, Engine, new_prompt, prepare, ready, running, wait_until
+
+import lanebreak
+
+CACHE = "127.0.0.1:7400"
+CONNECTOR = "lanebreak.vllm:LanebreakLMCacheConnector"
+
+
+def start(name, *command):
+    with open(log := FOLDER / f"{name}.log", "w") as output:
+        process = running.enter_context(subprocess.Popen(command, stdout=output, stderr=output))
+    running.callback(process.kill)
+    return log
+
+
+def engine(connector, *options, ranks=1):
+    port = next(PORTS)
+    adapter = {"type": "native_plugin", "module_path": "lanebreak.lmcache", "class_name": "Connector"}
+    log = start(
+        f"lmcache-{port}",
+        *(Path(sys.executable).with_name("lmcache"), "server", "--l2-adapter"),
+        json.dumps(adapter | {"adapter_params": {"servers": [CACHE], "timeout": 2}}),
+        *f"--host 127.0.0.1 --port {port} --http-port {port + 1} --l1-size-gb 0.25".split(),
+        *"--eviction-policy LRU --supported-transfer-mode auto".split(),
+    )
+    wait_until(lambda: "Uvicorn running" in log.read_text(), 300)
+    extra = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    return Engine("kv_both", *options, ranks=ranks, connector=connector, **extra)
+
+
+def main(connector=CONNECTOR):
+    prepare()
+    start("cache", sys.executable, "-m", "lanebreak", "cache", "--listen", CACHE, "--memory", "1GiB")
+    rope = ["--hf-overrides", json.dumps({"rope_parameters": {"rope_type": "default", "rope_theta": 500}})]
+    first, alike, rotated, alone = ready(
+        engine(connector), engine(connector, "--seed", 5), engine(connector, *rope), Engine(None, *rope)
+    )
+    prompt = new_prompt()
+    output = first.tokens(prompt)
+    with lanebreak.Cache([CACHE], timeout=2) as cache:
+        wait_until(lambda: first.tokens([1]) and cache.stats()[CACHE]["keys"] == len(prompt) // 256, 60)
+
+    assert rotated.tokens(prompt) == alone.tokens(prompt) != output, "it gave wrong tokens"
+    assert rotated.metric("external_prefix_cache_hits_total") == 0
+    print("ok: an engine with other rotary embeddings loads nothing, and its tokens are right")
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    print("ok: one that differs only in its seed loads the prompt, and its tokens are the same")
+
+
+if __name__ == "__main__":
+    with running:
+        main(*sys.argv[1:])

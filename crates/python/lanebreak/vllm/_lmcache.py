@@ -1,0 +1,79 @@
+"""LMCache's connector for vLLM, with keys that hold all that decides their KV.
+
+LMCache's own keys hold the model's name, the rank, the tokens and a salt. This adds the engine's settings to the name,
+and a request's adapter and embeddings to the salt. Should it ever fail to, `lanebreak.lmcache` shares nothing.
+"""
+
+import hashlib
+import secrets
+from dataclasses import dataclass
+from typing import Any
+
+import vllm
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
+
+from ..lmcache import with_settings
+from ._layout import model_facts
+
+_OF_THE_CACHE = """cache_dtype kv_cache_dtype_skip_layers kv_cache_layout kv_sharing_fast_prefill block_size
+mamba_cache_dtype mamba_ssm_cache_dtype mamba_cache_mode""".split()
+# LMCache counts all ranks alike, whether they hold some of the heads or some of the layers.
+_OF_PARALLELISM = """tensor_parallel_size pipeline_parallel_size decode_context_parallel_size
+prefill_context_parallel_size""".split()
+_OF_DRAFTS = ["method", "model", "revision", "quantization"]
+
+
+@dataclass
+class ModelName(KVConnectorHandshakeMetadata):
+    name: str
+
+
+class LanebreakLMCacheConnector(LMCacheMPConnector):
+    """It takes the settings of `LMCacheMPConnector`."""
+
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self._adapter = self.scheduler_adapter if role == KVConnectorRole.SCHEDULER else self.worker_adapter
+        self._adapter.model_name = with_settings(self._adapter.model_name, _facts(vllm_config))
+
+    def get_handshake_metadata(self) -> ModelName:
+        """Some models change their configuration as they are built, which a scheduler in another process misses."""
+        return ModelName(self._adapter.model_name)
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
+        # Under `MultiConnector` it may be another connector's.
+        if isinstance(first := metadata.get((0, 0)), ModelName):
+            self._adapter.model_name = first.name
+
+    def _get_or_create_request_tracker(self, request: Any) -> Any:
+        known = self.request_trackers.get(request.request_id)
+        tracker = super()._get_or_create_request_tracker(request)
+        if tracker is not known:
+            tracker.cache_salt = _salt(request)
+        return tracker
+
+
+def _facts(config: Any) -> dict[str, object]:
+    facts: dict[str, object] = {
+        "vLLM's version": vllm.__version__,
+        **model_facts(config),
+        "the device": config.device_config.device_type,
+        "the attention backend": config.attention_config.backend,
+        "use_non_causal": config.attention_config.use_non_causal,
+    }
+    for part, names in [(config.cache_config, _OF_THE_CACHE), (config.parallel_config, _OF_PARALLELISM)]:
+        facts |= {name: getattr(part, name) for name in names}
+    if (drafts := config.speculative_config) and drafts.uses_draft_kv_cache():
+        facts |= {f"the draft's {name}": getattr(drafts, name) for name in _OF_DRAFTS}
+    return facts
+
+
+def _salt(request: Any) -> str:
+    if request.prompt_embeds is not None:
+        # Its tokens only stand in for the embeddings, so it shares with nobody.
+        return secrets.token_hex(16)
+    if adapter := request.lora_request:
+        named = [request.cache_salt or "", adapter.lora_name, adapter.lora_path]
+        return hashlib.sha256(repr(named).encode()).hexdigest()
+    return request.cache_salt or ""
