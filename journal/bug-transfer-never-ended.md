@@ -46,7 +46,7 @@ draft while others were served. An overdue request now counts against another na
 for that peer, and anybody's for the rest. `it_waits_its_turn_at_a_store_that_is_slow_with_anothers_request` failed before that, and
 `workload_tests.rs` has the rule. Each piece now costs a pass over the requests being served; not measured.
 
-120 pulls from 40 servers over one slow link had no error in 45 s. Two remainders are open:
+120 pulls from 40 servers over one slow link had no error in 45 s. Two remainders were mended later:
 [a broken path in a crowd](bug-a-broken-path-is-taken-for-a-crowd.md), and [a flood of smaller calls](bug-a-flood-of-calls-stalls-a-transfer.md).
 
 The test itself had once ended a case as `Silent`. A full server does not drop pings: it refuses them, which counts as an answer. But all the

@@ -5,7 +5,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-pub use lanebreak_proto::{Path, Tuning};
+pub use lanebreak_proto::{Path, Tally, Tuning};
 
 pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
@@ -31,6 +31,9 @@ pub trait RequestExt {
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,
     /// rounded up to a power of two. Whoever keeps a slice must charge for this, or copy the slice.
     fn pinned_bytes(&self) -> usize;
+
+    /// As [`EndpointExt::tally`], of the caller. Only a [heartbeat](HandlerExt::with_heartbeats) has it.
+    fn tally(&self) -> Option<Tally>;
 }
 
 impl RequestExt for Request {
@@ -38,6 +41,10 @@ impl RequestExt for Request {
         /// The express lane has no smaller buffer.
         const MIN_BUFFER_BYTES: usize = 256;
         (self.envelope_bytes() + self.body().len()).max(MIN_BUFFER_BYTES).next_power_of_two()
+    }
+
+    fn tally(&self) -> Option<Tally> {
+        self.ledger.as_ref().and_then(|(ledger, now)| ledger.tally(*now, self.peer()))
     }
 }
 
@@ -86,6 +93,10 @@ pub trait EndpointExt {
     #[must_use]
     fn urgent(&self) -> Self;
 
+    /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,
+    /// and for as long as it is asked again and again. `None` if too many peers are asked about.
+    fn tally(&self, peer: SocketAddr) -> Option<Tally>;
+
     /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
     /// on it to do so.
     fn reply_reader(&self) -> io::Result<Reader>;
@@ -116,6 +127,11 @@ impl EndpointExt for Endpoint {
         let mut endpoint = self.clone();
         endpoint.is_urgent = true;
         endpoint
+    }
+
+    fn tally(&self, peer: SocketAddr) -> Option<Tally> {
+        let lanes = self.lanes();
+        lanes.bulk.ledger().tally(lanes.clock.now(), crate::lanes::dialled(peer))
     }
 
     fn reply_reader(&self) -> io::Result<Reader> {

@@ -23,6 +23,7 @@
 
 mod buffers;
 mod commit;
+mod delivery;
 mod descriptors;
 mod destination;
 mod divided;
@@ -117,7 +118,10 @@ impl EndpointExt for Endpoint {
         let source = source.into();
         let end = if source.is_file() { End::File } else { End::Memory };
         let mut push = push::Push::new(source);
-        Transfer::start(self, peer.to_peer(), name, end, move |link| push.run(link))
+        Transfer::start(self, peer.to_peer(), name, end, move |link| {
+            link.is_push = true;
+            push.run(link)
+        })
     }
 
     fn pull(&self, peer: impl ToPeer, name: &str) -> Transfer<Bytes> {

@@ -63,6 +63,8 @@ pub(crate) struct Link<'a> {
     endpoint: Endpoint,
     pub peer: SocketAddr,
     name: &'a str,
+    /// Whether its pieces go to the peer.
+    pub is_push: bool,
     pub controls: &'a Controls,
     waker: Waker,
     /// Only a transfer to or from a file has one.
@@ -102,6 +104,7 @@ impl<'a> Link<'a> {
             endpoint,
             peer,
             name,
+            is_push: false,
             controls,
             waker,
             stand_in: None,
@@ -220,7 +223,12 @@ impl<'a> Link<'a> {
             }
             Ok(Reply::Later(_) | Reply::Lost) => _ = self.lost_since.get_or_insert(now),
         }
-        match self.waiting.get_or_insert_with(|| Waiting::new(now)).advise(now, || inquire(false)) {
+        let waiting = self.waiting.get_or_insert_with(|| Waiting::new(now, self.is_push));
+        if self.lost_since.is_some() {
+            waiting.on_loss(now);
+        }
+        match waiting.advise(now, || (inquire(false), self.endpoint.tally(self.peer))) {
+            Advice::Untried => {}
             Advice::Crowded => self.lost_since = self.lost_since.map(|_| now),
             Advice::GoOn if self.lost_since.is_none_or(|since| now <= since + STALLED_AFTER) => {}
             Advice::GoOn | Advice::GiveUp => return Err(TransferError::Stalled { peer: self.peer }.into()),

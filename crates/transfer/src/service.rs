@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use lanebreak::internal::HandlerExt;
+use lanebreak::internal::{HandlerExt, RequestExt};
 use lanebreak::{Handler, Request, Status};
 
 use crate::buffers::Buffers;
@@ -69,7 +69,8 @@ impl Service {
         }
         // A push that waits its turn is not dead, and keeps its draft.
         self.uploads.keep(name, Instant::now());
-        Ok(self.workload.outlook(request.peer(), name, Instant::now()).encode())
+        let tally = if has_recovered { None } else { request.tally() };
+        Ok(self.workload.outlook(request.peer(), name, Instant::now()).encode(tally))
     }
 
     fn withdraw(&self, request: &Request) -> Result<Bytes, ServerError> {

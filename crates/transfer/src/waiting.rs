@@ -1,37 +1,56 @@
 //! Policy: how long a transfer waits for a peer that is there, but does not serve it.
 //!
 //! A refusal is no progress, but load is no error either, and from here a crowded peer looks much like a broken one. So a
-//! transfer that has long had no answer asks for the peer's [`Outlook`], and goes on waiting only for work that moves.
+//! transfer that has lost a call, or has long had no answer, asks for the peer's [`Outlook`], and goes on waiting only for work that moves.
 //!
 //! | Its calls | It gives up after |
 //! |---|---|
-//! | fail in any way, and the store is stuck | [`STALLED_AFTER`] |
-//! | run out of time | [`STALLED_AFTER`] in which no other transfer has recovered from that, or [`MAX_CROWDED_OUT`] |
+//! | fail in any way, and the store is stuck or its path is [broken](Delivery) | [`STALLED_AFTER`] |
+//! | run out of time, and are never announced, or nobody else gets anything through | [`STALLED_AFTER`] |
+//! | run out of time while others get through, and its path is lossy or unused | [`MAX_CROWDED_OUT`] |
+//! | run out of time while others get through, and its path is sound or untried | never |
 //! | are refused at once | [`MAX_WAIT`] in which the peer has served nobody, or has been committing its name |
 
 use std::time::{Duration, Instant};
 
-use lanebreak::Call;
+use lanebreak::internal::Tally;
+use lanebreak::{Call, MAX_TIMEOUT};
 
+use crate::delivery::{Delivery, Tallies};
 use crate::message::{Counts, Outlook};
 
 pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(30);
-/// The smallest pieces go first. So a transfer that loses to its rivals for this long has a broken path.
+/// A crowd can overflow a queue, but a path that loses most of a transfer's packets for this long is of no use.
 const MAX_CROWDED_OUT: Duration = Duration::from_secs(600);
 /// The longest wait for something that shows no progress, such as a commit or a lock.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(3_600);
 /// Well within the time after which a server forgets a push, since asking also reminds it.
 const ASK_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// What is left of [`STALLED_AFTER`] once the first tallies are in, which takes a call's time.
+const BROKEN_FOR: Duration = STALLED_AFTER.saturating_sub(MAX_TIMEOUT);
 
 /// A time in which a transfer has had no answer.
 pub(crate) struct Waiting {
     began: Instant,
+    is_push: bool,
     counts: Option<Counts>,
-    /// When the peer was last seen to have served anybody.
+    span: Option<Span>,
+    /// Until when it is taken to wait for its first turns behind others.
+    untried_until: Option<Instant>,
+    /// When the peer was last seen to have served anybody, or to be crowded.
     served_at: Instant,
-    inquiry: Option<Call>,
+    /// With our tally of the peer when it left.
+    inquiry: Option<(Call, Option<Tally>)>,
     ask_at: Instant,
+}
+
+/// The time since load last explained everything, or there was nothing to explain.
+#[derive(Clone, Copy)]
+struct Span {
+    began: Instant,
+    first: Tallies,
+    last: Tallies,
 }
 
 #[derive(Debug, PartialEq)]
@@ -39,27 +58,50 @@ pub(crate) enum Advice {
     GoOn,
     /// Load explains the calls that have run out of time so far.
     Crowded,
+    /// Load may explain them, since they have had too few turns to tell.
+    Untried,
     GiveUp,
 }
 
 impl Waiting {
-    pub fn new(now: Instant) -> Self {
-        Self { began: now, counts: None, served_at: now, inquiry: None, ask_at: now + ASK_AFTER }
+    pub fn new(now: Instant, is_push: bool) -> Self {
+        Self {
+            began: now,
+            is_push,
+            counts: None,
+            span: None,
+            untried_until: None,
+            served_at: now,
+            inquiry: None,
+            ask_at: now + ASK_AFTER,
+        }
+    }
+
+    /// Learns that a call has run out of time. It then asks at once, since in a crowd the ends have little to count.
+    pub fn on_loss(&mut self, now: Instant) {
+        if self.ask_at > now + ASK_EVERY {
+            self.ask_at = now;
+        }
     }
 
     /// It never blocks: the answer to what it `ask`s counts the next time.
-    pub fn advise(&mut self, now: Instant, ask: impl FnOnce() -> Call) -> Advice {
-        let result = self.inquiry.as_mut().and_then(Call::try_result);
+    pub fn advise(&mut self, now: Instant, ask: impl FnOnce() -> (Call, Option<Tally>)) -> Advice {
+        let result = self.inquiry.as_mut().and_then(|(call, ours)| Some((call.try_result()?, *ours)));
         if result.is_some() {
             self.inquiry = None;
         }
         if self.inquiry.is_none() && now >= self.ask_at {
             (self.inquiry, self.ask_at) = (Some(ask()), now + ASK_EVERY);
         }
-        self.judge(result.and_then(|result| Outlook::parse(&result.ok()?)), now)
+        let answer = result.and_then(|(result, ours)| Some((Outlook::parse(&result.ok()?)?, ours)));
+        let tallies = answer.and_then(|((_, theirs), ours)| {
+            let (sender, receiver) = if self.is_push { (ours?, theirs?) } else { (theirs?, ours?) };
+            Some(Tallies { sender, receiver })
+        });
+        self.judge(answer.map(|((outlook, _), _)| outlook), tallies, now)
     }
 
-    fn judge(&mut self, outlook: Option<Outlook>, now: Instant) -> Advice {
+    fn judge(&mut self, outlook: Option<Outlook>, tallies: Option<Tallies>, now: Instant) -> Advice {
         match outlook {
             Some(Outlook::Stuck) if now > self.began + STALLED_AFTER => return Advice::GiveUp,
             Some(Outlook::Serving(counts)) => {
@@ -67,13 +109,47 @@ impl Waiting {
                 if counts.served != before.served {
                     self.served_at = now;
                 }
-                if counts.recoveries != before.recoveries && now < self.began + MAX_CROWDED_OUT {
-                    return Advice::Crowded;
+                let others_recover = counts.recoveries != before.recoveries;
+                if let Some(advice) = self.judge_path(others_recover, tallies.unwrap_or_default(), now) {
+                    return advice;
                 }
             }
             _ => {}
         }
-        if now > self.served_at + MAX_WAIT { Advice::GiveUp } else { Advice::GoOn }
+        match self.untried_until {
+            Some(until) if now < until => Advice::Untried,
+            _ if now > self.served_at + MAX_WAIT => Advice::GiveUp,
+            _ => Advice::GoOn,
+        }
+    }
+
+    /// Takes the latest tallies, and whether another transfer has just recovered from lost calls.
+    fn judge_path(&mut self, others_recover: bool, tallies: Tallies, now: Instant) -> Option<Advice> {
+        let anew = Span { began: now, first: tallies, last: tallies };
+        let span = self.span.filter(|span| tallies.since(&span.last).is_some()).unwrap_or(anew);
+        let others_move = others_recover
+            || tallies.sender.finished > span.last.sender.finished
+            || tallies.receiver.finished > span.last.receiver.finished;
+        let may_wait = now < self.began + MAX_CROWDED_OUT;
+        let delivery = tallies.since(&span.first)?.delivery();
+        self.span = Some(if delivery == Delivery::Unused { anew } else { Span { last: tallies, ..span } });
+        match delivery {
+            Delivery::Sound if others_move => {}
+            Delivery::Lossy if others_move && may_wait => {}
+            Delivery::Unused if others_recover && may_wait => {}
+            Delivery::Untried if others_move => {
+                (self.untried_until, self.served_at) = (Some(now + STALLED_AFTER), now);
+                return None;
+            }
+            Delivery::Broken | Delivery::Unannounced => {
+                self.untried_until = None;
+                let is_proved = delivery == Delivery::Broken && now > span.began + BROKEN_FOR;
+                return is_proved.then_some(Advice::GiveUp);
+            }
+            _ => return None,
+        }
+        (self.span, self.served_at) = (Some(anew), now);
+        Some(Advice::Crowded)
     }
 }
 

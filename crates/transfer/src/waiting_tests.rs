@@ -1,10 +1,11 @@
 use super::*;
+use crate::delivery::{from_words, to_words};
 
 /// The minutes of a day in which a transfer that asks once a minute is given `advice`.
 fn minutes_of(advice: Advice, outlook: impl Fn(u64) -> Option<Outlook>) -> Vec<u64> {
     let now = Instant::now();
-    let mut waiting = Waiting::new(now);
-    let mut judge = |minute| waiting.judge(outlook(minute), now + Duration::from_secs(60 * minute));
+    let mut waiting = Waiting::new(now, true);
+    let mut judge = |minute| waiting.judge(outlook(minute), None, now + Duration::from_secs(60 * minute));
     (0..24 * 60).filter(|&minute| judge(minute) == advice).collect()
 }
 
@@ -25,4 +26,44 @@ fn only_work_that_moves_is_waited_for_without_limit() {
 fn lost_calls_are_put_down_to_load_only_while_others_recover_from_them_and_not_for_ever() {
     assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, 7)), []);
     assert_eq!(minutes_of(Advice::Crowded, |minute| serving(minute, minute)), Vec::from_iter(1..10));
+}
+
+/// What a transfer is told in the fifth, the thirtieth and the last minute of a day in which its tallies grow steadily.
+fn advice_at(sender: Tally, receiver: Tally) -> [Advice; 3] {
+    let now = Instant::now();
+    let mut waiting = Waiting::new(now, true);
+    let mut advice = Vec::from_iter((0..24 * 60).map(|minute| {
+        let [sender, receiver] =
+            [sender, receiver].map(|tally| from_words(to_words(tally).map(|word| word * minute)));
+        let at = now + Duration::from_secs(60 * minute);
+        waiting.judge(serving(0, minute * receiver.finished.min(1)), Some(Tallies { sender, receiver }), at)
+    }));
+    let [last, later, early] = [24 * 60 - 1, 30, 5].map(|minute| advice.remove(minute));
+    [early, later, last]
+}
+
+#[test]
+fn a_crowd_is_waited_out_only_if_what_is_granted_comes() {
+    use Advice::*;
+    let offered = Tally { offered: 1, ..Tally::default() };
+    let granted = Tally { granted: 1, ..offered };
+    let served = Tally { served: 1, chunks_sent: 10, ..granted };
+    let crowded = Tally { finished: 100, ..Tally::default() };
+    let announced = Tally { announced: 1, ..crowded };
+    let asking = Tally { grants_sent: 1, ..announced };
+    let getting = |chunks_received| Tally { chunks_received, ..asking };
+
+    // It waits at the receiver, at the sender, or between its turns.
+    assert_eq!(advice_at(offered, announced), [Untried, Untried, Untried]);
+    assert_eq!(advice_at(granted, asking), [Untried, Untried, Untried]);
+    assert_eq!(advice_at(served, getting(9)), [Crowded, Crowded, Crowded]);
+    assert_eq!(advice_at(served, getting(1)), [Crowded, GoOn, GiveUp]);
+    // Its announcements, its grants or its chunks are lost.
+    assert_eq!(advice_at(offered, crowded), [GoOn, GoOn, GiveUp]);
+    assert_eq!(advice_at(offered, asking), [GiveUp, GiveUp, GiveUp]);
+    assert_eq!(advice_at(served, asking), [GiveUp, GiveUp, GiveUp]);
+    // There is no crowd.
+    for (sender, receiver) in [(offered, announced), (served, getting(9))] {
+        assert_eq!(advice_at(sender, Tally { finished: 0, ..receiver }), [GoOn, GoOn, GiveUp]);
+    }
 }

@@ -14,7 +14,9 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread::{JoinHandle, ThreadId};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Egress, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address};
+use lanebreak_proto::{
+    Egress, Ledger, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address,
+};
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
@@ -186,6 +188,10 @@ impl BulkLane {
     /// Learns that the express lane has put `wire_bytes` more on the link. It costs one atomic addition.
     pub fn count_express_sent(&self, wire_bytes: usize) {
         self.shared.express_wire_bytes.fetch_add(wire_bytes, Relaxed);
+    }
+
+    pub fn ledger(&self) -> &Arc<Ledger> {
+        &self.shared.egress.ledger
     }
 
     pub fn fallbacks(&self) -> impl Iterator<Item = Fallback> {

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use atomic_waker::AtomicWaker;
 use bytes::Bytes;
-use lanebreak_proto::{Answer, Method, Payload, RequestId, Verdict};
+use lanebreak_proto::{Answer, Ledger, Method, Payload, RequestId, Time, Verdict};
 
 use super::accounting::Charge;
 use super::handler::Reply;
@@ -51,6 +51,8 @@ pub struct Request {
     pub(super) metadata: Option<Box<Bytes>>,
     pub(super) deadline: Instant,
     pub(super) cancellation: Arc<Cancellation>,
+    /// Only a heartbeat has it, with the time of its arrival.
+    pub(crate) ledger: Option<(Arc<Ledger>, Time)>,
 }
 
 impl Request {

@@ -4,11 +4,13 @@
 //! paced just under it, leaves room for what others send, and goes in small bursts while the express lane is active.
 //! Threads share its clocks without a lock. A race between them costs at most one burst too many in the NIC.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use super::fairness::{FAIRNESS_BURST, fairness_gap, presumed_rate, shortest_gap};
+use super::ledger::Ledger;
 use super::plan::{PLAN_EVERY, SharedPlans};
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
@@ -48,6 +50,8 @@ pub struct Egress {
     messages: AtomicUsize,
     meter: Meter,
     pub(super) plans: SharedPlans,
+    /// What became of the messages that took the link, either way.
+    pub ledger: Arc<Ledger>,
 }
 
 /// The most that the link has carried in a plan's time, since it last had no messages.
@@ -90,6 +94,7 @@ impl Egress {
             messages,
             meter,
             plans,
+            ledger: Arc::default(),
         }
     }
 

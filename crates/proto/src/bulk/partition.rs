@@ -60,7 +60,7 @@ impl Partition {
     pub fn new(config: &Config, memory: Box<dyn Memory>, egress: Arc<Egress>) -> Self {
         let (counters, stalls, handoffs) = Default::default();
         Self {
-            reassembler: Reassembler::new(config),
+            reassembler: Reassembler::new(config, egress.ledger.clone()),
             sender: Sender::new(config, egress),
             context: Context { memory, counters, stalls, handoffs },
         }

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::fairness::RUN_CHUNKS;
 use super::feedback::{Allowance, Arrival, Event, Feedback};
 use super::identity::Identity;
+use super::ledger::Ledger;
 use super::partition::Context;
 use crate::Stall;
 use crate::config::Config;
@@ -31,6 +33,7 @@ pub(super) struct Reassembler {
     /// Where a chunk is opened if its place is not contiguous.
     scratch: Vec<u8>,
     pub feedback: Vec<Feedback>,
+    ledger: Arc<Ledger>,
 }
 
 struct Message {
@@ -51,9 +54,9 @@ enum Storage {
 }
 
 impl Reassembler {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, ledger: Arc<Ledger>) -> Self {
         let (messages, tags, done, scratch, feedback) = Default::default();
-        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, feedback }
+        Self { memory_bytes: config.memory_bytes, messages, tags, done, scratch, feedback, ledger }
     }
 
     /// Takes on a message whose `head` the express lane has. It goes `into` the caller's buffer, if there is one.
@@ -97,6 +100,10 @@ impl Reassembler {
         let message = self.messages.remove(&tag)?;
         self.tags.remove(&(message.identity.peer, message.identity.id));
         self.feedback.push(Feedback(tag, Event::Ended));
+        self.ledger.enter(message.identity.began, message.identity.peer, message.missing == 0, |tally| {
+            tally.announced += 1;
+            tally.chunks_received += u64::from(message.full_chunks());
+        });
         Some(message)
     }
 
@@ -173,6 +180,15 @@ impl Reassembler {
 }
 
 impl Message {
+    /// How many chunks have arrived, other than the last.
+    fn full_chunks(&self) -> u32 {
+        let end = self.identity.layout.end().0;
+        let last = end.saturating_sub(1);
+        let has_last =
+            self.arrived.get((last / u64::BITS) as usize).map_or(0, |bits| bits >> (last % u64::BITS) & 1);
+        end - self.missing - has_last as u32
+    }
+
     fn open(
         &mut self,
         packet: &Packet<'_>,

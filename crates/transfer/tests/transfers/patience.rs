@@ -38,27 +38,25 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
         it_moves_over_a_slow_link,
         it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
     ];
-    run(&cases, &[]);
+    run(&cases);
 }
 
-/// Apart from the cases that must pass, whose cores these would take.
+/// Apart from the other cases, whose cores these would take.
 #[test]
 fn a_transfer_tells_a_crowd_from_a_broken_path() {
-    let open: [(_, fn()); 2] = [
-        ("bug-a-broken-path-is-taken-for-a-crowd", it_ends_if_its_own_path_to_a_crowded_server_is_broken),
-        (
-            "bug-a-flood-of-calls-stalls-a-transfer",
-            it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
-        ),
-    ];
-    run(&[], &open);
+    run(&named![
+        it_ends_if_its_own_path_to_a_crowded_server_is_broken,
+        it_ends_if_only_its_own_grants_or_chunks_are_lost_at_a_crowded_server,
+        it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece,
+        it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
+    ]);
 }
 
-fn run(cases: &[(&str, fn())], open: &[(&str, fn())]) {
+fn run(cases: &[(&str, fn())]) {
     if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
         return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
     }
-    side_by_side(prepare_for_faults, cases, open);
+    side_by_side(prepare_for_faults, cases, &[]);
 }
 
 fn prepare_for_faults() {
@@ -263,23 +261,48 @@ fn it_ends_if_its_own_path_to_a_crowded_server_is_broken() {
     all_stall(vec![client.push(peer.address(), "new", bytes)], vec![]);
 }
 
+/// The push loses its chunks, and the pull its grants.
+fn it_ends_if_only_its_own_grants_or_chunks_are_lost_at_a_crowded_server() {
+    let (server, bytes) = (bind(builder().serve(full_store()).link_gbps(0.002)), object(MB, 1));
+    let (rival, peer) = (bind(builder()), server.address());
+    let _crowd = Vec::from_iter((0..60).map(|nth| rival.push(peer, &nth.to_string(), bytes.clone())));
+    let client = builder().bind(own_address()).unwrap();
+    let (ip, bulk_port) = (client.address().ip(), peer.port() + 1);
+    sh(&format!("nft add rule ip faults input ip saddr {ip} udp dport {bulk_port} drop"));
+    all_stall(vec![client.push(peer, "new", bytes)], vec![client.pull(peer, "old")]);
+}
+
 fn it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece() {
-    let sink = Handler::inline(|_| Ok(Bytes::new()));
-    let server = bind(builder().serve(store()).handle("sink", sink).link_gbps(0.002));
+    behind_a_flood(9_000, 0, |client, server| client.push(server, "new", object(100_000, 1)));
+}
+
+fn it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece() {
+    behind_a_flood(0, 9_000, |client, server| client.pull(server, "old"));
+}
+
+/// Calls of these sizes are offered at seven times the rate of the server's link.
+fn behind_a_flood<T>(
+    request_bytes: usize,
+    response_bytes: usize,
+    start: impl FnOnce(&Endpoint, SocketAddr) -> Transfer<T>,
+) {
+    let (sink, store) = (Handler::inline(move |_| Ok(vec![0; response_bytes].into())), store());
+    store.insert("old", object(100_000, 1));
+    let server = bind(builder().serve(store).handle("sink", sink).link_gbps(0.002));
     let rivals = [(); 2].map(|()| bind(builder()).with_timeout(lanebreak::MAX_TIMEOUT));
     let flood_for = |length| {
         let began = Instant::now();
         while began.elapsed() < length {
             (0..20).for_each(|nth| {
-                drop(rivals[nth % 2].call(server.address(), "sink", vec![0; 9_000]).detached())
+                drop(rivals[nth % 2].call(server.address(), "sink", vec![0; request_bytes]).detached())
             });
             sleep(Duration::from_millis(100));
         }
     };
     flood_for(Duration::from_secs(1));
-    let push = bind(builder()).push(server.address(), "new", object(100_000, 1));
+    let transfer = start(&bind(builder()), server.address());
     flood_for(Duration::from_secs(45));
-    all_succeed([push]);
+    all_succeed([transfer]);
 }
 
 /// A piece of the largest size would take half a minute.
