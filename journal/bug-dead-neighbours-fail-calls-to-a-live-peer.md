@@ -1,8 +1,8 @@
-# Calls to many dead hosts of the same subnet make calls to a healthy one fail
+# Calls to many dead hosts of the same subnet made calls to a healthy one fail
 
 Found as: bulk-8
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,17 +11,20 @@ send buffers of 4 MiB none did.
 
 ## Cause
 
-A packet that waits for ARP counts against its socket for 3 s. Hellos to the dead peers go round all paths, every socket fills, and
-what is for live peers is dropped too.
+A packet that waits for ARP counts against its socket for 3 s. Hellos to the dead peers go round all paths, every socket filled, and
+what was for live peers was dropped too.
 
-## What was tried
+## Fix
 
-Nothing yet. Tries to silent peers need sockets of their own, or must back off while sends are refused.
+Each express port has a reserve socket. A packet that finds its own socket full takes that, unless the kernel lists its destination as an unresolved
+neighbour (`lanebreak/src/express/neighbours.rs`). Going by the kernel's list covers every kind of packet, and a live peer that has not been called before.
+No try is put off, so a peer that returns is noticed as soon as before.
 
 ## Test
 
-`crates/lanebreak/tests/links/main.rs`, as root: `cargo test -p lanebreak --test links dead_neighbours`
+`crates/lanebreak/tests/links/main.rs`, as root: `cargo test -p lanebreak --test links neighbours`
 
 ## Cost
 
-None: nothing has changed.
+While a socket is full, the list of neighbours is read every 50 ms by a thread that sends; not measured. Up to seven more sockets. It does not help where a sandbox
+refuses netlink, nor against packets that wait for a dead *gateway*, since their own destinations are not in the list.

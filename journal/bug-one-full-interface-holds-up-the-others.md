@@ -1,8 +1,8 @@
-# One full interface holds up the long messages for all others
+# One full interface held up the long messages for all others
 
 Found as: bulk-7
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,12 +11,13 @@ other, idle one were refused. TCP took 0.07 to 0.23 s.
 
 ## Cause
 
-A bulk thread has one data socket for a path, whatever the destination, and limits what waits in it. One blocked batch stops all of
+A bulk thread had one data socket for a path, whatever the destination, and limited what waited in it. One blocked batch stopped all of
 its sending.
 
-## What was tried
+## Fix
 
-Nothing yet. It needs a data socket, a limit and a blocked batch for each outgoing interface.
+A thread has a sender, a socket, a queue limit and a blocked batch for each interface that it sends by (`lanebreak/src/bulk/outlets.rs`). The kernel
+is asked for the interface toward each peer, and asked again after 10 s. A message keeps the one that it began with.
 
 ## Test
 
@@ -24,4 +25,6 @@ Nothing yet. It needs a data socket, a limit and a blocked batch for each outgoi
 
 ## Cost
 
-None: nothing has changed.
+Each long message takes one more lock, and each peer a netlink request every 10 s; not measured. Each further interface takes a socket and 64 KiB for each bulk thread,
+and up to seven sockets for its other paths. Interfaces beyond the sixteenth share one. All share one, as before, where a sandbox refuses netlink or
+`SO_REUSEPORT`. A rate that is given by `link_gbps` still holds for all of them together.

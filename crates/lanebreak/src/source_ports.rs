@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use lanebreak_proto::{Express, Path, bulk_address};
 use lanebreak_udp::{Inert, Options, Socket};
 
+use crate::bulk::MAX_OUTLETS;
+
 /// How often a port that is taken is tried again. A try costs some ten system calls.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
@@ -24,8 +26,24 @@ const LIST_HOLDERS_EVERY: u8 = 32;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Traffic {
     Express,
+    /// What finds the express socket full of packets for dead neighbours.
+    Reserve,
     Grants,
-    Data,
+    /// By an outlet.
+    Data(usize),
+}
+
+impl Traffic {
+    const COUNT: usize = Self::Data(MAX_OUTLETS).index();
+
+    const fn index(self) -> usize {
+        match self {
+            Self::Express => 0,
+            Self::Reserve => 1,
+            Self::Grants => 2,
+            Self::Data(outlet) => 3 + outlet,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -41,7 +59,7 @@ pub(crate) struct SourcePorts {
     address: SocketAddr,
     offloads: bool,
     /// By traffic, then by path.
-    slots: [[Slot; Path::COUNT]; 3],
+    slots: [[Slot; Path::COUNT]; Traffic::COUNT],
     /// A bit for each path whose express port could not be had.
     lacking: AtomicU8,
     told_of_taken: Once,
@@ -73,12 +91,12 @@ impl SourcePorts {
         if path == Path::FIRST {
             return None;
         }
-        let slot = &self.slots[traffic as usize][path.index()];
+        let slot = &self.slots[traffic.index()][path.index()];
         slot.socket.get().map_or_else(|| self.open_if_due(traffic, path, Instant::now()), Option::as_ref)
     }
 
     fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<&Socket> {
-        let Slot { socket, failed_at, tries } = &self.slots[traffic as usize][path.index()];
+        let Slot { socket, failed_at, tries } = &self.slots[traffic.index()][path.index()];
         let mut failed_at = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
         if socket.get().is_none() && failed_at.is_none_or(|at| now >= at + RETRY_EVERY) {
             let lists_holders =
@@ -92,7 +110,11 @@ impl SourcePorts {
     }
 
     fn open(&self, traffic: Traffic, path: Path, lists_holders: bool) -> Option<Socket> {
-        let lane = if traffic == Traffic::Express { self.address } else { bulk_address(self.address) };
+        let lane = if matches!(traffic, Traffic::Express | Traffic::Reserve) {
+            self.address
+        } else {
+            bulk_address(self.address)
+        };
         let options = Options { offloads: self.offloads, ..Options::default() };
         let source = path.source(lane).ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into());
         let borrow = if lists_holders { Socket::borrow_port } else { Socket::borrow_free_port };

@@ -18,6 +18,6 @@ fn a_port_that_was_taken_for_a_moment_is_tried_again_but_not_at_once_nor_after_c
     assert_eq!((opens(Traffic::Express, now + RETRY_EVERY), ports.lacking.load(Relaxed)), (true, 0));
 
     ports.close(&Inert::new().unwrap());
-    assert!(!opens(Traffic::Data, now + RETRY_EVERY));
+    assert!(!opens(Traffic::Data(0), now + RETRY_EVERY));
     UdpSocket::bind(stranger.local_addr()).unwrap();
 }

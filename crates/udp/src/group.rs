@@ -103,6 +103,12 @@ impl Socket {
         Self::bind_steered(address, options, n, rules.iter().flat_map(Sorting::program).collect())
     }
 
+    /// Opens one more socket on the port of one from [`Self::bind_sorted`], with a send buffer of its own. It receives
+    /// nothing. This fails unless the kernel [`can_sort`].
+    pub fn bind_beside(&self, options: &Options) -> io::Result<Self> {
+        Self::join_port(self.local_addr(), &Options { share_port: true, ..options.clone() })
+    }
+
     /// `program` leaves a socket's index in A.
     fn bind_steered(
         address: SocketAddr,

@@ -32,20 +32,19 @@ impl Doorbell {
     }
 }
 
-/// Sleeps until one of at most 30 `sockets` has something to read, the `full` one has room to send, `doorbell` rings, or
-/// `timeout` passes. Clears the doorbell. May return early, as on a signal.
+/// Sleeps until one of `sockets` has something to read, one of those that are `full` has room to send, `doorbell` rings, or
+/// `timeout` passes. It watches at most 47 sockets. Clears the doorbell. May return early, as on a signal.
 pub fn wait<'a>(
     sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
-    full: Option<&Socket>,
+    full: impl IntoIterator<Item = &'a Socket>,
     doorbell: &Doorbell,
     timeout: Option<Duration>,
 ) {
-    let mut watched = [libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 }; 32];
-    // A negative descriptor is ignored.
-    (watched[1].fd, watched[1].events) = (full.map_or(-1, |full| full.as_fd().as_raw_fd()), libc::POLLOUT);
-    let count =
-        watched[2..].iter_mut().zip(sockets).map(|(entry, socket)| entry.fd = socket.as_raw_fd()).count();
-    poll(&mut watched[..count + 2], timeout);
+    let mut watched = [libc::pollfd { fd: doorbell.0.as_raw_fd(), events: libc::POLLIN, revents: 0 }; 48];
+    let to_send = full.into_iter().map(|socket| (socket.as_fd().as_raw_fd(), libc::POLLOUT));
+    let all = to_send.chain(sockets.into_iter().map(|socket| (socket.as_raw_fd(), libc::POLLIN)));
+    let count = watched[1..].iter_mut().zip(all).map(|(entry, one)| (entry.fd, entry.events) = one).count();
+    poll(&mut watched[..=count], timeout);
     if watched[0].revents != 0 {
         doorbell.clear();
     }

@@ -61,9 +61,14 @@ impl Mailbox {
         (0..self.queue.len()).map_while(|_| self.queue.pop())
     }
 
-    /// Sleeps until there is mail, the mailbox closes, one of `sockets` has packets, the `full` one has room or `timeout`
+    /// Sleeps until there is mail, the mailbox closes, one of `sockets` has packets, a `full` one has room or `timeout`
     /// passes.
-    pub fn sleep(&self, sockets: &[Socket], full: Option<&Socket>, timeout: Option<Duration>) {
+    pub fn sleep<'a>(
+        &self,
+        sockets: &'a [Socket],
+        full: impl Iterator<Item = &'a Socket>,
+        timeout: Option<Duration>,
+    ) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
         if self.queue.is_empty() && !self.is_closed() {

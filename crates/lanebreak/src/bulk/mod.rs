@@ -4,6 +4,7 @@
 
 mod mailbox;
 mod moderation;
+mod outlets;
 mod parking;
 mod thread;
 
@@ -20,6 +21,8 @@ use lanebreak_proto::{
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
 use self::mailbox::{Mail, Mailbox};
+pub(crate) use self::outlets::MAX_OUTLETS;
+use self::outlets::{DataSockets, Outlets};
 use self::parking::Parking;
 use self::thread::Thread;
 use crate::builder::Settings;
@@ -56,6 +59,7 @@ struct Shared {
     memory: BulkMemory,
     shards: Vec<Shard>,
     source_ports: Arc<SourcePorts>,
+    outlets: Arc<Outlets>,
     scheduler: Mutex<Scheduler>,
     timer: CachePadded<Timer>,
     egress: Arc<Egress>,
@@ -78,6 +82,7 @@ struct Shard {
     parking: Parking,
     /// The port is free once the thread has ended.
     sockets: Weak<[Socket]>,
+    data_sockets: Weak<DataSockets>,
     /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
     stats: Mutex<Stats>,
 }
@@ -129,11 +134,15 @@ impl BulkLane {
         }
         let (sockets, control) =
             (Vec::from_iter(sockets.into_iter().map(Arc::<[_]>::from)), Arc::new(control));
-        let shard = |sockets| {
+        let data_sockets = Vec::from_iter(
+            sockets.iter().map(|sockets| Arc::new(DataSockets::new(sockets.clone(), settings.offloads))),
+        );
+        let shard = |(sockets, data_sockets)| {
             Ok(Shard {
                 mailbox: Mailbox::new()?,
                 parking: Parking::default(),
                 sockets: Arc::downgrade(sockets),
+                data_sockets: Arc::downgrade(data_sockets),
                 stats: Mutex::default(),
             })
         };
@@ -142,8 +151,14 @@ impl BulkLane {
             settings: settings.clone(),
             clock,
             memory: BulkMemory::new(config.memory_bytes / 2, workers),
-            shards: sockets.iter().map(shard).collect::<Result<_, _>>().map_err(BindError::Threads)?,
+            shards: sockets
+                .iter()
+                .zip(&data_sockets)
+                .map(shard)
+                .collect::<Result<_, _>>()
+                .map_err(BindError::Threads)?,
             source_ports,
+            outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),
             timer: Timer { due: u64::MAX.into(), keeper: 0.into() }.into(),
             egress: Arc::new(Egress::new(&config)),
@@ -155,7 +170,7 @@ impl BulkLane {
             Self { shared: shared.clone(), handles: Mutex::default(), threads: Vec::new() },
             Arc::new(report),
         );
-        for (index, sockets) in sockets.into_iter().enumerate() {
+        for (index, sockets) in sockets.into_iter().zip(data_sockets).enumerate() {
             let thread = Thread::new(shared.clone(), report.clone(), index, sockets, control.clone());
             let shared = CloseAfter(shared.clone());
             let handle = std::thread::Builder::new().name("lb-bulk".into()).spawn(move || {
@@ -278,12 +293,12 @@ impl Shared {
         self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
     }
 
-    /// Whether no thread has data waiting in this host.
-    fn is_link_idle(&self) -> bool {
+    /// Whether no thread has data waiting at an `outlet`.
+    fn is_link_idle(&self, outlet: usize) -> bool {
         self.shards
             .iter()
-            .filter_map(|shard| shard.sockets.upgrade())
-            .all(|sockets| sockets[0].queued_bytes() == 0)
+            .filter_map(|shard| shard.data_sockets.upgrade())
+            .all(|sockets| sockets.queued_bytes(outlet) == 0)
     }
 
     fn close(&self) {

@@ -15,6 +15,7 @@ mod event_loops;
 #[cfg(feature = "tokio")]
 mod io_driver;
 mod looks;
+mod neighbours;
 mod own_thread;
 mod partition;
 mod polls;
@@ -70,7 +71,9 @@ pub(crate) struct ExpressLane {
     each: usize,
     /// How many of the calling partitions take new calls.
     callers_in_use: AtomicUsize,
+    /// Its socket is also the first path's [reserve](neighbours).
     hellos: Port,
+    neighbours: neighbours::Neighbours,
     pub threads: Threads,
     looks: Looks,
     /// Until when a runtime counts as full, since it has lately had to [cork](cork) its sends.
@@ -122,6 +125,7 @@ impl ExpressLane {
             each,
             callers_in_use: 1.into(),
             hellos,
+            neighbours: Default::default(),
             threads: Threads::new(each, if polls { settings.express_threads.min(each) } else { 1 }, polls),
             looks: Looks::new(),
             full_until: 0.into(),

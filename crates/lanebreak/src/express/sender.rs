@@ -8,6 +8,7 @@
 //! that has just been spawned: the one that spawned it, and the worker that Tokio has woken to look for more. While that
 //! worker waits, Tokio wakes no other, and all further steps queue for this thread though other cores are idle.
 
+use std::io::ErrorKind;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -81,8 +82,8 @@ impl Partition {
         }
     }
 
-    /// If the socket is full the packets are lost. Megabytes are then waiting to leave, and the next hop would drop
-    /// them too.
+    /// If the socket is full the packets are lost, unless they [may take its reserve](super::neighbours). Megabytes are
+    /// then waiting to leave, and the next hop would drop them too.
     fn send(&self, transmit: &Transmit, bytes: &[u8]) {
         let (lanes, shared) = (self.lanes(), self.shared());
         let socket = match lanes.source_ports.get(Traffic::Express, transmit.path) {
@@ -99,7 +100,16 @@ impl Partition {
             ecn: if transmit.ecn_capable { Ecn::Ect0 } else { Ecn::NotEct },
         };
         let began = lanes.clock.now();
-        if socket.send(&envelope, bytes).is_err() {
+        let sent = socket.send(&envelope, bytes).or_else(|error| {
+            let may_pass = error.kind() == ErrorKind::WouldBlock
+                && lanes.express.neighbours.may_pass(began, transmit.to.ip());
+            let reserve = may_pass.then(|| match transmit.path {
+                Path::FIRST => Some(&lanes.express.hellos.socket),
+                path => lanes.source_ports.get(Traffic::Reserve, path),
+            });
+            reserve.flatten().ok_or(error)?.send(&envelope, bytes)
+        });
+        if sent.is_err() {
             shared.sender.failed_sends.fetch_add(1, Relaxed);
         }
         // A longer send lost its core.

@@ -5,13 +5,12 @@
 
 mod hosts;
 
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hosts::*;
 use lanebreak::{Endpoint, Lane};
-use lanebreak_test_support::may_fail;
 
 /// What TCP finishes within this fits.
 const FITS: Duration = Duration::from_millis(1_200);
@@ -62,35 +61,55 @@ fn a_full_link_does_not_hold_up_messages_for_another() {
     if !has_hosts() {
         return;
     }
-    may_fail("bug-one-full-interface-holds-up-the-others", || {
-        let ([hub, slow], fast) = (pair(100, 1_500), Host::new());
-        hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
-        hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
-        fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
-        let _server = hub.bind(server().threads(Lane::Bulk, 8), "0.0.0.0:7400");
-        hub.serve_tcp("0.0.0.0:7000");
-        let caller = |number| {
-            slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.2:{}", 7400 + 16 * number))
+    let ([hub, slow], fast) = (pair(100, 1_500), Host::new());
+    hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
+    hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
+    fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
+    let _server = hub.bind(server().threads(Lane::Bulk, 8), "0.0.0.0:7400");
+    hub.serve_tcp("0.0.0.0:7000");
+    let caller =
+        |number| slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.2:{}", 7400 + 16 * number));
+    let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
+    let [by_slow, by_fast] = ["10.77.0.1:7400", "10.78.0.1:7400"].map(|to| to.parse().unwrap());
+    let (by_tcp, came) = slow.run(move || {
+        let steadily = |_| {
+            let mut stream = TcpStream::connect("10.77.0.1:7000").unwrap();
+            move || _ = pull_by_tcp(&mut stream, 300_000)
         };
-        let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
-        let [by_slow, by_fast] = ["10.77.0.1:7400", "10.78.0.1:7400"].map(|to| to.parse().unwrap());
-        let (by_tcp, came) = slow.run(move || {
-            let steadily = |_| {
-                let mut stream = TcpStream::connect("10.77.0.1:7000").unwrap();
-                move || _ = pull_by_tcp(&mut stream, 300_000)
-            };
-            let once = || pull_by_tcp(&mut TcpStream::connect("10.78.0.1:7000").unwrap(), 64 * MB);
-            let by_tcp = beside(16, steadily, || fast.run(move || [(); 2].map(|()| once())));
-            let callers = &callers;
-            let steadily = |caller: usize| move || _ = pull(&callers[caller], by_slow, 300_000);
-            (
-                by_tcp,
-                beside(16, steadily, || fast.run(move || [(); 2].map(|()| pull(&client, by_fast, 64 * MB)))),
-            )
-        });
-        assert!(by_tcp.iter().all(|&time| time < FITS), "CONTROL: TCP took {by_tcp:.0?}");
-        assert!(came == [true; 2], "which came: {came:?}. TCP took {by_tcp:.0?}");
+        let once = || pull_by_tcp(&mut TcpStream::connect("10.78.0.1:7000").unwrap(), 64 * MB);
+        let by_tcp = beside(16, steadily, || fast.run(move || [(); 2].map(|()| once())));
+        let callers = &callers;
+        let steadily = |caller: usize| move || _ = pull(&callers[caller], by_slow, 300_000);
+        (by_tcp, beside(16, steadily, || fast.run(move || [(); 2].map(|()| pull(&client, by_fast, 64 * MB)))))
     });
+    assert!(by_tcp.iter().all(|&time| time < FITS), "CONTROL: TCP took {by_tcp:.0?}");
+    assert!(came == [true; 2], "which came: {came:?}. TCP took {by_tcp:.0?}");
+}
+
+#[test]
+fn the_kernel_tells_which_interface_leads_to_a_peer_and_which_neighbours_do_not_answer() {
+    if !has_hosts() {
+        return;
+    }
+    let [host, _other] = pair(100, 1_500);
+    let ip = |text: &str| text.parse::<std::net::IpAddr>().unwrap();
+    let mut subnets = vec!["10.77.0."];
+    if host.run(|| UdpSocket::bind("[::1]:0").is_ok()) {
+        host.sh("ip addr add fd00::1/64 dev wire nodad");
+        subnets.push("fd00::");
+    }
+    for subnet in subnets {
+        let [own, live, dead] = [1, 2, 3].map(|number| ip(&format!("{subnet}{number}")));
+        host.sh(format!("ip neigh add {live} lladdr 02:00:00:00:00:02 dev wire"));
+        host.run(move || {
+            let toward = lanebreak_udp::interface_toward;
+            assert!(toward(live, None).is_some() && toward(live, None) != toward(own, None));
+            assert_eq!((toward(dead, Some(own)), toward(ip("192.0.2.1"), None)), (toward(live, None), None));
+            UdpSocket::bind((own, 0)).unwrap().send_to(&[0], (dead, 9)).unwrap();
+            let unresolved = lanebreak_udp::unresolved_neighbours().unwrap();
+            assert!(unresolved.contains(&dead) && !unresolved.contains(&live), "{unresolved:?}");
+        });
+    }
 }
 
 /// A host goes on calling 240 addresses of its own subnet whose machine is unplugged, and one that is well.
@@ -99,38 +118,36 @@ fn dead_neighbours_do_not_hold_up_calls_to_a_live_peer() {
     if !has_hosts() {
         return;
     }
-    may_fail("bug-dead-neighbours-fail-calls-to-a-live-peer", || {
-        let (switch, hosts) = rack(&["0.1", "0.2", "1.0"]);
-        hosts[2].sh("for n in $(seq 240); do ip addr add 10.77.1.$n/16 dev wire; done");
-        switch.sh("ip link set port2 down");
-        let (server, client) =
-            (hosts[1].bind(server(), "10.77.0.2:7400"), hosts[0].bind(builder(), "10.77.0.1:7400"));
-        let (tcp, to) = (hosts[1].serve_tcp("10.77.0.2:7000"), server.address());
-        let (by_tcp, slowest, failed, refused_sends) = hosts[0].run(move || {
-            let (mut stream, mut doomed, mut open) = (TcpStream::connect(tcp).unwrap(), vec![], vec![]);
-            let (mut by_tcp, mut slowest, mut failed) = (Duration::ZERO, Duration::ZERO, 0);
-            for tick in 0..450 {
-                shrink_send_buffers();
-                if tick < 250 {
-                    let dead = (1..=240).map(|n| (SocketAddr::from(([10, 77, 1, n], 7400)), "get", ask(100)));
-                    doomed.extend((tick % 2 == 0).then(|| client.step(dead)));
-                    open.push((Instant::now(), client.call(to, "get", ask(100))));
-                    by_tcp = by_tcp.max(pull_by_tcp(&mut stream, 100));
-                }
-                std::thread::sleep(Duration::from_millis(10));
-                open.retain_mut(|(began, call)| {
-                    let Some(result) = call.try_result() else { return true };
-                    (slowest, failed) = (slowest.max(began.elapsed()), failed + usize::from(result.is_err()));
-                    false
-                });
+    let (switch, hosts) = rack(&["0.1", "0.2", "1.0"]);
+    hosts[2].sh("for n in $(seq 240); do ip addr add 10.77.1.$n/16 dev wire; done");
+    switch.sh("ip link set port2 down");
+    let (server, client) =
+        (hosts[1].bind(server(), "10.77.0.2:7400"), hosts[0].bind(builder(), "10.77.0.1:7400"));
+    let (tcp, to) = (hosts[1].serve_tcp("10.77.0.2:7000"), server.address());
+    let (by_tcp, slowest, failed, refused_sends) = hosts[0].run(move || {
+        let (mut stream, mut doomed, mut open) = (TcpStream::connect(tcp).unwrap(), vec![], vec![]);
+        let (mut by_tcp, mut slowest, mut failed) = (Duration::ZERO, Duration::ZERO, 0);
+        for tick in 0..450 {
+            shrink_send_buffers();
+            if tick < 250 {
+                let dead = (1..=240).map(|n| (SocketAddr::from(([10, 77, 1, n], 7400)), "get", ask(100)));
+                doomed.extend((tick % 2 == 0).then(|| client.step(dead)));
+                open.push((Instant::now(), client.call(to, "get", ask(100))));
+                by_tcp = by_tcp.max(pull_by_tcp(&mut stream, 100));
             }
-            (by_tcp, slowest, failed, client.stats().failed_sends)
-        });
-        assert!(by_tcp < Duration::from_millis(200), "CONTROL: TCP took {by_tcp:.0?}");
-        assert!(
-            failed == 0 && slowest < Duration::from_millis(500),
-            "{failed} of 250 failed, and the slowest took {slowest:.0?}. TCP's took {by_tcp:.0?}. The kernel refused \
-         {refused_sends} sends"
-        );
+            std::thread::sleep(Duration::from_millis(10));
+            open.retain_mut(|(began, call)| {
+                let Some(result) = call.try_result() else { return true };
+                (slowest, failed) = (slowest.max(began.elapsed()), failed + usize::from(result.is_err()));
+                false
+            });
+        }
+        (by_tcp, slowest, failed, client.stats().failed_sends)
     });
+    assert!(by_tcp < Duration::from_millis(200), "CONTROL: TCP took {by_tcp:.0?}");
+    assert!(
+        failed == 0 && slowest < Duration::from_millis(500),
+        "{failed} of 250 failed, and the slowest took {slowest:.0?}. TCP's took {by_tcp:.0?}. The kernel refused \
+         {refused_sends} sends"
+    );
 }

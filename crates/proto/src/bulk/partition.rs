@@ -1,6 +1,7 @@
 //! One thread's share of the bulk lane: the bytes of its messages, in both directions.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::config::Config;
 use crate::counters::Counters;
 use crate::handoff::{Order, Report, ToBulk, ToExpress};
 use crate::memory::Memory;
-use crate::units::Time;
+use crate::units::{Tag, Time};
 use crate::wire::bulk::Packet;
 use crate::wire::{Dropped, Transmit, kind};
 use crate::{MAX_BATCH_BYTES, Stall};
@@ -31,10 +32,17 @@ pub fn partition_of(packet: &[u8], count: usize) -> usize {
     packet.get(PARTITION_BYTE).map_or(0, |&byte| usize::from(byte) % count)
 }
 
+/// Numbers the *outlet*, or interface, by which packets leave for a peer from a local address. The numbers are small.
+pub type OutletOf = Box<dyn Fn(Time, IpAddr, Option<IpAddr>) -> usize + Send + Sync>;
+
 /// Opens the chunks of the messages that it owns, and serves their grants.
 pub struct Partition {
     reassembler: Reassembler,
-    sender: Sender,
+    /// One for each outlet, so that a full one holds up no other.
+    senders: Vec<Sender>,
+    outlet_of: OutletOf,
+    config: Config,
+    egress: Arc<Egress>,
     context: Context,
 }
 
@@ -61,20 +69,39 @@ impl Partition {
         let (counters, stalls, handoffs) = Default::default();
         Self {
             reassembler: Reassembler::new(config, egress.ledger.clone()),
-            sender: Sender::new(config, egress),
+            senders: vec![Sender::new(config, egress.clone())],
+            outlet_of: Box::new(|_, _, _| 0),
+            config: config.clone(),
+            egress,
             context: Context { memory, counters, stalls, handoffs },
         }
+    }
+
+    /// The same, for a host with several interfaces. Otherwise everything leaves by outlet 0.
+    pub fn with_outlets(self, outlet_of: OutletOf) -> Self {
+        Self { outlet_of, ..self }
+    }
+
+    /// One more than the highest outlet that it has used.
+    pub fn outlets(&self) -> usize {
+        self.senders.len()
     }
 
     /// Takes an order from the express lane, or a refusal from the scheduler.
     pub fn handle_handoff(&mut self, now: Time, ToBulk(order): ToBulk) {
         let context = &mut self.context;
         match order {
-            Order::Send(message, data) => self.sender.start(now, Identity::new(now, *message), data),
+            Order::Send(message, data) => {
+                let outlet = (self.outlet_of)(now, message.peer.ip(), message.local);
+                while self.senders.len() <= outlet {
+                    self.senders.push(Sender::new(&self.config, self.egress.clone()));
+                }
+                self.senders[outlet].start(now, Identity::new(now, *message), data);
+            }
             Order::Receive { message, head, into } => {
                 self.reassembler.start(Identity::new(now, *message), &head, into, context);
             }
-            Order::StopSending(id) => self.sender.stop(id, context),
+            Order::StopSending(id) => self.senders.iter_mut().for_each(|sender| sender.stop(id, context)),
             Order::StopReceiving(id) => self.reassembler.stop(now, id, None, context),
             Order::Refuse(id, retry_after) => {
                 self.reassembler.stop(now, id, Some(Report::Refused { retry_after }), context);
@@ -91,8 +118,10 @@ impl Partition {
         let handled = Packet::parse(packet).and_then(|packet| match packet.header.kind {
             kind::DATA => self.reassembler.handle_data(now, waited, &packet, marked, context),
             kind::MARKER => self.reassembler.handle_marker(&packet),
-            kind::GRANT => self.sender.handle_grant(now - waited, &packet),
-            kind::DONE => self.sender.handle_done(&packet, context),
+            kind::GRANT => {
+                sender_of(&mut self.senders, packet.header.tag()).handle_grant(now - waited, &packet)
+            }
+            kind::DONE => sender_of(&mut self.senders, packet.header.tag()).handle_done(&packet, context),
             _ => Err(Dropped::Malformed),
         });
         if let Err(dropped) = handled {
@@ -102,12 +131,12 @@ impl Partition {
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.sender.handle_timeout(now, &mut self.context);
+        self.senders.iter_mut().for_each(|sender| sender.handle_timeout(now, &mut self.context));
     }
 
     /// When something will next be due, sending included.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.sender.next_timeout()
+        self.senders.iter().filter_map(Sender::next_timeout).min()
     }
 
     /// Whether there is anything for the scheduler.
@@ -137,26 +166,36 @@ impl Partition {
             .inspect(|run| self.context.counters.packets_sent += run.packets() as u64)
     }
 
-    /// Writes the next answer to a grant, if the link has room for it.
+    /// Writes the next answer to a grant, if the link of outlet 0 has room for it.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut [u8; MAX_BATCH_BYTES]) -> Option<Transmit> {
-        let transmit = self.sender.poll_transmit(now, buffer)?;
+        self.poll_transmit_by(0, now, buffer)
+    }
+
+    /// The same, for any `outlet`.
+    pub fn poll_transmit_by(
+        &mut self,
+        outlet: usize,
+        now: Time,
+        buffer: &mut [u8; MAX_BATCH_BYTES],
+    ) -> Option<Transmit> {
+        let transmit = self.senders[outlet].poll_transmit(now, buffer)?;
         self.context.counters.packets_sent += transmit.packets() as u64;
         Some(transmit)
     }
 
-    /// How much of what [`poll_transmit`](Self::poll_transmit) gives may wait in this host at once.
-    pub fn queue_limit_bytes(&self) -> usize {
-        self.sender.queue_limit.bytes()
+    /// How much of what [`poll_transmit`](Self::poll_transmit) gives may wait at an `outlet` at once.
+    pub fn queue_limit_bytes(&self, outlet: usize) -> usize {
+        self.senders[outlet].queue_limit.bytes()
     }
 
-    /// Learns that so much is waiting. It sends nothing more until there is [room](Self::handle_room).
-    pub fn handle_full(&mut self) {
-        self.sender.queue_limit.on_full();
+    /// Learns that so much is waiting. It sends nothing more that way until there is [room](Self::handle_room).
+    pub fn handle_full(&mut self, outlet: usize) {
+        self.senders[outlet].queue_limit.on_full();
     }
 
     /// Learns that half of it has left, and whether the link `ran_dry`: nothing of any partition's is waiting.
-    pub fn handle_room(&mut self, now: Time, ran_dry: bool) {
-        self.sender.handle_room(now, ran_dry);
+    pub fn handle_room(&mut self, outlet: usize, now: Time, ran_dry: bool) {
+        self.senders[outlet].handle_room(now, ran_dry);
     }
 
     /// Totals so far.
@@ -166,6 +205,12 @@ impl Partition {
 
     /// Whether nothing is under way and nothing is left over.
     pub fn is_empty(&self) -> bool {
-        self.reassembler.is_empty() && self.sender.is_empty()
+        self.reassembler.is_empty() && self.senders.iter().all(Sender::is_empty)
     }
+}
+
+/// The first, unless another has the message.
+fn sender_of(senders: &mut [Sender], tag: Tag) -> &mut Sender {
+    let outlet = (1..senders.len()).find(|&outlet| senders[outlet].has(tag));
+    &mut senders[outlet.unwrap_or(0)]
 }

@@ -174,16 +174,16 @@ impl BulkThread {
         let partition = &mut self.partition;
         self.unsent.drain(..self.unsent.partition_point(|&(gone_ns, _)| gone_ns <= context.now_ns));
         let mut bytes: usize = self.unsent.iter().map(|&(_, bytes)| bytes).sum();
-        if self.is_full && bytes <= partition.queue_limit_bytes() / 2 {
-            partition.handle_room(context.now, lane.idle_ns <= context.now_ns);
+        if self.is_full && bytes <= partition.queue_limit_bytes(0) / 2 {
+            partition.handle_room(0, context.now, lane.idle_ns <= context.now_ns);
             self.is_full = false;
-        } else if !self.is_full && bytes >= partition.queue_limit_bytes() {
-            partition.handle_full();
+        } else if !self.is_full && bytes >= partition.queue_limit_bytes(0) {
+            partition.handle_full(0);
             self.is_full = true;
         }
         let makes_room = |&&(_, gone_bytes): &&(u64, usize)| {
             bytes -= gone_bytes;
-            bytes <= partition.queue_limit_bytes() / 2
+            bytes <= partition.queue_limit_bytes(0) / 2
         };
         self.is_full.then(|| self.unsent.iter().find(makes_room))?.map(|&(gone_ns, _)| gone_ns)
     }
