@@ -64,3 +64,5 @@ A third review found two more ways to lose a parent's cancellation after the ren
 
 - It came while the transfer's own task was running, from `progress` or from a signal's handler: `cancelled_through_a_parent_while_it_runs`.
 - Two tasks awaited the transfer's task and both were cancelled, but only the first heard of it: `cancelled_through_two_parents_at_once`.
+
+It also saw the three scenes of the second review fail with their fix undone.

@@ -35,3 +35,5 @@ seed, batch size and served name share. The facts of a Llama, a DeepSeek V3 and 
 
 It found that list short of five: `--inkling2-loop-num-passes`, `--inkling2-loop-share-cache`, `--model-impl`, `--model-config-parser` and `--decrypted-config-file`.
 They are in it now, and the test failed without them. No engine was run with any of them.
+
+A second review saw the test fail without those five, and read the rest of SGLang's settings for the model. [Seven more were missing](bug-sglang-shared-pages-between-two-types-of-fp8.md).

@@ -23,3 +23,7 @@ The endpoint notes whether it is serving, and each `handle` that succeeds starts
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix. It had a first `handle` fail in seven ways, and an `AsyncEndpoint`'s for want of a loop. Each endpoint then served.

@@ -23,3 +23,7 @@ Such engines are refused at the start, by name. vLLM turns off its own prefix ca
 ## Cost
 
 Those models cannot use the connector.
+
+## Review
+
+An independent review saw both cases of the test fail without the fix. It read vLLM 0.32.0: `use_non_causal` and a layer's `non_causal` are the names that it has. It ran no such model either.

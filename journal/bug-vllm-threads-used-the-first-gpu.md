@@ -23,3 +23,7 @@ CUDA's current device belongs to a thread, and vLLM selects it only on its own.
 ## Cost
 
 Two more calls of PyTorch for each read. Not measured.
+
+## Review
+
+An independent review saw the test fail without the fix, and read each use of CUDA: all are on vLLM's own thread or follow `_select_device`. It ran nothing on a GPU.

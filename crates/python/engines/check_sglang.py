@@ -29,12 +29,14 @@ OTHER_KV = {
     "json_model_override_args": '{"rope_theta": 5}',
     "inkling2_loop_num_passes": 3,
     "model_impl": "transformers",
+    "model_path": "other/weights",
+    "context_length": 512,
 }
 
 
-def host_pool(kind, layout, seed):
+def host_pool(kind, layout, seed, dtype=torch.bfloat16):
     """Full of random bytes."""
-    shape = {"size": PAGE * PAGES, "page_size": PAGE, "dtype": torch.bfloat16, "layer_num": LAYERS}
+    shape = {"size": PAGE * PAGES, "page_size": PAGE, "dtype": dtype, "layer_num": LAYERS}
     shape |= {"device": "cpu", "enable_memory_saver": False}
     if kind == "MHA":
         device, host = MHATokenToKVPool(head_num=8, head_dim=128, **shape), MHATokenToKVPoolHost
@@ -101,6 +103,12 @@ def check_settings(address):
     for name, value in OTHER_KV.items():
         assert not finds_then_stores(**{name: value}), f"pages were shared despite {name}"
     print(f"{len(OTHER_KV)} settings each keep an engine's pages apart")
+
+    # The pool stores both as bytes.
+    for name, dtype in {"fp8_e5m2": torch.float8_e5m2, "fp8_e4m3": torch.float8_e4m3fn}.items():
+        pool = host_pool("MHA", "page_first", seed=3, dtype=dtype)
+        assert not finds_then_stores(kv_cache_dtype=name), f"pages in {name} were taken from another type"
+    print("so do the two types of FP8")
 
 
 def main():

@@ -24,10 +24,13 @@ from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
 _OPTIONS = {"timeout", "streams", *Settings.__annotations__}
-# The engine's settings that change a model's KV, and that SGLang leaves out of the model's name.
-_DECIDING_THE_KV = """revision json_model_override_args decrypted_config_file model_config_parser model_impl
+# The engine's settings that change a model's KV, and that SGLang leaves out of the model's name. That is only the name
+# that it is served under. And the pool's own type is `uint8` for every kind of FP8.
+_DECIDING_THE_KV = """model_path load_format revision context_length
+json_model_override_args decrypted_config_file model_config_parser model_impl
 training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
-dtype quantization quantization_param_path modelopt_quant""".split()
+dtype kv_cache_dtype quantization quantization_param_path quantize_and_serve rl_quant_profile
+modelopt_quant modelopt_checkpoint_restore_path""".split()
 
 
 class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]

@@ -35,7 +35,7 @@ def engine(monkeypatch):
         monkeypatch.setitem(sys.modules, name, stand_in)
 
     def engine(role="scheduler", hf=(), **changes):
-        parts = {f"{part}_config": Unset() for part in ["model", "cache", "parallel", "attention", "device"]}
+        parts = {f"{part}_config": Unset() for part in "model load cache parallel attention device".split()}
         config = Unset(**parts | {f"{part}_config": Unset(**values) for part, values in changes.items()})
         config.model_config.hf_config = SimpleNamespace(to_dict=dict(hf).copy)
         return importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
@@ -49,6 +49,7 @@ def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
         {},
         {"model": {"dtype": "float16"}},
         {"hf": {"rope_parameters": {"rope_theta": 500}}},
+        {"load": {"load_format": "dummy"}},
         {"cache": {"cache_dtype": "fp8_e5m2"}},
         {"parallel": {"tensor_parallel_size": 2}},
         {"parallel": {"pipeline_parallel_size": 2}},

@@ -16,6 +16,8 @@ MODEL = dict.fromkeys(
     "revision json_model_override_args dtype quantization quantization_param_path modelopt_quant".split()
     + "training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache".split()
     + ["model_impl", "model_config_parser", "decrypted_config_file"]
+    + "kv_cache_dtype context_length model_path load_format".split()
+    + "modelopt_checkpoint_restore_path quantize_and_serve rl_quant_profile".split()
 )
 
 

@@ -58,6 +58,7 @@ def _facts(config: Any) -> dict[str, object]:
     facts: dict[str, object] = {
         "vLLM's version": vllm.__version__,
         **model_facts(config),
+        "random weights": config.load_config.load_format == "dummy",
         "the device": config.device_config.device_type,
         "the attention backend": config.attention_config.backend,
         "use_non_causal": config.attention_config.use_non_causal,
