@@ -4,8 +4,8 @@ Found as: an independent review
 
 Status: open
 
-It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a server that is paused or given up, and a drain of `proxy out`.
-It is open for the death of `proxy out` itself, and the other cases listed below.
+It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of the server or of `proxy out`, a drain, the death of `proxy out`
+between two messages, and a server without compression. What is left is under "What was tried".
 
 ## How it showed
 
@@ -13,38 +13,46 @@ A handler's `async for` over its requests ended without an error when the call w
 
 ## Cause
 
-grpcio's asyncio server takes any read that fails for the end of the requests, and gRPC's C core reports the failed read before the cancellation.
+grpcio's asyncio server takes any read that fails for the end of the requests (`_receive_message` drops the error). gRPC's C core completes a waiting read before
+it reports a cancellation (`grpc_chttp2_maybe_complete_recv_trailing_metadata` begins with that), so the handler wakes first. The threaded server has the same order, as a race.
+
+## Fix
+
+A whole message in the same write as the reset makes the core report the cancellation first. If it is marked as compressed and cannot be decompressed, the handler
+gets nothing and is cancelled. `proxy out` ends a cut upload so, if it had not all arrived when it was passed on, and only to a server that shows by its settings that it has
+the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order that the core does not document, which the tests pin.
+
+- **The proxy dies, or is paused past the deadline.** A second process has a copy of each such upload's socket, and writes the cut (`standby.rs`). Either may die alone.
+- **The server is paused past the deadline.** When it woke, its own timer beat the waiting cut in 3 tries of 10. The timer is now ten minutes late, and it did in none of 10.
+- **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
+
+The tests hold with grpcio 1.85.0 and 1.86.1, and but for the last case with 1.62, 1.76 and 1.84.
 
 ## What was tried
 
-With a handler waiting in a read, on grpcio 1.86, each of these looked like a clean end in 10 tries of 10: a reset with each of eight codes; closing or resetting the
-connection; `GOAWAY`; trailers; a breach of the protocol; the server's own deadline; half a message; and a message that is too long, or has unknown flags.
+**Nothing that is sent beforehand makes a closed socket safe.** A server of 1.86 that waited in a read was left in 71 states: after each byte of a frame of data, of a padded one
+and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOAWAY`, a closed window or a ping. Its socket was then closed, or reset. The asyncio server
+saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
-A whole message in the same write as the reset makes the core report the cancellation first, but the handler gets that message. If it is marked as compressed and
-cannot be decompressed, the handler gets nothing and is cancelled. The request must have a `grpc-encoding`, or cores up to at least 1.76 deliver the message as it is.
-
-So `proxy out` now does that, for a request that has not all arrived when it is passed on, and only to a server that shows by its settings that it has the C core
-(`crates/grpc/src/proxy/upstream/c_core.rs`). It held with grpcio 1.62, 1.71, 1.76 and 1.86. It rests on an order that the core does not document, which the test pins.
-
-It does not help where the proxy cannot write those bytes, or they do not work:
-
-- `proxy out` is killed, or exits while the server has been frozen for over two seconds. The server then sees only a closed connection, as it does when a client of its
-  own dies. Bytes that the server has received cannot be withdrawn, so a cut cannot be sent in advance, and holding back the last message would deadlock a two-way call.
-  A second process that held every socket could write the cut, unless it died too or the proxy died within a frame. That was not built. Only grpcio can close the case.
-- grpcio 1.49, or a server that has turned off both `deflate` and `gzip`. No other ending that was tried works there.
-- The server's own timer fires first, because it or `proxy out` is paused for over 1.2 s across the deadline. Only withholding the deadline from the handler would prevent it.
-- The server is frozen for over ten minutes with the cut still unsent, or the message was too long to be held.
+- `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
+- `proxy out` dies while it writes a message, where no cut can stand. Of uploads that were killed at full speed, with messages of 100 bytes, 100 KB and 3 MB, 1, 2 and 3 of 25
+  looked complete. With 5 ms between messages none of 25 did. The standby would need a copy of every message, and HTTP/2's windows, to finish it.
+- Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
+  Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike.
+- grpcio 1.49, on which no ending that was tried works.
+- The server is frozen for over ten minutes, the message was too long to be held, or the upload has no standby, for want of descriptors or because that died.
 
 ## Test
 
-`crates/python/tests/test_proxies.py`: all. The expected failures are `test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete`,
-`test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete` and `test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete`.
+`crates/python/tests/test_proxies.py`: all. The expected failure is `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`.
 
     scripts/test-python -k test_proxies
+    cargo test -p lanebreak-grpc --lib a_cut_is_on_offer
 
 ## Cost
 
-For such uploads only: each message is passed on only when it is whole, and the server's `grpc-timeout` is 1.2 s longer than the client's, which the proxy keeps.
+For such uploads only: each message is passed on only when it is whole. The handler is told of ten minutes more than it has, and is still cancelled at the client's deadline.
+There is a second process, two more descriptors, and two more system calls for each write, whose time was not measured.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
 
@@ -54,9 +62,8 @@ An independent review cut 170 uploads of 10 bytes to 3 MB at random moments, on 
 messages of 40 MB, passed. Under pauses it found four ways in which a cut upload still looked complete. Each is mended, with a test that failed before:
 
 - A frozen server that was given up saw only a closed connection when it woke. The connection now stays until the cut has been read.
-- A pause of 0.85 s across the deadline let the server's timer, 0.5 s late, fire first. It is now 1.2 s late.
+- A pause of 0.85 s across the deadline let the server's timer, then 0.5 s late, fire first.
 - A server that was paused in the middle of a message got a plain reset after 0.1 s. It now gets one only if it answers a probe and still takes nothing.
 - A draining `proxy out` exited before such a cut was written. `Upstream::drain` waits for it.
 
-The tests' server now has a process of its own, so that it can be paused.
-A second review checked that the tests which were moved to that server assert what they did, and added the test of the long pause.
+A second review checked that the tests which were moved to a server in a process of its own assert what they did, and added the test of the long pause.

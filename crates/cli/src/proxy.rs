@@ -1,14 +1,19 @@
 //! `lanebreak proxy in` and `lanebreak proxy out`: gRPC over Lanebreak for programs that know nothing of it.
 
+use std::ffi::OsStr;
 use std::net::SocketAddr;
-use std::process::ExitCode;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode};
+use std::sync::Arc;
 
 use anyhow::Context;
-use lanebreak_grpc::proxy::{Inlet, Upstream};
+use lanebreak_grpc::proxy::{Inlet, Upstream, stand_by};
 use lanebreak_grpc::{Channel, METHOD, Server};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::SIGTERM;
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use crate::network::{facing, resolve};
@@ -20,6 +25,9 @@ pub enum Arguments {
     In(In),
     /// In front of a gRPC server: take calls over Lanebreak, and make them over HTTP/2
     Out(Out),
+    /// What `proxy out` starts, to cut its uploads if it dies
+    #[command(hide = true)]
+    Standby,
 }
 
 #[derive(clap::Args)]
@@ -52,11 +60,19 @@ pub struct Out {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         allow_all_descriptors();
-        let runtime = Runtime::new()?;
+        let runtime = match self {
+            Self::Standby => Builder::new_current_thread().enable_all().build()?,
+            _ => Runtime::new()?,
+        };
         let _in_runtime = runtime.enter();
         match self {
             Self::In(arguments) => arguments.run(&runtime)?,
             Self::Out(arguments) => arguments.run(&runtime)?,
+            Self::Standby => {
+                // A service manager sends it to all that a dead proxy has left, just when there is work to do.
+                signal_hook::flag::register(SIGTERM, Arc::default())?;
+                runtime.block_on(stand_by())?;
+            }
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -67,6 +83,16 @@ impl Arguments {
 fn allow_all_descriptors() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// This program again, even if its file has been replaced. Before `proxy out` its line may have Python and a script.
+fn standby_command() -> Option<Command> {
+    let line = std::fs::read("/proc/self/cmdline").ok()?;
+    let words = Vec::from_iter(line.split(|&byte| byte == 0).map(OsStr::from_bytes));
+    let (name, start) = words[..words.windows(2).position(|pair| pair == ["proxy", "out"])?].split_first()?;
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(name).args(start).args(["proxy", "standby"]);
+    Some(command)
 }
 
 impl In {
@@ -88,7 +114,8 @@ impl In {
 impl Out {
     fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
         resolve(&self.upstream)?;
-        let upstream = Upstream::new(&self.upstream)?;
+        let upstream =
+            standby_command().into_iter().fold(Upstream::new(&self.upstream)?, Upstream::with_standby);
         let server = Server::new(upstream.clone());
         let endpoint = self.service.builder()?.handle(METHOD, server.handler()).bind(&self.listen)?;
         self.service.run_and_finish(&endpoint, endpoint.address(), || {

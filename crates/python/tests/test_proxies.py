@@ -1,10 +1,12 @@
 """grpcio's asyncio server behind the real proxies. It takes any read that fails for the clean end of an upload."""
 
 import asyncio
+import os
 import subprocess
 import sys
-from contextlib import ExitStack, asynccontextmanager
-from signal import SIGCONT, SIGSTOP
+from contextlib import ExitStack, asynccontextmanager, suppress
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from conftest import BINARY, own_address
@@ -34,6 +36,9 @@ async def serve(address, encodings, others):
         report("complete")
         return b""
 
+    async def time_left(messages, context):
+        return str(context.time_remaining()).encode()
+
     async def deny(message, context):
         await context.abort(grpc.StatusCode.UNAUTHENTICATED)
 
@@ -48,7 +53,10 @@ async def serve(address, encodings, others):
         "max_receive_message_length": -1,
     }
     server = grpc.aio.server(options=[(f"grpc.{name}", value) for name, value in options.items()])
-    methods = {"Upload": grpc.stream_unary_rpc_method_handler(upload)}
+    methods = {
+        "Upload": grpc.stream_unary_rpc_method_handler(upload),
+        "TimeLeft": grpc.stream_unary_rpc_method_handler(time_left),
+    }
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("Test", methods), Denial()])
     server.add_insecure_port(address)
     await server.start()
@@ -71,6 +79,24 @@ class Rig:
         process = self.spawn(BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE)
         assert b"listening" in process.stderr.readline()
         return process
+
+    def standby(self):
+        """The number of the only process that `proxy out` has started."""
+
+        def parent(status):
+            with suppress(OSError):
+                return int(status.read_bytes().rpartition(b")")[2].split()[1])
+
+        processes = (Path("/proc", name, "stat") for name in os.listdir("/proc") if name.isdigit())
+        (child,) = (int(status.parent.name) for status in processes if parent(status) == self.far.pid)
+        return child
+
+    async def kill_standby(self):
+        standby = self.standby()
+        os.kill(standby, SIGKILL)
+        status = Path(f"/proc/{standby}/status")
+        while not ("(zombie)" in (text := status.read_text()) and "Threads:\t1\n" in text):
+            await asyncio.sleep(0.01)
 
     async def start_server(self, encodings, others="unknown"):
         command = [sys.executable, __file__, self.upstream, encodings, others]
@@ -114,12 +140,37 @@ def test_an_upload_that_is_cut_does_not_look_complete(way):
     assert asyncio.run(ending(way)) == "cut"
 
 
-@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
 def test_an_upload_that_the_death_of_proxy_out_cuts_does_not_look_complete():
     assert asyncio.run(ending("kill out")) == "cut"
 
 
 @pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
+def test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete():
+    async def run():
+        async with proxied_server("all") as rig:
+            _call = await rig.begin_upload()
+            await rig.kill_standby()
+            rig.far.kill()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
+def test_the_death_of_the_standby_ends_no_upload_and_the_next_has_another():
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload()
+            await rig.kill_standby()
+            await call.write(MESSAGE)
+            await call.done_writing()
+            assert [await rig.seen(), await rig.seen()] == ["message", "complete"]
+            call = await rig.begin_upload()
+            rig.far.kill()
+            assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
 def test_an_upload_to_a_server_without_compression_that_is_cut_does_not_look_complete():
     assert asyncio.run(ending("cancel", "none")) == "cut"
 
@@ -169,7 +220,6 @@ def test_an_upload_whose_deadline_passes_in_a_pause_does_not_look_complete():
     asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
 def test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete():
     async def run():
         async with proxied_server("all") as rig:
@@ -179,6 +229,17 @@ def test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete(
             return await rig.seen()
 
     assert asyncio.run(run()) == "cut"
+
+
+def test_the_servers_own_timer_for_an_upload_outlasts_any_pause_that_is_waited_out():
+    """A server that wakes with both its timer and a cut waiting takes either first, by chance."""
+
+    async def run():
+        async with proxied_server("all") as rig:
+            call = rig.channel.stream_unary("/Test/TimeLeft")(timeout=20)
+            return float(await call)
+
+    assert asyncio.run(run()) > 600
 
 
 @pytest.mark.parametrize("encodings", ["all", "gzip"])

@@ -25,7 +25,7 @@ pub type StreamId = u32;
 #[derive(Debug, PartialEq)]
 pub struct Breach;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Head {
     pub length: usize,
     pub kind: u8,

@@ -4,8 +4,8 @@
 //! read for the clean end of the requests. It reports the reset first only if that arrives together with a message that
 //! cannot be decompressed, which no handler ever sees. So an upload that is cut ends with those two, in one write.
 //!
-//! That takes a place between two messages, so only whole ones are sent. And it takes a `grpc-encoding`, without which
-//! older cores hand the false message to the handler. The real messages are still not compressed.
+//! That takes a place between two messages, so only whole ones are sent. And the request is given a `grpc-encoding`, without
+//! which cores before 1.85 hand the false message to the handler's parser. The real messages are still not compressed.
 //!
 //! A server may have turned an encoding off, and starts the handler even of a call that it refuses for that. So it is
 //! first asked, with a call to a method that does not exist.
@@ -21,14 +21,16 @@ use bytes::Bytes;
 use h2::{Reason, SendStream};
 use http::{HeaderMap, HeaderValue, Request, Uri, request};
 use http_body::Body;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, watch};
 use tokio::time::sleep;
 use tonic::{Code, Status};
 use tower::BoxError;
 
-use super::connection::{Connection, Probing};
-use super::socket::Tap;
+use super::connection::{Connection, LINGER, Probing};
+use super::socket::{Tap, and_reset, data_frame};
+use super::standby::Standby;
 use crate::proxy::data;
+use crate::proxy::frame::StreamId;
 use crate::proxy::whole_messages::WholeMessages;
 use crate::timeout;
 
@@ -36,16 +38,18 @@ use crate::timeout;
 const SETTING: u16 = 0xfe03;
 /// A server that answers a probe, and takes nothing of an upload for this long before and after, has no read waiting.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
-/// The client's timer, its cancellation and the cut all come before the server's own timer, even on a busy host, and even
-/// if the server or a proxy is paused for 0.9 s.
-const TIMER_LATE_BY: Duration = Duration::from_millis(1_200);
+/// A server that wakes with both its timer and a cut waiting may take either first. So its timer is later than any pause that
+/// is waited out. With none at all, a handler that asks for its time would be given `None`.
+const TIMER_LATE_BY: Duration = LINGER;
+/// A proxy that has not cut an upload by then is paused, and its standby does.
+const STANDBY_LATE_BY: Duration = Duration::from_millis(400);
 const ENCODING_KEY: &str = "grpc-encoding";
 /// Every core has them, unless they have been turned off.
 const ENCODINGS: [&str; 2] = ["deflate", "gzip"];
 const NO_SUCH_METHOD: &str = "/lanebreak.Proxy/CheckEncoding";
 /// The core itself refuses, so a longer wait is the application's. A server that is frozen is given up sooner.
 const REFUSED_WITHIN: Duration = Duration::from_secs(2);
-/// Of a compressed message of 16 bytes, which start as neither zlib's nor gzip's do.
+/// Of a compressed message of 16 bytes, which start as neither zlib's nor gzip's do, nor a protobuf.
 const FALSE_MESSAGE_START: &[u8] = b"\x01\0\0\0\x10\xff\xff";
 /// They end it, so that the socket can take no part of a real message for it.
 const RANDOM_BYTES: usize = 14;
@@ -57,16 +61,17 @@ pub fn is_server_of(connection: &Connection) -> bool {
     connection.tap.has_setting(SETTING)
 }
 
-/// Returns whether the upload can be cut. The server's own timer would fail the read too, so it is set to fire after that.
+/// Makes the upload one that can be cut. The server's own timer would fail the read too, so it is set to fire after that.
 pub async fn prepare(
     request: &mut request::Parts,
     deadline: Option<Instant>,
     connection: &Connection,
-) -> Result<bool, BoxError> {
+) -> Result<(), BoxError> {
     if request.headers.get(ENCODING_KEY).is_none_or(|encoding| encoding == "identity") {
         let found = connection.encoding.get_or_try_init(|| find_encoding(connection, &request.uri)).await?;
-        let Some(encoding) = found else { return Ok(false) };
-        request.headers.insert(ENCODING_KEY, HeaderValue::from_static(encoding));
+        if let Some(encoding) = found {
+            request.headers.insert(ENCODING_KEY, HeaderValue::from_static(encoding));
+        }
     }
     if let Some(deadline) = deadline {
         timeout::set(
@@ -74,7 +79,7 @@ pub async fn prepare(
             deadline.saturating_duration_since(Instant::now()) + TIMER_LATE_BY,
         );
     }
-    Ok(true)
+    Ok(())
 }
 
 async fn find_encoding(connection: &Connection, server: &Uri) -> Result<Option<&'static str>, BoxError> {
@@ -86,7 +91,7 @@ async fn find_encoding(connection: &Connection, server: &Uri) -> Result<Option<&
                 .header(ENCODING_KEY, encoding);
         let (response, mut stream) = connection.start(request.body(())?)?;
         // Without a message, the asyncio server never answers a unary call, even to deny it. No handler sees this one.
-        stream.send_data([FALSE_MESSAGE_START, &[0; RANDOM_BYTES]].concat().into(), true)?;
+        stream.send_data(false_message([0; RANDOM_BYTES]).into(), true)?;
         match tokio::time::timeout(REFUSED_WITHIN, connection.probing.or_give_up(response)).await {
             Ok(Err(_)) if connection.probing.is_given_up() => return Err("it does not answer".into()),
             // Older cores answer the false message with a reset.
@@ -107,6 +112,23 @@ fn refuses(response: &HeaderMap, encoding: &str) -> bool {
     };
     says(Status::GRPC_STATUS, &(Code::Unimplemented as i32).to_string())
         && says(Status::GRPC_MESSAGE, encoding)
+}
+
+/// Lets `standby` cut the upload on `stream` if this process cannot. Without that the upload still goes on.
+pub fn hand_over(
+    stream: StreamId,
+    deadline: Option<Instant>,
+    tap: &Tap,
+    standby: &Standby,
+    descriptors: OwnedSemaphorePermit,
+) {
+    let cut = and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream);
+    let due = deadline.and_then(|deadline| deadline.checked_add(STANDBY_LATE_BY));
+    tap.hand_over(stream, |socket| standby.hand_over(socket, &cut, due, descriptors).ok());
+}
+
+fn false_message(end: [u8; RANDOM_BYTES]) -> Vec<u8> {
+    [FALSE_MESSAGE_START, &end].concat()
 }
 
 /// Holds `stream` for as long as its response is wanted, as any upload does.
@@ -137,6 +159,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
         }
         _ => {}
     }
+    tap.take_back(stream.stream_id().as_u32());
     stream.send_reset(Reason::INTERNAL_ERROR);
 }
 
@@ -182,7 +205,7 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
 async fn cut(stream: &mut SendStream<Bytes>, tap: &Tap) -> Option<()> {
     let mut random = [0; RANDOM_BYTES];
     getrandom::fill(&mut random).ok()?;
-    let message = [FALSE_MESSAGE_START, &random].concat();
+    let message = false_message(random);
     stream.reserve_capacity(message.len());
     while stream.capacity() < message.len() {
         poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;

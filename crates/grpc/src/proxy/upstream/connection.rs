@@ -36,7 +36,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
 /// How long a server that has been given up may take to wake, and still hear how its calls ended.
-const LINGER: Duration = Duration::from_secs(600);
+pub const LINGER: Duration = Duration::from_secs(600);
 
 /// It closes once this and its calls have been dropped.
 #[derive(Debug)]

@@ -8,9 +8,12 @@ mod connection;
 mod peeked;
 mod pool;
 mod socket;
+mod standby;
+mod written;
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::process::Command;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -29,6 +32,8 @@ use tower::BoxError;
 
 use self::peeked::Peeked;
 use self::pool::{Lease, Pool};
+pub use self::standby::stand_by;
+use self::standby::{HANDOVER_DESCRIPTORS, Standby};
 use super::data::{self, Received};
 use super::whole_messages::{self, WholeMessages};
 use crate::budget::Budget;
@@ -50,13 +55,26 @@ pub struct Upstream {
     long_messages: Budget,
     /// Each upload that may have to be cut has a receiver.
     uploads: watch::Sender<()>,
+    standby: Option<Arc<Standby>>,
 }
 
 impl Upstream {
     /// The server at `HOST:PORT`.
     pub fn new(address: &str) -> Result<Self, InvalidUri> {
         let pool = Arc::new(Pool::new(address.parse()?));
-        Ok(Self { pool, long_messages: whole_messages::budget(), uploads: watch::Sender::new(()) })
+        Ok(Self {
+            pool,
+            long_messages: whole_messages::budget(),
+            uploads: watch::Sender::new(()),
+            standby: None,
+        })
+    }
+
+    /// Has a second process tell a server on gRPC's C core that its uploads were cut short, if this one dies or is paused
+    /// past their deadlines. `command` must run [`stand_by`], and is started for the first such upload.
+    #[must_use]
+    pub fn with_standby(self, command: Command) -> Self {
+        Self { standby: Some(Arc::new(Standby::new(command))), ..self }
     }
 
     /// Waits, for two seconds at most, until the server has been told of each upload that was cut. It comes after
@@ -83,10 +101,10 @@ impl Upstream {
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
             let lease = self.pool.lend().await?;
-            let is_c_core_upload = c_core::is_server_of(lease.connection())
-                && !body.has_all_arrived()
-                && c_core::prepare(&mut head, deadline, lease.connection()).await?;
-            if !is_c_core_upload {
+            let is_c_core_upload = c_core::is_server_of(lease.connection()) && !body.has_all_arrived();
+            if is_c_core_upload {
+                c_core::prepare(&mut head, deadline, lease.connection()).await?;
+            } else {
                 timeout::shorten_to(deadline, &mut head.headers);
             }
             Ok::<_, BoxError>((
@@ -100,6 +118,11 @@ impl Upstream {
         if is_c_core_upload {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
+            if let Some(standby) = &self.standby
+                && let Some(descriptors) = self.pool.take_descriptors(HANDOVER_DESCRIPTORS)
+            {
+                c_core::hand_over(requests.stream_id().as_u32(), deadline, &tap, standby, descriptors);
+            }
             tokio::spawn(
                 c_core::send_or_cut(body, requests, wanted, tap, probing.clone()).map(|()| drop(upload)),
             );
@@ -192,9 +215,11 @@ impl http_body::Body for Responses {
 }
 
 /// A connection whose call was cut short is closed. Servers take many resets on one connection for an attack.
+/// So is one that the standby may still close.
 impl Drop for Responses {
     fn drop(&mut self) {
-        self.lease.is_reusable = self.received.is_complete() && !self.is_long;
+        self.lease.is_reusable =
+            self.received.is_complete() && !self.is_long && !self.lease.connection().tap.is_handed_over();
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use http::uri::Authority;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::connection::Connection;
@@ -33,6 +33,8 @@ const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Pool {
     pub address: Authority,
     descriptors: Arc<Semaphore>,
+    /// Those beyond what connections can use.
+    spare_descriptors: Arc<Semaphore>,
     handshakes: Arc<Semaphore>,
     handshake_timed_out: Notify,
     connections: Mutex<Connections>,
@@ -87,14 +89,22 @@ impl Connections {
 impl Pool {
     pub fn new(address: Authority) -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let descriptors = limit.saturating_sub(SPARED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS);
+        let usable = limit.saturating_sub(SPARED_DESCRIPTORS).clamp(1, u32::MAX.into());
+        let descriptors = usable.min(MAX_CONNECTIONS);
         Self {
             address,
             descriptors: Arc::new(Semaphore::new(descriptors as usize)),
+            spare_descriptors: Arc::new(Semaphore::new((usable - descriptors) as usize)),
             handshakes: Arc::new(Semaphore::new(MAX_HANDSHAKES)),
             handshake_timed_out: Notify::new(),
             connections: Mutex::default(),
         }
+    }
+
+    /// For anything but a connection.
+    pub fn take_descriptors(&self, count: u32) -> Option<OwnedSemaphorePermit> {
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(count).ok();
+        take(&self.spare_descriptors).or_else(|| take(&self.descriptors))
     }
 
     pub async fn lend(self: &Arc<Self>) -> io::Result<Lease> {

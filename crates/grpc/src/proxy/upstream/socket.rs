@@ -1,9 +1,10 @@
 //! The socket under a connection to the server, with what [`c_core`](super::c_core) needs and h2 lacks: a look at the
-//! server's settings, word of each read, and a reset in the same write as the frame before it.
+//! server's settings, word of each read, a reset in the same write as the frame before it, and a standby.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
 
 use h2::Reason;
@@ -11,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 
+use super::standby::Handover;
+use super::written::Written;
 use crate::proxy::frame::{DATA, HEAD_BYTES, Head, RST_STREAM, StreamId};
 use crate::proxy::lock;
 
@@ -24,6 +27,7 @@ pub struct Tap {
     reads: watch::Receiver<()>,
     greeting: Mutex<Vec<u8>>,
     resets: Mutex<Vec<Reset>>,
+    tcp: Weak<Mutex<Tcp>>,
 }
 
 #[derive(Debug)]
@@ -51,15 +55,58 @@ impl Tap {
 
     /// Resets `stream` just after h2 has written a frame of exactly this `data` on it.
     pub fn reset_after(&self, stream: StreamId, data: &[u8]) -> oneshot::Receiver<()> {
-        let (mut after, (written, is_written)) = (Vec::new(), oneshot::channel());
-        Head { length: data.len(), kind: DATA, flags: 0, stream }.put(data, &mut after);
-        lock(&self.resets).push(Reset { stream, after, written });
+        let (written, is_written) = oneshot::channel();
+        lock(&self.resets).push(Reset { stream, after: data_frame(stream, data), written });
         is_written
+    }
+
+    /// Leaves the upload on `stream` to a standby too, until its end has been written. That is if `handover` succeeds, and
+    /// no other upload is handed over.
+    pub fn hand_over(&self, stream: StreamId, handover: impl FnOnce(BorrowedFd) -> Option<Handover>) {
+        let Some(tcp) = self.tcp.upgrade() else { return };
+        let Tcp { socket, written } = &mut *lock(&tcp);
+        if !written.is_handed_over()
+            && let Some(handover) = handover(socket.as_fd())
+        {
+            written.hand_over(stream, handover);
+        }
+    }
+
+    pub fn is_handed_over(&self) -> bool {
+        self.tcp.upgrade().is_some_and(|tcp| lock(&tcp).written.is_handed_over())
+    }
+
+    pub fn take_back(&self, stream: StreamId) {
+        self.tcp.upgrade().inspect(|tcp| lock(tcp).written.take_back(stream));
+    }
+}
+
+pub fn data_frame(stream: StreamId, data: &[u8]) -> Vec<u8> {
+    let mut frame = Vec::new();
+    Head { length: data.len(), kind: DATA, flags: 0, stream }.put(data, &mut frame);
+    frame
+}
+
+pub fn and_reset(mut frames: Vec<u8>, stream: StreamId) -> Vec<u8> {
+    let code = u32::from(Reason::INTERNAL_ERROR).to_be_bytes();
+    Head { length: code.len(), kind: RST_STREAM, flags: 0, stream }.put(&code, &mut frames);
+    frames
+}
+
+#[derive(Debug)]
+struct Tcp {
+    socket: TcpStream,
+    written: Written,
+}
+
+impl Tcp {
+    fn poll_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.written.write(slices, || Pin::new(&mut self.socket).poll_write_vectored(context, slices))
     }
 }
 
 pub struct Socket {
-    tcp: TcpStream,
+    tcp: Arc<Mutex<Tcp>>,
     pub tap: Arc<Tap>,
     reads: watch::Sender<()>,
     /// It goes before anything more of h2's.
@@ -67,15 +114,16 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(tcp: TcpStream) -> Self {
+    pub fn new(socket: TcpStream) -> Self {
+        let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new() }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
-        let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets });
+        let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets, tcp: Arc::downgrade(&tcp) });
         Self { tcp, tap, reads, unwritten: Vec::new() }
     }
 
     fn poll_unwritten(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while !self.unwritten.is_empty() {
-            let written = ready!(Pin::new(&mut self.tcp).poll_write(context, &self.unwritten))?;
+            let written = ready!(lock(&self.tcp).poll_write(context, &[IoSlice::new(&self.unwritten)]))?;
             self.unwritten.drain(..written);
         }
         Poll::Ready(Ok(()))
@@ -83,9 +131,9 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         let filled_before = out.filled().len();
-        ready!(Pin::new(&mut self.tcp).poll_read(context, out))?;
+        ready!(Pin::new(&mut lock(&self.tcp).socket).poll_read(context, out))?;
         self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();
@@ -109,22 +157,21 @@ impl AsyncWrite for Socket {
         let mut resets = lock(&this.tap.resets);
         resets.retain(|reset| !reset.written.is_closed());
         let Some(bytes) = slices.iter().find(|slice| !slice.is_empty()).filter(|_| !resets.is_empty()) else {
-            return Pin::new(&mut this.tcp).poll_write_vectored(context, slices);
+            return lock(&this.tcp).poll_write(context, slices);
         };
         let due_at =
             |at: usize| Some((at, resets.iter().position(|reset| bytes[at..].starts_with(&reset.after))?));
         match (0..bytes.len()).find_map(due_at) {
             Some((0, which)) => {
                 let Reset { stream, after, written } = resets.swap_remove(which);
-                let (taken, code) = (after.len(), u32::from(Reason::INTERNAL_ERROR).to_be_bytes());
-                this.unwritten = after;
-                Head { length: code.len(), kind: RST_STREAM, flags: 0, stream }
-                    .put(&code, &mut this.unwritten);
+                let taken = after.len();
+                this.unwritten = and_reset(after, stream);
                 let _ = written.send(());
                 Poll::Ready(Ok(taken))
             }
             later => {
-                Pin::new(&mut this.tcp).poll_write(context, &bytes[..later.map_or(bytes.len(), |(at, _)| at)])
+                let before = IoSlice::new(&bytes[..later.map_or(bytes.len(), |(at, _)| at)]);
+                lock(&this.tcp).poll_write(context, &[before])
             }
         }
     }

@@ -1,0 +1,187 @@
+//! A second process, which [cuts](super::c_core) an upload when the proxy cannot: because it has died, or is paused past
+//! the upload's deadline. A server that is waiting for a message would take the closing of its socket, or its own timer,
+//! for the end of the upload, whatever bytes it had been sent before.
+//!
+//! For each upload the standby has a copy of the socket, and shares a token with the proxy, which is the right to write.
+//! The proxy offers it whenever a cut could be written next, and withdraws it before it writes anything.
+//! So the two never mix their bytes, and a cut never lands within a message.
+
+use std::io::{self, IoSlice, IoSliceMut, PipeWriter};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType, sockopt,
+};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::unix::pipe;
+use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::connection::LINGER;
+use crate::proxy::lock;
+
+/// A message to the standby is when a cut is due, and then its bytes.
+const MAX_MESSAGE_BYTES: usize = 128;
+/// With it go the socket, the token and a pipe.
+const RIGHTS_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(3))] = [MaybeUninit::uninit(); _];
+/// For uploads that the standby has yet to hear of, as while it starts. One that finds no room goes without it.
+const CHANNEL_BYTES: usize = 4 << 20;
+/// Those of a [`Handover`].
+pub const HANDOVER_DESCRIPTORS: u32 = 2;
+
+/// The proxy's way to its standby, which is started when an upload first needs it, and again if it has died.
+#[derive(Debug)]
+pub struct Standby(Mutex<Process>);
+
+#[derive(Debug)]
+struct Process {
+    command: Command,
+    /// With the channel to it.
+    running: Option<(Child, OwnedFd)>,
+}
+
+impl Standby {
+    pub fn new(mut command: Command) -> Self {
+        // What ends the proxy's group does not end it, and nobody waits for it to close their pipe.
+        command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
+        Self(Mutex::new(Process { command, running: None }))
+    }
+
+    /// The standby writes `cut` to `socket` once the result is dropped or it is `due`, if the token is on offer then.
+    pub fn hand_over(
+        &self,
+        socket: BorrowedFd,
+        cut: &[u8],
+        due: Option<Instant>,
+        descriptors: OwnedSemaphorePermit,
+    ) -> io::Result<Handover> {
+        let (token, (hang_up, held)) =
+            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, io::pipe()?);
+        let due =
+            due.map_or(Duration::MAX, |due| host_time() + due.saturating_duration_since(Instant::now()));
+        let due = u64::try_from(due.as_nanos()).unwrap_or(u64::MAX).to_be_bytes();
+        let (passed, mut space) = ([socket, token.as_fd(), hang_up.as_fd()], RIGHTS_SPACE);
+        let mut rights = SendAncillaryBuffer::new(&mut space);
+        rights.push(SendAncillaryMessage::ScmRights(&passed));
+        let (message, flags) =
+            ([IoSlice::new(&due), IoSlice::new(cut)], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        rustix::net::sendmsg(lock(&self.0).channel()?, &message, &mut rights, flags)?;
+        Ok(Handover { token, is_on_offer: false, _held: held, _descriptors: descriptors })
+    }
+}
+
+impl Process {
+    fn channel(&mut self) -> io::Result<&OwnedFd> {
+        self.running.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
+        let running = match self.running.take() {
+            Some(running) => running,
+            None => {
+                let (ours, theirs) = rustix::net::socketpair(
+                    AddressFamily::UNIX,
+                    SocketType::SEQPACKET,
+                    SocketFlags::CLOEXEC,
+                    None,
+                )?;
+                sockopt::set_socket_send_buffer_size(&ours, CHANNEL_BYTES)?;
+                let child = self.command.stdin(theirs).spawn();
+                self.command.stdin(Stdio::null());
+                (child?, ours)
+            }
+        };
+        Ok(&self.running.insert(running).1)
+    }
+}
+
+/// The proxy's side of one upload that the standby has.
+#[derive(Debug)]
+pub struct Handover {
+    token: OwnedFd,
+    pub is_on_offer: bool,
+    /// Nothing is written to it. Its closing is what the standby waits for.
+    _held: PipeWriter,
+    _descriptors: OwnedSemaphorePermit,
+}
+
+impl Handover {
+    pub fn offer(&mut self) {
+        self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &1_u64.to_ne_bytes()).is_ok();
+    }
+
+    /// Fails, now and ever after, if the standby has taken the token.
+    pub fn withdraw(&mut self) -> io::Result<()> {
+        if self.is_on_offer && !take(&self.token) {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the call's deadline passed"));
+        }
+        self.is_on_offer = false;
+        Ok(())
+    }
+}
+
+fn take(token: &OwnedFd) -> bool {
+    rustix::io::read(token, &mut [0; size_of::<u64>()]).is_ok()
+}
+
+/// An `Instant` means nothing to another process.
+fn host_time() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+}
+
+/// What the command of [`Upstream::with_standby`](super::Upstream::with_standby) must run. It returns once the proxy has
+/// gone, and its server has been told of every upload that this cut short.
+pub async fn stand_by() -> io::Result<()> {
+    let channel = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    channel.set_nonblocking(true)?;
+    let (channel, mut uploads) = (UnixStream::from_std(channel)?, JoinSet::new());
+    loop {
+        let (mut message, mut space) = ([0; MAX_MESSAGE_BYTES], RIGHTS_SPACE);
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
+        let received = channel.async_io(Interest::READABLE, || {
+            let buffers = &mut [IoSliceMut::new(&mut message)];
+            Ok(rustix::net::recvmsg(&channel, buffers, &mut rights, RecvFlags::empty())?.bytes)
+        });
+        let length = received.await.unwrap_or(0);
+        let Some((&due, cut)) = message[..length].split_first_chunk() else {
+            uploads.join_all().await;
+            return Ok(());
+        };
+        if let Some(RecvAncillaryMessage::ScmRights(passed)) = rights.drain().next()
+            && let Ok(passed) = Vec::from_iter(passed).try_into()
+        {
+            uploads.spawn(watch(passed, cut.to_vec(), Duration::from_nanos(u64::from_be_bytes(due))));
+        }
+        while uploads.try_join_next().is_some() {}
+    }
+}
+
+async fn watch([socket, token, hang_up]: [OwnedFd; 3], cut: Vec<u8>, due: Duration) -> io::Result<()> {
+    let hang_up = pipe::Receiver::from_owned_fd(hang_up)?;
+    let _ = timeout(due.saturating_sub(host_time()), hang_up.readable()).await;
+    if !take(&token) {
+        // The upload is over, or the proxy is within a message. It may yet die after that message.
+        hang_up.readable().await?;
+        if !take(&token) {
+            return Ok(());
+        }
+    }
+    timeout(LINGER, deliver(&cut, TcpStream::from_std(socket.into())?)).await?
+}
+
+/// Closing resets the connection, so that waits until the server has closed it. Nothing is read, since the proxy may wake.
+async fn deliver(cut: &[u8], mut socket: TcpStream) -> io::Result<()> {
+    socket.write_all(cut).await?;
+    socket.shutdown().await?;
+    while !socket.ready(Interest::READABLE).await?.is_read_closed() {
+        let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+    }
+    Ok(())
+}

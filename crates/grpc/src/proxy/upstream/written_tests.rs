@@ -1,0 +1,46 @@
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+use super::*;
+use crate::proxy::upstream::standby::Standby;
+
+const UPLOAD: StreamId = 3;
+
+/// A cut anywhere else would become part of a frame or of a message, which the handler might then be given.
+#[test]
+fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() {
+    // Each with whether a cut may follow it.
+    let frames: [(u8, u8, StreamId, &[u8], bool); 9] = [
+        (HEADERS, 0, UPLOAD, b"ab", false),
+        (CONTINUATION, END_HEADERS, UPLOAD, b"c", true),
+        (DATA, 0, UPLOAD, b"\0\0\0\0\x01a\0\0", false),
+        (DATA, END_STREAM, 1, b"\0\0\0", false),
+        (DATA, 0, UPLOAD, b"\0\0\x02a", false),
+        (DATA, 0, UPLOAD, b"b", true),
+        (RST_STREAM, 0, 1, b"\0\0\0\0", true),
+        (DATA, 0, UPLOAD, b"\0\0\0\0\0", true),
+        (DATA, END_STREAM, UPLOAD, b"", false),
+    ];
+    let (mut bytes, mut places) = (vec![0; PREFACE_BYTES], vec![PREFACE_BYTES]);
+    for (kind, flags, stream, payload, is_place) in frames {
+        Head { length: payload.len(), kind, flags, stream }.put(payload, &mut bytes);
+        places.extend(is_place.then_some(bytes.len()));
+    }
+    let (standby, (socket, _)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    for step in 1..=bytes.len() {
+        let (mut written, mut at) = (Written::new(), 0);
+        let descriptors = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        written.hand_over(UPLOAD, standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap());
+        while at < bytes.len() {
+            let (taken, (first, rest)) = (step.min(bytes.len() - at), bytes[at..].split_at(1));
+            assert!(written.write(&[first, rest].map(IoSlice::new), || Poll::Ready(Ok(taken))).is_ready());
+            at += taken;
+            let is_on_offer = written.upload.as_ref().is_some_and(|upload| upload.handover.is_on_offer);
+            assert_eq!(is_on_offer, places.contains(&at), "after {at} bytes, in writes of {step}");
+        }
+        assert!(!written.is_handed_over());
+    }
+}
