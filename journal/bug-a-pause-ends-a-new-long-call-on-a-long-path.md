@@ -1,8 +1,8 @@
-# A pause of just under 0.9 s ends a new long call on a long path
+# A pause of just under 0.9 s ended a new long call on a long path
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -10,15 +10,15 @@ At a round trip of 80 ms, on busy cores, 5 of 48 long calls ended "unknown: time
 
 ## Cause
 
-The client [counts silence from when it made the `Open`](bug-a-cut-stream-ended-late.md), which the server holds for 0.7 s. That and the pause leave 0.3 s, for the `Open`, a ping, and a handshake before each.
+The client [counts silence from when it made the `Open`](bug-a-cut-stream-ended-late.md), which the server held for 0.7 s. That and the pause left 0.3 s, for the `Open`, a ping, and a handshake before each.
 
-## What was tried
+## Fix
 
-[The server's side is mended](bug-a-servers-own-hold-counted-as-silence.md). A shorter hold would give the client more time, and cost more calls. That was not tried.
+An `Open` is held for 0.3 s, like the other calls, which leaves 0.7 s. [The server's side](bug-a-servers-own-hold-counted-as-silence.md) was mended before.
 
 ## Test
 
-`a_pause_as_the_hold_of_an_open_ends_is_ridden_out_on_a_long_path`, in `crates/stream/src/server/liveness_tests.rs`, is expected to fail.
+`a_pause_as_the_hold_of_an_open_ends_is_ridden_out_on_a_long_path`, in `crates/stream/src/server/liveness_tests.rs`.
 
 ```text
 cargo test -p lanebreak-stream --lib a_pause_as_the_hold
@@ -26,4 +26,4 @@ cargo test -p lanebreak-stream --lib a_pause_as_the_hold
 
 ## Cost
 
-None.
+A long call, or a unary gRPC call, that takes 0.3 to 0.7 s and has no timeout under 1.9 s is three or four Lanebreak calls. It was one.

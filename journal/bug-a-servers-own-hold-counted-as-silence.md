@@ -17,7 +17,7 @@ needed a handshake and two pings within 0.3 s. But to notice a cut in time it ne
 
 Any later call shows the server that its answer to the `Open` arrived. A `Pull` that brings nothing was held for 0.3 s, and the client takes that off the lag.
 
-The client must still count from when it made the `Open`, and [that remains open](bug-a-pause-ends-a-new-long-call-on-a-long-path.md).
+The client must still count from when it made the `Open`, which [a shorter hold makes up for](bug-a-pause-ends-a-new-long-call-on-a-long-path.md).
 
 ## Test
 

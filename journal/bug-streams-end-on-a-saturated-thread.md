@@ -4,38 +4,48 @@ Found as: an independent review, second-10
 
 Status: open
 
+It is mended for the cases that were reported, on three cores. It is open for new streams, in a burst that keeps the answer to an `Open` from its task for over a second.
+
 ## How it showed
 
 16,000 idle streams were opened within a second. With both ends on one thread, 5,400 to 10,500 ended "unknown", and in some runs the rest had not finished after 30 s. With a thread for each end, 700 to 2,000 ended.
-8,000 all lived. Opened at 6,000 a second, 16,000 lived in 2 runs of 8, and in 3 of 6 before [the server counted the lag](bug-a-server-ended-a-cut-stream-late.md) and idle streams stopped pinging. All this is a test build, on three cores of a busy machine.
-
-A second review ran that last case on three otherwise idle cores of a busy machine, and **it did not hold in any run**. Before the lag, 33 to 3,500 streams ended (5 runs). With it, 1,800 to 4,300 did (5 runs), and 246 on six cores.
-With [holds taken out of the lag](bug-a-servers-own-hold-counted-as-silence.md), 241 to 6,000 did (4 runs).
+Opened at 6,000 a second, 241 to 6,000 did. All this is a test build, on three cores of a busy machine.
 
 ## Cause
 
-Each stream costs its own calls, three a second while all is well. That thread made about 50,000 a second. Once calls are late every stream pings too, and pings pass the `Pull`s:
-in most seconds 20,000 to 35,000 pings were answered, and under 200 `Pull`s. A stream ends once its news is 1.9 s old. Nothing refuses new streams because the old ones are late.
+Each stream costs three calls a second while all is well. Once those were late every stream pinged too, and pings pass the `Pull`s:
+in most seconds 20,000 to 35,000 pings were answered, and under 200 `Pull`s. A stream ends once its news is 1.9 s old.
+
+## Fix
+
+One task pings for all the streams that a thread has opened to one server, 127 in a call (`crates/stream/src/client/pinger.rs`). A stream whose `Open` is late counts
+from what its neighbours have heard, at both ends. On three cores no stream has ended since, in either case, and 16,000 calls of 4 s all had their answers within 6 s.
 
 ## What was tried
 
-Pings that were spaced by their round trip lost fewer streams with two threads, and with one they made the jam last longer. They were not kept. An idle stream whose `Pull`s are on time no longer pings, which is not enough.
-The second review counted calls. There were no pings until `Pull`s were some 40 ms late, at about 30,000 a second, and then up to 40,000 a second. The client's thread, the endpoints' own threads and the server's workers each took about a third of the CPU time,
-and no function took over 5%. No packet was dropped. Fewer pings, with holds out of the lag, held in 1 run of 7. Spacing them by their round trip too held in none of 2. Neither was kept.
-One heartbeat for all the streams between two endpoints would remove the cause. That was not tried.
+With both ends and both endpoints on **one** core of a busy machine, the test still fails in half its runs. In a like case 20 to 2,100 of 16,000 ended, in 5 runs of 9. In some the `Open` itself ran out of time.
+In those that were traced, the client's task got the answer 1.3 s after it had left, and its first ping came too late.
+
+- Holding the `Pull`s of a client with many streams for up to 1.3 s did not help: 7 runs of 12 failed. The burst of `Open`s is the overload. It was not kept.
+- The server could keep a new stream while its client's others live. But a client that had restarted would then keep its predecessor's handlers for over two seconds.
+- Refusing streams once calls are late would come too late, since the whole burst has been sent by then.
 
 ## Test
 
-In `crates/stream/tests/streams/overloads.rs`:
+In `crates/stream/src/server/liveness_tests.rs` and `table_tests.rs`:
 
-- `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`
+- `streams_whose_calls_are_late_share_their_pings_and_one_that_is_forgotten_ends_alone`
+- `a_ping_for_many_streams_is_answered_while_the_servers_runtime_is_blocked`
+- `an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients`
+
+What is left is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It depends on timing, and so only reports its result.
 
 ```text
-cargo test -p lanebreak-stream --test streams -- streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live
+cargo test -p lanebreak-stream --lib -- share_their_pings a_ping_for_many an_open_that_is_late
+taskset -c 0 cargo test -p lanebreak-stream --test streams -- --nocapture opened_faster
 ```
-
-It depends on timing, and so only reports its result.
 
 ## Cost
 
-None.
+A `Ping` may name more streams, and is answered with those that are forgotten. An older server would renew only the first, so both ends must have this version. Among thousands of streams a ping may be 30 ms late.
+If a client restarts at its address and opens streams while an `Open` of its predecessor still waits at the server, that one's handler is kept for as much longer as it waited beyond its hold.

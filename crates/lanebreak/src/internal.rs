@@ -50,6 +50,8 @@ impl RequestExt for Request {
 
 /// The longest body of a [heartbeat](HandlerExt::with_heartbeats).
 pub const HEARTBEAT_BYTES: usize = 16;
+/// The longest body of one that is known by its [tag](HandlerExt::with_heartbeat_tag).
+pub const TAGGED_HEARTBEAT_BYTES: usize = 1 << 10;
 
 /// The hooks of a handler.
 pub trait HandlerExt {
@@ -65,6 +67,10 @@ pub trait HandlerExt {
         self,
         answer: impl Fn(Request) -> Result<Bytes, HandlerError> + Send + Sync + 'static,
     ) -> Self;
+
+    /// Also takes for a heartbeat each call that begins with `tag`, and has at most [`TAGGED_HEARTBEAT_BYTES`].
+    #[must_use]
+    fn with_heartbeat_tag(self, tag: u8) -> Self;
 }
 
 impl HandlerExt for Handler {
@@ -78,6 +84,11 @@ impl HandlerExt for Handler {
         answer: impl Fn(Request) -> Result<Bytes, HandlerError> + Send + Sync + 'static,
     ) -> Self {
         self.heartbeats = Some(Handler::inline(answer).kind);
+        self
+    }
+
+    fn with_heartbeat_tag(mut self, tag: u8) -> Self {
+        self.heartbeat_tag = Some(tag);
         self
     }
 }
@@ -96,6 +107,9 @@ pub trait EndpointExt {
     /// What has become of the long messages to and from `peer`. They are counted from the first time that this is asked,
     /// and for as long as it is asked again and again. `None` if too many peers are asked about.
     fn tally(&self, peer: SocketAddr) -> Option<Tally>;
+
+    /// The same for all the handles of this endpoint, and for no other while one of them is kept.
+    fn identity(&self) -> usize;
 
     /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
     /// on it to do so.
@@ -132,6 +146,10 @@ impl EndpointExt for Endpoint {
     fn tally(&self, peer: SocketAddr) -> Option<Tally> {
         let lanes = self.lanes();
         lanes.bulk.ledger().tally(lanes.clock.now(), crate::lanes::dialled(peer))
+    }
+
+    fn identity(&self) -> usize {
+        std::sync::Arc::as_ptr(self.lanes()).addr()
     }
 
     fn reply_reader(&self) -> io::Result<Reader> {

@@ -15,11 +15,9 @@ use tokio::time::{Instant, sleep_until};
 /// An end that has heard nothing for this long ends the stream: within two seconds of its peer's death.
 /// The deadline of a Lanebreak call must be able to say as much.
 pub const SILENCE: Duration = lanebreak::MAX_TIMEOUT;
-/// How long a server keeps a `Push` waiting for room, or a `Pull` waiting for bytes.
+/// How long a server keeps a `Push` waiting for room, or a `Pull` or an `Open` waiting for bytes. The client's silence counts
+/// from when it made the call, so this must leave time for a pause, and for a handshake and a ping after that.
 pub const HOLD: Duration = Duration::from_millis(300);
-/// The longest that it keeps an `Open` waiting, unless the stream's deadline is near. The client's silence counts from when
-/// it sent the `Open`, so this leaves time for a pause and then for a ping.
-pub const FIRST_HOLD: Duration = HOLD.saturating_add(PING_AFTER);
 /// A client sends a `Ping` when what either end knows of the other is this old, not counting a [`HOLD`].
 pub const PING_AFTER: Duration = Duration::from_millis(400);
 

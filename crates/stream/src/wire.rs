@@ -1,8 +1,8 @@
 //! What travels in the Lanebreak calls of a stream. Integers are big-endian.
 //!
 //! ```text
-//! request  = kind:u8 stream:u64 ( Open: timeout_us:u64 chunk | Push: offset:u64 part | Pull: offset:u64 most:u32 | Ping | Close )
-//! response = to Open: chunk | to Pull: part | to Push: room:u8 | to Ping and Close: nothing
+//! request  = kind:u8 stream:u64 ( Open: timeout_us:u64 chunk | Push: offset:u64 part | Pull: offset:u64 most:u32 | Ping: stream:u64* | Close )
+//! response = to Open: chunk | to Pull: part | to Push: room:u8 | to Ping: stream:u64* | to Close: nothing
 //! part     = some bytes of one of ( length:u32 chunk )*
 //! chunk    = ending:u8 detail:piece piece*
 //! piece    = continues:1 length:31 bytes
@@ -16,12 +16,13 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
+use lanebreak::internal::TAGGED_HEARTBEAT_BYTES;
 use lanebreak::{CallError, Doubt, Failure, Fault, Payload, Refusal, Status};
 
 const OPEN: u8 = 0;
 const PUSH: u8 = 1;
 const PULL: u8 = 2;
-const PING: u8 = 3;
+pub const PING: u8 = 3;
 const CLOSE: u8 = 4;
 
 const GOES_ON: u8 = 1;
@@ -51,6 +52,9 @@ pub const TRAILER_BYTES: usize = 2 << 20;
 const HEADER_BYTES: usize = 21;
 /// Those of a chunk.
 pub const CHUNK_HEADER_BYTES: usize = 5;
+
+/// So many fit in a heartbeat, and in one packet.
+pub const STREAMS_IN_A_PING: usize = (TAGGED_HEARTBEAT_BYTES - 1) / size_of::<u64>();
 
 /// A server has as many streams as it takes.
 pub const NO_PLACE: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
@@ -187,7 +191,8 @@ pub enum Ask {
     Push(Offset, Bytes),
     /// Give more responses. It also says that everything before them has arrived.
     Pull(Wanted),
-    /// The client is still there.
+    /// The client is still there, for this stream and [any others](pinged). Answered with those that have been forgotten,
+    /// or with an error if all have.
     Ping,
     /// Forget the stream, and cancel its handler if that still runs.
     Close,
@@ -296,6 +301,23 @@ impl Chunk {
         }
         Ok(chunk)
     }
+}
+
+pub fn encode_ping(streams: impl Iterator<Item = StreamId>) -> Bytes {
+    [PING].into_iter().chain(encode_streams(streams)).collect()
+}
+
+/// All the streams that a `Ping` names.
+pub fn pinged(request: &[u8]) -> impl Iterator<Item = StreamId> {
+    decode_streams(request.get(size_of_val(&PING)..).unwrap_or_default())
+}
+
+pub fn encode_streams(streams: impl Iterator<Item = StreamId>) -> Bytes {
+    streams.flat_map(|stream| stream.0.to_be_bytes()).collect()
+}
+
+pub fn decode_streams(bytes: &[u8]) -> impl Iterator<Item = StreamId> {
+    bytes.as_chunks().0.iter().map(|&stream| StreamId(u64::from_be_bytes(stream)))
 }
 
 pub fn encode_room(room: bool) -> Bytes {

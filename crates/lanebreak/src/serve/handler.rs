@@ -21,6 +21,7 @@ pub struct Handler {
     pub(crate) serves_streams: bool,
     /// It is given the shortest of those calls instead, however full the endpoint is.
     pub(crate) heartbeats: Option<Kind>,
+    pub(crate) heartbeat_tag: Option<u8>,
 }
 
 #[derive(Clone)]
@@ -85,7 +86,7 @@ impl Handler {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { kind, serves_streams: false, heartbeats: None }
+        Self { kind, serves_streams: false, heartbeats: None, heartbeat_tag: None }
     }
 
     #[cfg(feature = "tokio")]

@@ -4,42 +4,26 @@
 //! as short as its [`Pace`] says, and the server knows a repeat by its offset. The handler has started by now, so no
 //! failure here is "not executed", whatever became of the single call that met it.
 
-use std::convert::Infallible;
 use std::future::pending;
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use lanebreak::internal::EndpointExt;
-use lanebreak::{Doubt, Failure, Fault, Refusal};
+use lanebreak::{Doubt, Failure, Fault};
 use tokio::time::{Instant, sleep};
 
+use super::contact::Contact;
 use super::pace::Pace;
-use super::{Client, Opened};
+use super::{Client, Opened, pinger, retry_after};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, HOLD, Heard, PING_AFTER, SILENCE};
-use crate::wire::{self, Ask, Chunk, Lag, Wanted};
-
-/// Before a failed call is sent again, unless the peer has said when.
-const PAUSE: Duration = Duration::from_millis(20);
-/// Between pings while none is answered.
-const PING_AGAIN: Duration = Duration::from_millis(150);
+use crate::timing::{Deadline, HOLD, SILENCE};
+use crate::wire::{self, Ask, Chunk, Wanted};
 
 pub struct Driver {
     stream: Opened,
     deadline: Deadline,
-    /// When the server is last known to have heard us: when we made the last call that it has answered.
-    heard: Heard,
-    /// When its last answer came.
-    answered: Heard,
-    /// When that answer left the server, at the earliest.
-    sent: Heard,
-    /// What `answered` was at our last call, but at most a [`HOLD`] after `heard`. Pings count from this, so what either end
-    /// knows of the other gets no older than both together, and an idle stream's `Pull`s leave no need for one.
-    told: Heard,
+    contact: Arc<Contact>,
 }
 
 /// Ends the responses when dropped, so that their reader does not hang if the driver's runtime shuts down.
@@ -54,9 +38,7 @@ impl Drop for Ender {
 impl Driver {
     /// For a stream whose `Open` was sent at `opened_at`, and has just been answered.
     pub(super) fn new(stream: Opened, opened_at: Instant, deadline: Deadline) -> Self {
-        let (heard, sent, now) = (Heard::at(opened_at), Heard::at(opened_at), Instant::now());
-        let (answered, told) = (Heard::at(now), Heard::at(now.min(opened_at + HOLD)));
-        Self { stream, deadline, heard, answered, sent, told }
+        Self { stream, deadline, contact: Arc::new(Contact::new(opened_at)) }
     }
 
     /// Runs until the responses have ended, or their reader has gone.
@@ -71,8 +53,8 @@ impl Driver {
                 () = cut_short(unsent) => Failure::Executed(Fault::Interrupted),
                 Err(failure) = self.push_all(unsent) => failure,
                 Err(failure) = self.pull_all(responses) => failure,
-                Err(failure) = self.ping_when_idle() => failure,
-                () = self.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
+                failure = self.ping_when_idle() => failure,
+                () = self.contact.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
             };
             responses.add([], Some(Err(self.stream.error(failure))));
         });
@@ -137,79 +119,27 @@ impl Driver {
                 Ok(Some(answer))
             }
             Err(failure) => {
-                pause_after(&failure).await?;
+                sleep(retry_after(&failure)?).await;
                 let bytes = pushed_bytes.unwrap_or(pace.part_bytes());
                 pace.handle_failure(&failure, bytes, began.elapsed(), Instant::now()).map(|()| None)
             }
         }
     }
 
-    /// For when the application is not reading, or the other calls are waiting their turn.
-    ///
-    /// In an overload a lost call's retry waits too. So a ping that is not answered is followed by others. Each is left to
-    /// end by itself, since behind a long queue the answers to the later ones are what keeps the stream alive.
-    async fn ping_when_idle(&self) -> Result<Infallible, Failure> {
-        let (mut pings, mut has_just_pinged) = (FuturesUnordered::new(), false);
-        loop {
-            let is_due = async {
-                if has_just_pinged {
-                    sleep(PING_AGAIN).await;
-                }
-                self.told.not_for(PING_AFTER).await;
-            };
-            has_just_pinged = tokio::select! {
-                biased;
-                Some(ended) = pings.next() => Result::map(ended, |()| false)?,
-                () = is_due => {
-                    pings.push(self.ping());
-                    true
-                }
-            };
-        }
-    }
-
-    async fn ping(&self) -> Result<(), Failure> {
-        let Err(failure) = self.ask(Ask::Ping).await else { return Ok(()) };
-        pause_after(&failure).await
+    async fn ping_when_idle(&self) -> Failure {
+        pinger::ping_for(&self.stream.client, self.stream.id, &self.contact).await
     }
 
     /// Makes one call.
-    ///
-    /// The server keeps the stream until the latest deadline of these calls, less its [`Lag`]. That moves only with an answer, so a
-    /// client that cannot hear does not keep its handler alive by asking.
     async fn ask(&self, ask: Ask) -> Result<Bytes, Failure> {
-        let Client { endpoint, peer, method, .. } = &self.stream.client;
-        // In an overload at this caller the items wait, or are shed and sent again. The stream's life must not.
-        let endpoint = if ask == Ask::Ping { &endpoint.urgent() } else { endpoint };
-        let (heard_at, answered_at) = (self.heard.when(), self.answered.when());
-        self.told.renew(answered_at.min(heard_at + HOLD));
-        let (endpoint, asked_at) =
-            (endpoint.with_metadata(Lag(answered_at - self.sent.when()).encode()), Instant::now());
-        let endpoint = endpoint.with_timeout(answered_at + SILENCE - asked_at);
-        let answer =
-            endpoint.call(peer, *method, ask.encode(self.stream.id)).await.map_err(|error| error.failure)?;
-        self.answered.renew(Instant::now());
-        self.heard.renew(asked_at);
+        let (Client { endpoint, peer, method, .. }, asked_at) = (&self.stream.client, Instant::now());
+        let call = self.contact.tell().on(endpoint, asked_at).call(peer, *method, ask.encode(self.stream.id));
+        let answer = call.await.map_err(|error| error.failure)?;
         // A `Pull` that brings nothing has been held to the end.
         let was_held = matches!(ask, Ask::Pull(_)) && answer.is_empty();
-        self.sent.renew(if was_held { asked_at + HOLD } else { asked_at });
+        self.contact.handle_answer(asked_at, if was_held { asked_at + HOLD } else { asked_at });
         Ok(answer)
     }
-}
-
-/// Waits until a call that has failed may be made again. If it is clear that none will be answered, the error ends the stream.
-async fn pause_after(failure: &Failure) -> Result<(), Failure> {
-    let pause = match failure {
-        Failure::NotExecuted(Refusal::Closed) => return Err(Failure::Unknown(Doubt::Closed)),
-        Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining)
-        | Failure::Executed(Fault::Handler(_)) => {
-            return Err(Failure::Unknown(Doubt::SessionLost));
-        }
-        Failure::NotExecuted(Refusal::Overloaded { retry_after }) => PING_AFTER.min(*retry_after),
-        _ => PAUSE,
-    };
-    sleep(pause).await;
-    Ok(())
 }
 
 /// Returns if the requests' sender is dropped before it has finished, however many of them are still to be sent.

@@ -2,7 +2,7 @@ use lanebreak::internal::HandlerExt;
 use lanebreak::{Endpoint, Handler, Key};
 
 use super::*;
-use crate::wire::StreamId;
+use crate::wire::{Lag, StreamId};
 
 #[tokio::test]
 async fn an_answer_counts_from_when_its_call_was_made_however_long_it_took() {
@@ -15,11 +15,11 @@ async fn an_answer_counts_from_when_its_call_was_made_however_long_it_took() {
     let client = Client::new(&endpoint, endpoint.address(), "talk");
     let opened_at = Instant::now() - 4 * HOLD;
     let driver = Driver::new(Opened { client, id: StreamId(1), ended: true }, opened_at, Deadline(None));
-    assert_eq!(driver.heard.when(), opened_at);
+    assert_eq!(driver.contact.heard.when(), opened_at);
 
     let asked_at = Instant::now();
     driver.ask(Ask::Ping).await.unwrap();
-    assert!(driver.heard.when() >= asked_at && driver.heard.when().elapsed() >= 2 * HOLD);
+    assert!(driver.contact.heard.when() >= asked_at && driver.contact.heard.when().elapsed() >= 2 * HOLD);
 }
 
 /// Or an idle stream would make nearly twice the calls, and a thread would keep far fewer alive. A slow machine can only

@@ -1,7 +1,9 @@
 //! The client's end: the first call of a stream, which is the only one whose outcome is that of the stream.
 
+mod contact;
 mod driver;
 mod pace;
+mod pinger;
 #[cfg(test)]
 mod stall_tests;
 
@@ -20,9 +22,12 @@ use self::driver::Driver;
 use self::pace::STALL_LIMIT;
 use crate::pipe::Pipe;
 use crate::task::Task;
-use crate::timing::Deadline;
+use crate::timing::{Deadline, PING_AFTER};
 use crate::wire::{Ask, Chunk, Malformed, StreamId};
 use crate::{Receiver, channel};
+
+/// Before a failed call is sent again, unless the peer has said when.
+const PAUSE: Duration = Duration::from_millis(20);
 
 /// The way to one [`Server`](crate::Server). Clones are cheap.
 ///
@@ -37,7 +42,7 @@ pub struct Client {
 }
 
 /// A [`Peer`] that can be kept.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Target {
     Address(SocketAddr),
     Name(Arc<str>),
@@ -172,6 +177,17 @@ impl Drop for Opened {
             let Client { endpoint, peer, method, .. } = &self.client;
             endpoint.send(peer, *method, Ask::Close.encode(self.id));
         }
+    }
+}
+
+/// When a call that has failed may be made again. If it is clear that none will be answered, the error ends the stream.
+fn retry_after(failure: &Failure) -> Result<Duration, Failure> {
+    match failure {
+        Failure::NotExecuted(Refusal::Closed) => Err(Failure::Unknown(Doubt::Closed)),
+        Failure::NotExecuted(Refusal::UnknownMethod | Refusal::Draining)
+        | Failure::Executed(Fault::Handler(_)) => Err(Failure::Unknown(Doubt::SessionLost)),
+        Failure::NotExecuted(Refusal::Overloaded { retry_after }) => Ok(PING_AFTER.min(*retry_after)),
+        _ => Ok(PAUSE),
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::future::pending;
 
+use futures_util::future::{join_all, select_all};
 use lanebreak::Endpoint;
+use lanebreak::internal::EndpointExt;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
 
@@ -167,11 +169,57 @@ fn a_pause_as_the_hold_of_an_open_ends_is_ridden_out_on_a_long_path() {
         Client::new(&endpoint, endpoint.address(), "talk").call("").await
     };
     let answer = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(call);
-    lanebreak_test_support::expect_failure(
-        "bug-a-pause-ends-a-new-long-call-on-a-long-path",
-        "both ends lived",
-        || {
-            answer.expect("both ends lived");
-        },
-    );
+    answer.expect("both ends lived");
+}
+
+/// With a ping for each, a thread that is late with its streams' calls would have twice as many to make.
+#[tokio::test]
+async fn streams_whose_calls_are_late_share_their_pings_and_one_that_is_forgotten_ends_alone() {
+    const STREAMS: usize = 2 * wire::STREAMS_IN_A_PING;
+    let server = Server::new(async |mut stream: Exchange| {
+        stream.responses.send("welcome").await?;
+        pending().await
+    });
+    let (serving, (seen, mut pings)) = (Arc::new(server.clone()), mpsc::unbounded_channel());
+    let handler = Handler::tokio(move |call| {
+        let (serving, (_, ask)) = (serving.clone(), Ask::decode(call.body().clone()).unwrap());
+        let _ = (ask == Ask::Ping).then(|| seen.send(Vec::from_iter(wire::pinged(call.body()))));
+        async move { if matches!(ask, Ask::Pull(_)) { pending().await } else { serving.answer(call).await } }
+    });
+    let builder = Endpoint::builder().keys(lanebreak::Key::generate());
+    let endpoint = builder.handle("talk", handler.for_streams()).bind("127.0.0.1:0").unwrap();
+    let open = async |_| {
+        let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
+        responses.recv().await.unwrap();
+        responses
+    };
+    let mut streams = join_all((0..STREAMS).map(open)).await;
+
+    // All their pings fall due meanwhile.
+    std::thread::sleep(PING_AFTER);
+    let sharing = async {
+        loop {
+            if let [_, id, ..] = pings.recv().await.unwrap()[..] {
+                break id;
+            }
+        }
+    };
+    let id = timeout(SILENCE, sharing).await.expect("each had a ping of its own");
+    server.table.find(Key { client: endpoint.address(), id }, Instant::now()).unwrap().close();
+    let (ended, ..) = select_all(streams.iter_mut().map(|responses| Box::pin(responses.recv()))).await;
+    assert_eq!(ended.unwrap_err().failure, Failure::Unknown(lanebreak::Doubt::SessionLost));
+    sleep(HOLD).await;
+    assert_eq!(server.open_streams(), STREAMS - 1);
+}
+
+#[tokio::test]
+async fn a_ping_for_many_streams_is_answered_while_the_servers_runtime_is_blocked() {
+    let blocked = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let handler = Server::new(|_: Exchange| pending()).handler_on(blocked.handle().clone());
+    let builder = Endpoint::builder().keys(lanebreak::Key::generate());
+    let endpoint = builder.handle("talk", handler).bind("127.0.0.1:0").unwrap();
+    let streams = (0..wire::STREAMS_IN_A_PING as u64).map(StreamId);
+    let answer = endpoint.for_streams().call(endpoint.address(), "talk", wire::encode_ping(streams)).await;
+    blocked.shutdown_background();
+    assert!(answer.unwrap_err().to_string().contains("no longer has the stream"));
 }

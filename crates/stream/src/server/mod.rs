@@ -23,10 +23,10 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use self::run::{Handling, Run};
-use self::table::{Key, Stream, Table};
+use self::table::{Key, Refused, Stream, Table};
 use crate::pipe::Pipe;
-use crate::timing::{Deadline, FIRST_HOLD, SILENCE};
-use crate::wire::{Ask, Chunk, Lag, NO_PLACE};
+use crate::timing::{Deadline, HOLD, SILENCE};
+use crate::wire::{self, Ask, Chunk, Lag, NO_PLACE, PING};
 use crate::{Receiver, Sender};
 
 /// A stream keeps its metadata for as long as it lasts, where the endpoint no longer counts it.
@@ -116,11 +116,10 @@ impl Server {
     /// A `Ping` or a `Close` is answered where it is read, so that neither an overload nor a busy runtime ends a stream.
     fn for_streams(&self, handler: Handler) -> Handler {
         let table = self.table.clone();
-        handler.for_streams().with_heartbeats(move |call| {
-            let (id, ask) = Ask::decode(call.body().clone())?;
-            let stream = table.find(Key { client: call.peer(), id }, heard_at(&call))?;
-            Ok(answer_heartbeat(&stream, &ask))
-        })
+        handler
+            .for_streams()
+            .with_heartbeats(move |call| answer_heartbeat(&table, &call))
+            .with_heartbeat_tag(PING)
     }
 
     /// Refuses new streams for good, and returns when those in progress have ended. It comes before
@@ -144,7 +143,7 @@ impl Server {
             Ask::Open(timeout, chunk) => self.open(key, &call, timeout, chunk).await.encode(),
             Ask::Push(offset, part) => stream()?.push(offset, &part).await?,
             Ask::Pull(wanted) => stream()?.pull(wanted).await?,
-            Ask::Ping | Ask::Close => answer_heartbeat(&*stream()?, &ask),
+            Ask::Ping | Ask::Close => answer_heartbeat(&self.table, &call)?,
         })
     }
 
@@ -198,20 +197,23 @@ fn heard_at(call: &Request) -> Instant {
     Instant::from(call.deadline()) - SILENCE - Lag::decode(call.metadata()).0
 }
 
-/// Finding the stream has renewed it.
-fn answer_heartbeat(stream: &Stream, ask: &Ask) -> Bytes {
-    if *ask == Ask::Close {
-        stream.close();
+/// Finding a stream renews it.
+fn answer_heartbeat(table: &Table, call: &Request) -> Result<Bytes, HandlerError> {
+    let ((id, ask), heard_at) = (Ask::decode(call.body().clone())?, heard_at(call));
+    let find = |id| table.find(Key { client: call.peer(), id }, heard_at);
+    if ask == Ask::Close {
+        find(id)?.close();
+        return Ok(Bytes::new());
     }
-    Bytes::new()
+    let forgotten = Vec::from_iter(wire::pinged(call.body()).filter(|&id| find(id).is_err()));
+    if forgotten.len() == wire::pinged(call.body()).count() {
+        return Err(Refused::Forgotten.into());
+    }
+    Ok(wire::encode_streams(forgotten.into_iter()))
 }
 
 /// How long an `Open` waits for a response: to the end if the stream lasts no longer than a call, and otherwise for at most
 /// half of what its Lanebreak call has left, which leaves the other half for the answer to travel.
 fn first_hold(timeout: Option<Duration>, call_time_left: Duration) -> Duration {
-    if timeout.is_some_and(|timeout| timeout <= SILENCE) {
-        SILENCE
-    } else {
-        FIRST_HOLD.min(call_time_left / 2)
-    }
+    if timeout.is_some_and(|timeout| timeout <= SILENCE) { SILENCE } else { HOLD.min(call_time_left / 2) }
 }

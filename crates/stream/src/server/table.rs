@@ -42,14 +42,27 @@ pub struct Key {
 }
 
 #[derive(Default)]
-pub struct Table(Mutex<HashMap<Key, Arc<Stream>>>);
+pub struct Table(Mutex<HashMap<SocketAddr, ClientStreams>>);
+
+struct ClientStreams {
+    /// The latest for any of them.
+    heard_at: Instant,
+    streams: HashMap<StreamId, Arc<Stream>>,
+}
 
 impl Table {
     /// Keeps `stream`, and lets its `handler` run for as long as it lasts.
     pub fn keep(self: &Arc<Self>, key: Key, mut stream: Stream, handler: Task<()>, deadline: Deadline) {
         stream.welcomed_at = Instant::now();
         let stream = Arc::new(stream);
-        self.streams().insert(key, stream.clone());
+        let mut clients = self.clients();
+        let first = || ClientStreams { heard_at: stream.heard.when(), streams: HashMap::new() };
+        let client = clients.entry(key.client).or_insert_with(first);
+        // An `Open` that has waited in an overload is old news of a client that its other streams show to live. One that was
+        // only held counts for itself, since the address may by now be that of its client's successor.
+        stream.heard.renew(client.heard_at - HOLD);
+        client.streams.insert(key.id, stream.clone());
+        drop(clients);
         let kept = Kept { table: self.clone(), key, stream };
         tokio::spawn(async move {
             tokio::select! {
@@ -67,16 +80,31 @@ impl Table {
 
     /// The stream that a client has just spoken of, in a call which shows that both ways worked at `heard_at`.
     pub fn find(&self, key: Key, heard_at: Instant) -> Result<Arc<Stream>, Refused> {
-        let stream = self.streams().get(&key).cloned().ok_or(Refused::Forgotten)?;
+        let mut clients = self.clients();
+        let client = clients.get_mut(&key.client).ok_or(Refused::Forgotten)?;
+        let stream = client.streams.get(&key.id).cloned().ok_or(Refused::Forgotten)?;
+        client.heard_at = client.heard_at.max(heard_at);
         stream.heard.renew(heard_at.max(stream.welcomed_at));
         Ok(stream)
     }
 
     pub fn count(&self) -> usize {
-        self.streams().len()
+        self.clients().values().map(|client| client.streams.len()).sum()
     }
 
-    fn streams(&self) -> MutexGuard<'_, HashMap<Key, Arc<Stream>>> {
+    fn remove(&self, key: Key) -> Option<Arc<Stream>> {
+        let mut clients = self.clients();
+        let streams = &mut clients.get_mut(&key.client)?.streams;
+        let removed = streams.remove(&key.id);
+        if streams.is_empty() {
+            clients.remove(&key.client);
+        } else if streams.len() < streams.capacity() / 8 {
+            streams.shrink_to_fit();
+        }
+        removed
+    }
+
+    fn clients(&self) -> MutexGuard<'_, HashMap<SocketAddr, ClientStreams>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -90,7 +118,7 @@ struct Kept {
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        self.table.streams().remove(&self.key);
+        self.table.remove(self.key);
         self.stream.break_off();
     }
 }
