@@ -15,7 +15,7 @@ A change was noticed only by the file's length and times. A map moves those at a
 ## Fix
 
 After its pass, a transfer compares the whole draft with the file once more. If they agree, the file held those bytes at one moment between the two. If not, a push fails
-as `Changed` and a pull goes on with the new contents. Bytes that are changed and changed back between their two readings still escape, except on ext4, XFS and btrfs.
+as `Changed` and a pull goes on with the new contents. Bytes that are changed and changed back between their two readings still escape on tmpfs.
 
 That is left out only where every write would move the times: on ext4, XFS and btrfs, if nobody has the file open to write. A read lease, given back at once, tells that.
 

@@ -21,10 +21,14 @@ pub(crate) fn are_possible(file: &File) -> bool {
 }
 
 /// Writes a piece back if it is dirty, so that the next write to it through a map faults, and moves the file's times.
+/// That does nothing on tmpfs, whose pages are never clean.
 pub(crate) fn expose(file: &File, piece: &Range<u64>) -> io::Result<()> {
     // To the kernel, no length means the rest of the file.
-    if piece.is_empty() || !is_strict(file) {
+    if piece.is_empty() {
         return Ok(());
+    }
+    if !is_strict(file) {
+        return sync_whole(file);
     }
     let every_page =
         libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -37,6 +41,23 @@ pub(crate) fn expose(file: &File, piece: &Range<u64>) -> io::Result<()> {
         // A sandbox may forbid the call.
         error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => Ok(()),
         error => Err(error),
+    }
+}
+
+/// A stacked file system, such as a container's overlay, keeps its pages in another's file, which only a sync reaches.
+fn sync_whole(file: &File) -> io::Result<()> {
+    use libc::{EACCES, EBADF, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, EROFS};
+    match crate::workload::as_a_commit(|| file.sync_data()) {
+        // It has nothing to write back, or will not do so for a reader.
+        Err(error)
+            if matches!(
+                error.raw_os_error(),
+                Some(EINVAL | EROFS | ENOSYS | EOPNOTSUPP | EPERM | EACCES | EBADF)
+            ) =>
+        {
+            Ok(())
+        }
+        result => result,
     }
 }
 

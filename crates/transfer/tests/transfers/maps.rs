@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::Path;
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::{expect_failure, skip};
+use lanebreak_test_support::{expect_failure, in_own_network, skip};
 use lanebreak_transfer::Draft;
 use memmap2::MmapMut;
 use tempfile::NamedTempFile;
@@ -80,11 +81,33 @@ fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_m
 
 #[test]
 fn a_file_on_disk_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
-    const EXT4_XFS_AND_BTRFS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
-    let program = std::env::current_exe().unwrap();
-    let folder = program.parent().unwrap();
-    if !EXT4_XFS_AND_BTRFS.contains(&(rustix::fs::statfs(folder).unwrap().f_type as u32)) {
-        return skip("it needs ext4, XFS or btrfs");
+    if let Some(folder) = folder_on_disk() {
+        push_from(folder.path())();
     }
-    push_from(folder)();
+}
+
+/// As are the files of a container.
+#[test]
+fn a_file_on_an_overlay_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
+    in_own_network(|| {
+        let Some(folder) = folder_on_disk() else { return };
+        let sh =
+            |line| Command::new("sh").args(["-c", line]).current_dir(&folder).status().unwrap().success();
+        if !sh("mkdir l u w all && mount -t overlay overlay -o lowerdir=l,upperdir=u,workdir=w all") {
+            return skip("it needs overlayfs");
+        }
+        let check = push_from(&folder.path().join("all"));
+        sh("umount --lazy all");
+        check();
+    });
+}
+
+fn folder_on_disk() -> Option<TempDir> {
+    const EXT4_XFS_AND_BTRFS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+    let folder = TempDir::new_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    if !EXT4_XFS_AND_BTRFS.contains(&(rustix::fs::statfs(folder.path()).unwrap().f_type as u32)) {
+        skip("it needs ext4, XFS or btrfs");
+        return None;
+    }
+    Some(folder)
 }
