@@ -54,7 +54,7 @@ cases shared a process. With 30 copies of that case in one process on crowded co
 seen waiting over a second in `mmap` and `mprotect`, for the process's memory lock. Each case now has a process of its own, with the same
 limits and load.
 That is not the only way to starve it: one run keeps about three cores busy. Of 20 runs, four at a time on three cores and with the open cases
-beside them, 16 passed. The other four were one batch, in which unrelated cases of all four ended as `Silent`; what held them up was not found.
+beside them, 16 passed. The other four were one batch, in which unrelated cases of all four ended as `Silent`; what held them up was not found, but [a pause of the host has that effect](bug-a-paused-transfer-took-its-peer-for-silent.md).
 The open cases now run apart.
 
 A second review checked the replaced test. Limits and load are as they were, each of the 13 cases runs in a network of its own, a failure

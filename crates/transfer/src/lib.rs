@@ -40,6 +40,7 @@ mod pace;
 mod pages;
 mod park;
 mod pass;
+mod ping;
 mod place;
 mod pull;
 mod push;

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanebreak::internal::EndpointExt;
-use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
+use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, MAX_TIMEOUT, Payload, Refusal};
 
 use crate::TransferError;
 use crate::commit::Decision;
@@ -28,12 +28,10 @@ use crate::handle::Controls;
 use crate::message::{
     Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb,
 };
+use crate::ping::{PING_AFTER, PING_TIMEOUT, Ping, check_ping};
 use crate::stand_in::{Duty, StandIn};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 
-/// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
-const PING_AFTER: Duration = Duration::from_millis(100);
-const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
 /// A long message that does not get through is refused shortly before its deadline. So a refusal that has taken this
 /// long is a timeout, and no proof of load.
 const LATE_REFUSAL: Duration = MAX_TIMEOUT.checked_div(2).unwrap();
@@ -70,8 +68,7 @@ pub(crate) struct Link<'a> {
     /// Only a transfer to or from a file has one.
     pub stand_in: Option<Arc<StandIn>>,
     heard_at: Instant,
-    /// With when it was sent.
-    ping: Option<(Call, Instant)>,
+    ping: Option<Ping>,
     /// Since when every call has been lost. It moves on by the time that is spent on refusals.
     lost_since: Option<Instant>,
     /// When the last call ended.
@@ -299,11 +296,9 @@ impl<'a> Link<'a> {
             if let Poll::Ready(output) = poll(&mut Context::from_waker(&self.waker)) {
                 return Ok(output);
             }
-            let ping_at = self.ping.is_none().then_some(self.heard_at + PING_AFTER);
-            match wake_at.into_iter().chain(ping_at).min() {
-                Some(at) => thread::park_timeout(at.saturating_duration_since(Instant::now())),
-                None => thread::park(),
-            }
+            let ping_at = self.ping.as_ref().map_or(self.heard_at + PING_AFTER, Ping::look_at);
+            let at = wake_at.map_or(ping_at, |at| at.min(ping_at));
+            thread::park_timeout(at.saturating_duration_since(Instant::now()));
         }
     }
 
@@ -370,35 +365,6 @@ impl<'a> Link<'a> {
 
     fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
-    }
-}
-
-/// Pings a peer that has been quiet for a moment, and fails once a ping has gone unanswered.
-pub(crate) fn check_ping(
-    (endpoint, peer): (&Endpoint, SocketAddr),
-    heard_at: &mut Instant,
-    ping: &mut Option<(Call, Instant)>,
-    waker: &Waker,
-) -> Result<(), TransferError> {
-    if ping.is_none() && heard_at.elapsed() >= PING_AFTER {
-        // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
-        *ping = Some((endpoint.with_timeout(PING_TIMEOUT).ping(peer, "").detached(), Instant::now()));
-    }
-    let Some((call, sent_at)) = ping else { return Ok(()) };
-    let Poll::Ready(result) = Pin::new(call).poll(&mut Context::from_waker(waker)) else { return Ok(()) };
-    match result.map_err(|error| error.failure) {
-        Err(
-            Failure::Unknown(Doubt::TimedOut) | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
-        ) => Err(TransferError::Silent { peer }),
-        Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress)) => {
-            Err(TransferError::Call(CallError { peer: Some(peer), failure }))
-        }
-        // The answer may have waited while this thread was at its disk. So it vouches only for the time of
-        // asking, and the next ping may be due already.
-        _ => {
-            (*heard_at, *ping) = (*sent_at, None);
-            check_ping((endpoint, peer), heard_at, ping, waker)
-        }
     }
 }
 

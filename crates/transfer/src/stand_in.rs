@@ -9,10 +9,10 @@ use std::task::Waker;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lanebreak::{Call, Endpoint};
+use lanebreak::Endpoint;
 
 use crate::commit::Decision;
-use crate::link::check_ping;
+use crate::ping::{Ping, check_ping};
 use crate::waiting::MAX_WAIT;
 use crate::{TransferError, lock};
 
@@ -47,7 +47,7 @@ struct State {
 pub(crate) struct Duty {
     pub peer: SocketAddr,
     pub heard_at: Instant,
-    pub ping: Option<(Call, Instant)>,
+    pub ping: Option<Ping>,
     /// Set if the work is a commit on this host. That needs no peer, and is given up only if it can still be withdrawn.
     pub commit: Option<Arc<Decision>>,
 }
