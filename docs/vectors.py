@@ -60,6 +60,7 @@ FRAMES = {
     "answered": frame(8, ECHO),
     "fetch": frame(10, pack(">HH", 10, 20) + STAMP),
     "clock": frame(11, READING),
+    "closed": frame(12),
     "verdicts": b"".join(frame(9, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 12)),
 }
 

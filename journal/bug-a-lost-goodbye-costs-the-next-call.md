@@ -1,8 +1,8 @@
-# If a closing server's one packet is lost, its caller's next call ends "unknown"
+# If a closing server's one packet was lost, its caller's next call ended "unknown"
 
 Found as: W15
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,16 +12,19 @@ A server closes, and the network loses its RESET. A call that begins 100 ms late
 
 A close sends one RESET for each session, once (rule S3). Without it the caller trusts the session for 750 ms. Once the request has left, no successor can say whether the old server ran it.
 
-## What was tried
+## Fix
 
-No fix yet. More copies, on other paths, would make the loss rare. A call that crosses the RESET needs the server to stay for a round trip more, and to refuse it.
+A goodbye is now three packets, of which any one ends the caller's trust. One is a sealed CLOSED frame, which names the first call that the server has not heard of, and promises that none from there on will run (rule S3).
+So a call that crosses the goodbye ends "not executed", with no need for the server to stay. It ends when it did before: when a successor answers, or at its deadline.
+
+No goodbye can be sure to arrive. If all three packets are lost, the close is a crash to that caller. If the CLOSED is, a call that crossed it ends unknown.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/restarts.rs`.
+`crates/proto/src/tests/restarts.rs`: `a_goodbye_that_is_lost_once_still_spares_the_next_call`, `a_call_that_crosses_a_goodbye_is_not_executed_and_the_one_before_it_is_unknown`, and two more.
 
-    cargo test -p lanebreak-proto a_goodbye_that_is_lost_once
+    cargo test -p lanebreak-proto --lib goodbye
 
 ## Cost
 
-None yet.
+A new frame in wire version 2. A close sends three packets to each recent caller, where it sent one.

@@ -51,19 +51,71 @@ fn a_goodbye_that_passes_a_response_still_spares_the_next_call() {
 /// Rule S3.
 #[test]
 fn a_goodbye_that_is_lost_once_still_spares_the_next_call() {
-    expect_failure("bug-a-lost-goodbye-costs-the-next-call", "SessionLost", || {
-        let mut network = Network::new(2);
-        network.echo(0, 1, 10);
-        let mut is_first = true;
-        network.script = Box::new(move |packet| {
-            if packet.bytes[0] == kind::RESET && std::mem::take(&mut is_first) { vec![] } else { on_time() }
-        });
-        network.hosts[1].express.close(network.now);
-        network.run(100 * MS);
-        network.restart(1);
-        let call = network.call(0, 1, ECHO, payload(10));
-        assert_eq!(network.finish(call), Ok(payload(10)));
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    let mut is_first = true;
+    network.script = Box::new(move |packet| {
+        if packet.bytes[0] == kind::RESET && std::mem::take(&mut is_first) { vec![] } else { on_time() }
     });
+    network.hosts[1].express.close(network.now);
+    network.run(100 * MS);
+    network.restart(1);
+    let call = network.call(0, 1, ECHO, payload(10));
+    assert_eq!(network.finish(call), Ok(payload(10)));
+}
+
+/// Rule S3.
+#[test]
+fn any_one_packet_of_a_goodbye_spares_the_next_call() {
+    for spared in 0..3 {
+        let (mut network, mut count) = (Network::new(2), 0..);
+        network.echo(0, 1, 10);
+        network.script = Box::new(move |_| if count.next() == Some(spared) { on_time() } else { vec![] });
+        close(&mut network);
+        network.run(100 * MS);
+        network.script = Box::new(|_| on_time());
+        network.restart(1);
+        network.echo(0, 1, 10);
+    }
+}
+
+/// Host 1 says goodbye, and reads nothing more.
+fn close(network: &mut Network) {
+    network.hosts[1].express.close(network.now);
+    network.run(Duration::ZERO);
+    network.hosts[1].frozen = true;
+}
+
+/// Rule S3. The first call has reached its handler.
+#[test]
+fn a_call_that_crosses_a_goodbye_is_not_executed_and_the_one_before_it_is_unknown() {
+    for (has_successor, length) in [(false, 10), (true, 10), (true, 100_000)] {
+        let mut network = Network::new(2);
+        let running = network.call(0, 1, HOLD, payload(10));
+        network.run(MS);
+        let crossing = network.call(0, 1, ECHO, payload(length));
+        close(&mut network);
+        network.run(100 * MS);
+        if has_successor {
+            network.restart(1);
+        }
+        assert_eq!(network.finish(crossing), Err(Failure::NotExecuted(Refusal::Unreachable)));
+        assert_eq!(network.finish(running).unwrap_err().outcome(), Outcome::Unknown);
+        assert_eq!(network.executed.len(), 1);
+    }
+}
+
+/// Rule S3. The request is held until the goodbye has left, and the refusal is lost.
+#[test]
+fn a_server_that_has_said_goodbye_runs_no_call_that_it_had_not_heard_of() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    let crossing = network.call(0, 1, ECHO, payload(10));
+    network.hosts[1].express.close(network.now);
+    network.run(Duration::ZERO);
+    network.script = Box::new(|packet| if packet.to == address(0) { vec![] } else { on_time() });
+    assert_eq!(network.finish(crossing).unwrap_err().outcome(), Outcome::NotExecuted);
+    assert_eq!(network.executed.len(), 1);
 }
 
 /// The welcome is from before the restart, and reaches the caller only after the second call has begun.

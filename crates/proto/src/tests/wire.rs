@@ -122,6 +122,7 @@ fn frames_match_the_vectors() {
         ("working", Says::Working(echo())),
         ("answered", Says::Answered(echo())),
         ("clock", Says::Clock(reading())),
+        ("closed", Says::Closed),
     ] {
         assert_vector(&format!("frame.{name}"), &written(Frame { seq: Seq(7), says }, &[]));
     }
@@ -205,7 +206,7 @@ fn each_verdict_says_what_its_code_promises() {
 prop_compose! {
     fn any_frame()(
         (seq, behind, method) in (0..1_u64 << 61, any::<u32>(), any::<u64>()),
-        (kind, flags, micros) in (0..11_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
+        (kind, flags, micros) in (0..12_usize, any::<[bool; 2]>(), 0..1_900_000_u64),
         (offset, beyond, data) in (0..40_000_usize, 0..1_usize << 27, prop::collection::vec(any::<u8>(), 0..50)),
     ) -> (Frame, Vec<u8>) {
         let (span, gap) = (Duration::from_micros(micros), Gap::new(offset..offset + data.len()));
@@ -225,6 +226,7 @@ prop_compose! {
             Says::Answered(echo),
             Says::Verdict(verdicts()[offset % 11]),
             Says::Clock(start_by),
+            Says::Closed,
         ][kind];
         (Frame { seq: Seq(seq), says }, if kind < 2 { data } else { Vec::new() })
     }

@@ -24,6 +24,7 @@ const ANSWERED: u8 = 8;
 const VERDICT: u8 = 9;
 const FETCH: u8 = 10;
 const CLOCK: u8 = 11;
+const CLOSED: u8 = 12;
 
 const AGAIN: u8 = 1;
 const ONE_WAY: u8 = 2;
@@ -80,6 +81,8 @@ pub(crate) enum Says {
     Verdict(Verdict),
     /// Server: my clock showed this, or more, when this packet left. It is about no call.
     Clock(Reading),
+    /// Server: I am going. No call from this one on has run, or ever will.
+    Closed,
 }
 
 impl Says {
@@ -290,6 +293,7 @@ impl Frame {
             Says::Answered(echo) => (ANSWERED, put(fields, &RawEcho::from(echo)), None),
             Says::Verdict(verdict) => (VERDICT, put(fields, &RawVerdict::from(verdict)), None),
             Says::Clock(reading) => (CLOCK, put(fields, &reading), None),
+            Says::Closed => (CLOSED, 0, None),
         };
         let mut at = put(out, &RawStart { kind, seq: self.seq.0.into() }) + field_bytes;
         let Some((piece, flag)) = piece else { return (at, 0) };
@@ -351,6 +355,7 @@ impl Frame {
                 let known = verdicts(from_micros(raw.retry_after_us));
                 Says::Verdict(*known.get(usize::from(raw.code).wrapping_sub(1)).ok_or(Dropped::Malformed)?)
             }
+            CLOSED => Says::Closed,
             CLOCK => Says::Clock(take(body)?),
             _ => return Err(Dropped::Malformed),
         };

@@ -57,6 +57,10 @@ impl<T> Caller<T> {
             session.clock.on_reading(now - waited, reading);
             return Ok(());
         }
+        if says == Says::Closed {
+            session.on_closed(seq);
+            return Ok(());
+        }
         if let Some(echo) = says.echo() {
             session.queue.on_echo(now - waited, echo);
             shared.outbox.on_answer(now, says, &mut session.channel);

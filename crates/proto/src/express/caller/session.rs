@@ -46,6 +46,8 @@ pub(super) struct Session {
     pub due: Time,
     /// The server knew the session at this time or later. `None` after a hint that it does not.
     pub proven_at: Option<Time>,
+    /// The server has closed, and has run no call from this one on. Until then it is beyond every number.
+    closed_from: Seq,
     used_at: Time,
     next: Seq,
     /// The calls that have left and not ended, in order of number.
@@ -71,6 +73,7 @@ impl Session {
             clock: ServerClock::UNKNOWN,
             due: Time::NEVER,
             proven_at: Some(hello_sent_at),
+            closed_from: Seq(u64::MAX),
             used_at: now,
             next: Seq(0),
             open: VecDeque::new(),
@@ -96,6 +99,15 @@ impl Session {
     /// Likewise for a frame. An answer that comes after a reset may have left before it, so then only a welcome will do.
     pub fn renew(&mut self, sent_at: Time) {
         self.proven_at = self.proven_at.map(|at| at.max(sent_at));
+    }
+
+    /// The server has said that it is going, and that no call from `seq` on will ever run (rule S3).
+    pub fn on_closed(&mut self, seq: Seq) {
+        (self.closed_from, self.proven_at) = (seq, None);
+    }
+
+    pub fn will_never_run(&self, seq: Seq) -> bool {
+        seq >= self.closed_from
     }
 
     /// Takes the answer to a frame that left at `sent_at`, and returns the round trip that a timeout must allow for.

@@ -69,7 +69,8 @@ impl DuplicateTable {
         self.recorded.shrink_to_fit();
     }
 
-    fn end(&self) -> Seq {
+    /// No number from this one on is recorded.
+    pub fn end(&self) -> Seq {
         Seq(self.recorded.last().map_or(0, |range| range.end))
     }
 }

@@ -38,6 +38,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// Nobody is left to repeat a goodbye that is lost. With its frame it is three packets, of which any one will do.
+const GOODBYE_RESETS: usize = 2;
 
 /// What all the sessions of a server share.
 #[derive(Default)]
@@ -197,12 +199,20 @@ impl Server {
         self.common.draining = true;
     }
 
-    /// Hints to recent callers that their sessions are gone, so that they trust no more calls to them
-    /// (rule S3).
-    pub fn close<T>(&self, now: Time, shared: &mut Shared<T>) {
-        let is_in_use = |session: &Session| session.is_confirmed && now < session.heard_at + CALL_LIFETIME;
-        for (id, session) in self.sessions.iter().filter(|(_, session)| is_in_use(session)) {
-            let Channel { local, peer, path, .. } = session.channel;
+    /// Tells recent callers which of their calls will never run, and hints that their sessions are gone, so that they trust
+    /// no more calls to them (rule S3).
+    pub fn close<T>(&mut self, now: Time, shared: &mut Shared<T>) {
+        // This is what makes "never" true.
+        self.drain();
+        let in_use = self
+            .sessions
+            .values()
+            .filter(|session| session.is_confirmed && now < session.heard_at + CALL_LIFETIME);
+        for session in in_use.clone() {
+            shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
+        }
+        for session in std::iter::repeat_n(in_use, GOODBYE_RESETS).flatten() {
+            let Channel { id, local, peer, path, .. } = session.channel;
             // A full queue loses the hint as the network might.
             let _ = shared.outbox.push_handshake(local, (peer, path), &[Reset::new(id.0.into()).as_bytes()]);
         }

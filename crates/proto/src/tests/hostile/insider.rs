@@ -228,6 +228,7 @@ fn remark(input: &mut Input<'_>) -> Says {
         Says::Answered(echo),
         verdict,
         clock,
+        Says::Closed,
     ])
 }
 

@@ -31,7 +31,7 @@ pub(super) struct Flight {
     put_off_to: Time,
     /// When the latest try that went unanswered had left.
     pub timed_out_try_at: Time,
-    seq: Seq,
+    pub seq: Seq,
     method: Method,
     one_way: bool,
     deadline: Time,
