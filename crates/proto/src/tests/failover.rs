@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
-use lanebreak_test_support::expect_failure;
-
 use super::network::*;
 use crate::wire::kind;
 use crate::*;
@@ -151,8 +149,8 @@ fn probes_keep_their_pace_however_many_calls_fail_and_stop_when_the_calls_have()
 
 /// Rule F2.
 #[test]
-fn hundreds_of_suspects_get_no_more_probes_in_all_than_ten_do() {
-    for dead in [10, 200] {
+fn dozens_of_suspects_get_no_more_probes_in_all_than_ten_do_and_hundreds_only_what_a_second_needs() {
+    for (dead, most) in [(10, 1_040), (40, 1_040), (200, 5_000)] {
         let mut network = Network::new(1);
         for second in 0..15 {
             if second == 5 {
@@ -161,27 +159,29 @@ fn hundreds_of_suspects_get_no_more_probes_in_all_than_ten_do() {
             (10..10 + dead).for_each(|host| _ = fail_fast(&mut network, host));
             network.run(1_000 * MS);
         }
-        assert!(network.sent.len() <= 1_040, "{} packets in 10 s", network.sent.len());
+        assert!(network.sent.len() <= most, "{} packets in 10 s", network.sent.len());
+        for host in 10..10 + dead {
+            let probes = network.sent.iter().filter(|packet| packet.to == address(host)).count();
+            assert!(probes >= 20, "one of {dead} got {probes} probes in 10 s");
+        }
     }
 }
 
 /// Rule F2.
 #[test]
 fn a_suspect_that_returns_is_served_within_a_second_beside_hundreds_of_others() {
-    expect_failure("bug-hundreds-of-suspects-are-probed-slowly", "still suspect", || {
-        for idle in (0..2_000).step_by(400) {
-            let mut network = with_a_suspect();
-            for _ in 0..4 {
-                (10..250).for_each(|host| _ = fail_fast(&mut network, host));
-                network.run(1_000 * MS);
-            }
-            network.run(idle * MS);
-            assert_eq!(suspects(&network).len(), 241);
-            network.restart(1);
+    for idle in (0..2_000).step_by(400) {
+        let mut network = with_a_suspect();
+        for _ in 0..4 {
+            (10..250).for_each(|host| _ = fail_fast(&mut network, host));
             network.run(1_000 * MS);
-            assert!(!network.hosts[0].express.suspects().any(|it| it == address(1)), "still suspect");
         }
-    });
+        network.run(idle * MS);
+        assert_eq!(suspects(&network).len(), 241);
+        network.restart(1);
+        network.run(1_000 * MS);
+        assert!(!network.hosts[0].express.suspects().any(|it| it == address(1)), "still suspect");
+    }
 }
 
 /// Rules F2 and P2.
