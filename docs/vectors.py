@@ -11,6 +11,7 @@ from pyaegis import Aegis128L
 KEY = bytes(range(32))
 NONCE, INCARNATION, SESSION, SEQ = b"\x11" * 16, b"\x22" * 16, 0x0102030405060708, 7
 SERVER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 1]) + pack(">H", 7400)
+CALLER = bytes(10) + b"\xff\xff" + bytes([10, 0, 0, 0])
 PARAMETERS = pack(">6H", 1472, 8192, 1397, 2048, 8192, 65535)
 
 
@@ -69,12 +70,13 @@ def packets(key):
     """Each kind of protected packet, under `key` or under none."""
     secret = expand(key or bytes(32), b"lanebreak session" + SERVER + NONCE + INCARNATION + pack(">Q", SESSION), 32)
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
+    welcome = b"\x02\x02" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING
     message = pack(">Q", 2 * SEQ + 1)
 
-    def sign(packet):
+    def sign(packet, before=b""):
         if not key:
-            return packet + checksum(bytes(16), packet, b"")
-        return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), packet, "sha256")[:16]
+            return packet + checksum(bytes(16), before + packet, b"")
+        return packet + hmac.digest(expand(key, b"lanebreak handshake", 32), before + packet, "sha256")[:16]
 
     def seal(info, number, header, body):
         material = expand(secret, info, 32)
@@ -93,7 +95,8 @@ def packets(key):
 
     return {
         "hello": sign(b"\x01\x02" + NONCE + pack(">IQQ", key_id, 1000, 9) + PARAMETERS + pack(">I", 5) + SERVER),
-        "welcome": sign(b"\x02\x02" + NONCE + pack(">QQ", 1000, SESSION) + INCARNATION + PARAMETERS + READING),
+        "welcome": sign(welcome),
+        "tied_welcome": sign(welcome, b"tied" + CALLER),
         "from_caller": express(5, b"caller", 3, FRAMES["request"]),
         "from_server": express(6, b"server", 2**24 + 3, FRAMES["working"]),
         "from_caller_by_path_5": express(5, b"caller", 3, FRAMES["request"], path=5),

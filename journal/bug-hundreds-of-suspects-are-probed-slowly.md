@@ -30,3 +30,4 @@ allows 200 only one probe each in 400 ms, and adds that every suspect is probed.
 ## Cost
 
 With over 40 suspects there are more probes: 2.5 packets of 88 bytes a second for each, from each calling partition. For 10,000 that is 25,000 a second, until 30 s after the last call to them. What that takes of a core was not measured.
+In the table of simulated scenarios, `chaos` has 732 errors for 730, and the peak port of `steps-no-backups` is 217 KB for 141.

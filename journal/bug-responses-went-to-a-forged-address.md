@@ -15,7 +15,6 @@ Any authentic frame confirmed a session, wherever it came from.
 ## Fix
 
 An unconfirmed session is unknown to a packet from another IP address (rule K7). The caller gets a RESET, and opens a session of its own.
-Whoever also outruns the first frame with the same address, and gets the welcome that was sent there, is on the path, and cannot be told from a router that rewrites addresses.
 
 ## Test
 
@@ -29,4 +28,4 @@ A caller whose source IP address changes between its hello and its first frame l
 
 ## Review
 
-An independent review read the change, and ran the tests of wildcards and aliases. [What remains](bug-an-outsider-passes-for-a-router.md) now has a test.
+An independent review read the change, and ran the tests of wildcards and aliases. An outsider that also outruns the first frame was [a bug of its own](bug-an-outsider-passes-for-a-router.md).

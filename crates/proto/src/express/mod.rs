@@ -162,7 +162,7 @@ impl<T> Express<T> {
                 self.caller.handle_frames((now, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::HELLO) => self.server.handle_hello(now, (from, to), packet, shared),
-            Some(kind::WELCOME) => self.caller.handle_welcome((now, waited), packet, shared),
+            Some(kind::WELCOME) => self.caller.handle_welcome((now, waited), to.ip(), packet, shared),
             Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(now, packet, shared),
             Some(kind::RESET) => self.caller.handle_reset(now, packet, shared),
             _ => Err(Dropped::Malformed),

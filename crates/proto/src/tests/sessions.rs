@@ -169,30 +169,74 @@ fn an_outsider_that_outruns_a_first_hello_has_no_response_sent_to_the_address_th
 /// Rule K7. The same outsider also outruns the first frame.
 #[test]
 fn an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_address_that_it_forged() {
-    lanebreak_test_support::expect_failure(
-        "bug-an-outsider-passes-for-a-router",
-        "went to the forged address",
-        || {
-            let mut network = Network::new(2);
-            network.script =
-                Box::new(|packet| vec![if packet.from == address(0) { 20 * MS } else { Duration::ZERO }]);
-            network.call(0, 1, ECHO, payload(8_000));
-            network.run(US);
-            network.inject(Packet { from: address(2), ..network.sent[0].clone() }, network.now);
-            network.run(US);
-            network.inject(Packet { to: address(0), ..network.sent[1].clone() }, network.now);
-            network.run(US);
-            network.inject(Packet { from: address(2), ..network.sent[2].clone() }, network.now);
-            network.run(500 * MS);
-            let bytes_of = |packet: &Packet| packet.bytes.len();
-            let bytes: usize =
-                network.sent.iter().filter(|packet| packet.to == address(2)).map(bytes_of).sum();
-            assert!(
-                bytes <= HELLO_BYTES + bytes_of(&network.sent[2]),
-                "{bytes} bytes went to the forged address"
-            );
-        },
+    let mut network = Network::new(2);
+    network.script =
+        Box::new(|packet| vec![if packet.from == address(0) { 20 * MS } else { Duration::ZERO }]);
+    network.call(0, 1, ECHO, payload(8_000));
+    network.run(US);
+    network.inject(Packet { from: address(2), ..network.sent[0].clone() }, network.now);
+    network.run(US);
+    network.inject(Packet { to: address(0), ..network.sent[1].clone() }, network.now);
+    let is_frame = |packet: &Packet| packet.bytes[0] == kind::FROM_CALLER;
+    network.run_until(network.now + 500 * MS, |network| network.sent.iter().any(is_frame));
+    let first_frame = network.sent.iter().find(|packet| is_frame(packet)).unwrap().clone();
+    network.inject(Packet { from: address(2), ..first_frame.clone() }, network.now);
+    network.run(500 * MS);
+    let bytes_of = |packet: &Packet| packet.bytes.len();
+    let bytes: usize = network.sent.iter().filter(|packet| packet.to == address(2)).map(bytes_of).sum();
+    assert!(bytes <= HELLO_BYTES + bytes_of(&first_frame), "{bytes} bytes went to the forged address");
+}
+
+/// Rule S8. The outsider copies all that the caller sends, and passes on all that comes back.
+#[test]
+fn an_outsider_that_outruns_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged() {
+    let (mut network, mut seen) = (Network::new(2), 0);
+    network.script = Box::new(|packet| vec![20 * MS * u32::from(packet.from == address(0))]);
+    let call = network.call(0, 1, ECHO, payload(8_000));
+    while !network.has_ended(call) {
+        network.run(10 * US);
+        for packet in network.sent.split_off(seen) {
+            match (packet.from == address(0), packet.to == address(2)) {
+                (true, _) => network.inject(Packet { from: address(2), ..packet.clone() }, network.now),
+                (_, true) => {
+                    // It also offers the forged address as an extension.
+                    let (signed, trailer) = packet.bytes.split_at(packet.bytes.len() - 16);
+                    for bytes in
+                        [packet.bytes.clone(), [signed, &units::mapped(address(2).ip()), trailer].concat()]
+                    {
+                        network.inject(Packet { to: address(0), bytes, ..packet.clone() }, network.now);
+                    }
+                }
+                _ => {}
+            }
+            network.sent.push(packet);
+        }
+        seen = network.sent.len();
+    }
+    let mut to_forged = network.sent.iter().filter(|packet| packet.to == address(2));
+    assert!(
+        to_forged.all(|packet| packet.bytes.len() <= HELLO_BYTES),
+        "a response went to the forged address"
     );
+}
+
+/// Rule S8.
+#[test]
+fn a_caller_behind_a_router_that_rewrites_its_address_waits_only_for_a_new_session() {
+    let mut network = Network::new(3);
+    network.script = Box::new(|packet| {
+        match packet.to == address(2) {
+            true => packet.to = address(0),
+            false => packet.from = address(2),
+        }
+        on_time()
+    });
+    for most in [300 * MS, MS] {
+        let began = network.now;
+        network.echo(0, 1, 10);
+        assert!(network.now - began < most, "{:?}", network.now - began);
+        network.run(5_000 * MS);
+    }
 }
 
 /// Rule S4.

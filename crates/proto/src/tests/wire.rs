@@ -100,6 +100,8 @@ fn handshakes_match_the_vectors() {
         for (name, bytes) in [("hello", hello.as_bytes()), ("welcome", &welcome)] {
             assert_vector(&format!("{mode}.{name}"), &[bytes, &keys.first().sign(bytes)].concat());
         }
+        let trailer = keys.first().sign_for(&welcome, address(0).ip());
+        assert_vector(&format!("{mode}.tied_welcome"), &[&welcome[..], &trailer].concat());
         assert_vector("reject", Reject::as_bytes(&preamble(kind::REJECT)));
         assert_vector("misdirected", Reject::as_bytes(&preamble(kind::MISDIRECTED)));
         assert_vector("reset", Reset::new(session).as_bytes());

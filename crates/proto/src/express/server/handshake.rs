@@ -26,6 +26,7 @@ const VALID_FOR: Duration = Duration::from_secs(50);
 /// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to
 /// a new session would make the real caller give up the old one's calls. So such a hello is ignored until its
 /// caller has been sending hellos for this long, which happens only if the caller really has moved.
+/// For as long, a welcome to a new session is tied to its address. After that, a router is taken to be rewriting it.
 const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.
 const MAX_HELLOS: usize = 16_384;
@@ -68,13 +69,17 @@ impl Server {
             Some(id) => id,
             None => self.open_session(now, (from, to), hello, shared)?,
         };
-        self.welcome(now, id, hello, path, shared)
+        // A hello to an alias has come through a relay, from an address that its caller does not know.
+        let is_tied =
+            previous.is_none() && hello.server == to.into() && from_micros(hello.waited_us) < MOVED_AFTER;
+        self.welcome(now, (id, is_tied), hello, path, shared)
     }
 
+    /// A welcome that `is_tied` to the address that its hello came from is of no use at any other (rule S8).
     fn welcome<T>(
         &self,
         now: Time,
-        id: SessionId,
+        (id, is_tied): (SessionId, bool),
         hello: &Hello,
         path: Path,
         shared: &mut Shared<T>,
@@ -88,7 +93,9 @@ impl Server {
             parameters: channel.ours,
         };
         let signed = [welcome.as_bytes(), Reading::of(now).as_bytes()].concat();
-        let trailer = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?.sign(&signed);
+        let credential = shared.keys.find(channel.key).ok_or(Dropped::Unauthentic)?;
+        let trailer =
+            if is_tied { credential.sign_for(&signed, channel.peer.ip()) } else { credential.sign(&signed) };
         shared.outbox.push_handshake(channel.local, (channel.peer, path), &[&signed, &trailer])
     }
 
