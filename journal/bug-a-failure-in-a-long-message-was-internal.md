@@ -18,6 +18,10 @@ Longer messages now share 1 GiB, which mends all but those that find no room the
 of a message that its client would refuse. Making them wait would let one stopped reader stop other calls, and refusing them would fail calls that work.
 A reset carries no outcome, and padding would deliver a false message.
 
+So each way out breaks something else. A message that is not held cannot be taken back. One that is held takes room until its reader reads, the room is bounded, and a
+reader that stops may neither stop nor fail another call. A temporary file only moves the bound: where it lies in memory, as in many containers, it could get the proxy killed,
+and elsewhere it puts messages on disk in the clear. That was not built. The status that is left is never `not-executed`, nor one that clients retry by default.
+
 ## Test
 
 `crates/grpc/tests/proxies/cut_messages.rs`: `a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is`.

@@ -1,14 +1,18 @@
-//! A response that fails in the middle of a message.
+//! A response that fails in the middle of a message, and a request that is cancelled before its own.
 
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{FutureExt, stream};
 use http::Response;
 use http_body::Frame;
 use lanebreak_grpc_testbed::Note;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tonic::{Code, Status};
+use tower::Service;
 
-use crate::support::{Frames, answering, plain, proxy_in, serve, soon};
+use crate::raw::{DATA, END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS, frame};
+use crate::support::{Frames, answering, listener, plain, post, proxy_in, serve, soon};
 
 #[tokio::test]
 async fn a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is() {
@@ -22,4 +26,45 @@ async fn a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is() {
     let mut client = TalkClient::new(plain(proxy_in(&server).await)).max_decoding_message_size(usize::MAX);
     let status = soon(client.say(Note::default())).await.unwrap_err();
     assert_eq!((status.code(), status.message()), (Code::Unknown, "cut"));
+}
+
+/// The kind and the flags of the next frame that is on a stream.
+async fn next_of_a_call(socket: &mut TcpStream) -> (u8, u8) {
+    loop {
+        let mut head = [0; 9];
+        socket.read_exact(&mut head).await.unwrap();
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        socket.read_exact(&mut vec![0; length as usize]).await.unwrap();
+        if head[5..] != [0; 4] {
+            return (head[3], head[4]);
+        }
+    }
+}
+
+/// grpcio's asyncio server takes a head and a reset for a whole upload of no messages.
+#[tokio::test]
+async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_its_reset() {
+    const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
+    const STATUS_200: &[u8] = b"\x88";
+    let (listener, address) = listener().await;
+    let mut upstream = plain(address);
+    let mut call =
+        || upstream.call(post("/upload").map(|()| tonic::body::Body::new("\0\0\0\0\0".to_string())));
+
+    // The first call leaves a connection, on which the second starts at its first poll.
+    let serving = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        let greeting = [frame(SETTINGS, 0, 0, C_CORES_SETTING), frame(SETTINGS, 1, 0, &[])];
+        socket.write_all(&greeting.concat()).await.unwrap();
+        while next_of_a_call(&mut socket).await != (DATA, END_STREAM) {}
+        socket.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200)).await.unwrap();
+        socket
+    };
+    let (first, mut socket) = soon(async { tokio::join!(call(), serving) }).await;
+    drop(first.unwrap());
+    assert!(call().now_or_never().is_none());
+    for expected in [(HEADERS, END_HEADERS), (DATA, END_STREAM), (RST_STREAM, 0)] {
+        assert_eq!(soon(next_of_a_call(&mut socket)).await, expected);
+    }
 }

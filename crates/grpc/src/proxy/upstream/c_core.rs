@@ -163,6 +163,29 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
     stream.send_reset(Reason::INTERNAL_ERROR);
 }
 
+/// Sends a request that has all arrived, and holds `stream` for as long as its response is wanted. The request needs no cut
+/// if the server gets all of it. But a reset discards what h2 has yet to write, which may be all but the head.
+pub fn send_whole(
+    request: Bytes,
+    mut stream: SendStream<Bytes>,
+    wanted: watch::Sender<()>,
+    tap: Arc<Tap>,
+    probing: Arc<Probing>,
+) -> impl Future<Output = ()> {
+    // Now, so that it leaves with its head. If this fails, the response says why.
+    let _ = stream.send_data(request, true);
+    async move {
+        wanted.closed().await;
+        let never_moves = AtomicBool::new(false);
+        tokio::select! {
+            biased;
+            () = tap.end_written(stream.stream_id().as_u32()) => {}
+            () = stalled(&never_moves, &tap, &probing) => {}
+        }
+        stream.send_reset(Reason::INTERNAL_ERROR);
+    }
+}
+
 /// A server that is paused takes nothing either, and may well have a read waiting. It does not answer a probe.
 async fn stalled(has_moved: &AtomicBool, tap: &Tap, probing: &Probing) {
     loop {

@@ -101,8 +101,9 @@ impl Upstream {
         let starting = async {
             head.uri = self.absolute(&head.uri)?;
             let lease = self.pool.lend().await?;
-            let is_c_core_upload = c_core::is_server_of(lease.connection()) && !body.has_all_arrived();
-            if is_c_core_upload {
+            let is_c_core = c_core::is_server_of(lease.connection());
+            let whole = is_c_core.then(|| body.take_whole()).flatten();
+            if is_c_core && whole.is_none() {
                 c_core::prepare(&mut head, deadline, lease.connection()).await?;
             } else {
                 timeout::shorten_to(deadline, &mut head.headers);
@@ -110,12 +111,16 @@ impl Upstream {
             Ok::<_, BoxError>((
                 lease.connection().start(Request::from_parts(head, ()))?,
                 lease,
-                is_c_core_upload,
+                is_c_core,
+                whole,
             ))
         };
-        let ((response, requests), lease, is_c_core_upload) = starting.await.map_err(not_reached)?;
+        let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
         let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
-        if is_c_core_upload {
+        if let Some(whole) = whole {
+            let tap = lease.connection().tap.clone();
+            tokio::spawn(c_core::send_whole(whole, requests, wanted, tap, probing.clone()));
+        } else if is_c_core {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
             if let Some(standby) = &self.standby

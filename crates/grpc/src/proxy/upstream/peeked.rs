@@ -19,15 +19,16 @@ impl Peeked {
         Self { first: None, rest: body }
     }
 
-    /// It is so for most unary calls. This does not wait.
-    pub fn has_all_arrived(&mut self) -> bool {
+    /// All of the body, if that has arrived, as it has for most unary calls. This does not wait.
+    pub fn take_whole(&mut self) -> Option<Bytes> {
         if self.first.is_none()
             && let Poll::Ready(first) =
                 Pin::new(&mut self.rest).poll_frame(&mut Context::from_waker(Waker::noop()))
         {
             self.first = Some(first);
         }
-        !matches!(self.first, Some(Some(Err(_)))) && self.rest.is_end_stream()
+        let only = self.first.take_if(|first| !matches!(first, Some(Err(_))) && self.rest.is_end_stream())?;
+        Some(only.and_then(|frame| frame.ok()?.into_data().ok()).unwrap_or_default())
     }
 }
 

@@ -72,6 +72,13 @@ impl Tap {
         }
     }
 
+    /// Returns once the request on `stream` or a later one has been written to its end, or the socket has closed.
+    pub async fn end_written(&self, stream: StreamId) {
+        if let Some(mut ended) = self.tcp.upgrade().map(|tcp| lock(&tcp).written.ended.subscribe()) {
+            let _ = ended.wait_for(|&latest| latest >= stream).await;
+        }
+    }
+
     pub fn is_handed_over(&self) -> bool {
         self.tcp.upgrade().is_some_and(|tcp| lock(&tcp).written.is_handed_over())
     }

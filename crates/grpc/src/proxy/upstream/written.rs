@@ -1,8 +1,10 @@
 //! Where in its frames and messages a connection's socket stands, so that the [standby](super::standby) is offered the cut
-//! of an upload exactly when that could be written next.
+//! of an upload exactly when that could be written next, and so that no reset overtakes the end of a request.
 
 use std::io::{self, IoSlice};
 use std::task::Poll;
+
+use tokio::sync::watch;
 
 use super::standby::Handover;
 use crate::proxy::frame::{
@@ -18,6 +20,8 @@ pub struct Written {
     /// The last whole head. Its length is what has yet to be written. h2 pads nothing.
     frame: Head,
     upload: Option<Upload>,
+    /// The latest stream whose request has been written to its end.
+    pub ended: watch::Sender<StreamId>,
 }
 
 #[derive(Debug)]
@@ -29,7 +33,8 @@ struct Upload {
 
 impl Written {
     pub fn new() -> Self {
-        Self { next_head: Vec::new(), frame: Head { length: PREFACE_BYTES, ..Head::default() }, upload: None }
+        let frame = Head { length: PREFACE_BYTES, ..Head::default() };
+        Self { next_head: Vec::new(), frame, upload: None, ended: watch::Sender::default() }
     }
 
     /// One upload at a time is.
@@ -86,7 +91,10 @@ impl Written {
             }
             let frame = self.frame;
             let ends_stream = frame.kind == RST_STREAM || frame.kind == DATA && frame.has(END_STREAM);
-            self.upload.take_if(|upload| frame.length == 0 && ends_stream && upload.stream == frame.stream);
+            if frame.length == 0 && ends_stream {
+                self.upload.take_if(|upload| upload.stream == frame.stream);
+                self.ended.send_modify(|latest| *latest = frame.stream.max(*latest));
+            }
         }
     }
 
