@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,16 +13,17 @@ It is new since 416700f, which served 6,000 such requests with a timeout of 0.75
 
 A full session lets a long request [come again](bug-a-burst-of-long-requests-was-refused.md) only while it has over 0.7 s left. The server is told the time that is left, and not how long the call has waited.
 
-## What was tried
+## Fix
 
-No fix yet. The server could let a request wait for as long as it has more time than the session's long requests need at the measured rate.
+A request has waited no longer than its session has been full, and the server knows that. So the time that it must have left grows from 50 ms to 0.7 s while the session stays full (rule O7).
+In a burst, any timeout may so be used for the same part, 12/19, as the longest.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/long_messages.rs`.
+`a_burst_of_long_requests_with_a_short_timeout_is_served` in `crates/proto/src/tests/long_messages.rs`. Without the fix 3,178 of 6,000 fail.
 
     cargo test -p lanebreak-proto a_burst_of_long_requests_with_a_short_timeout
 
 ## Cost
 
-None yet.
+At the start of a true overload, a request with a short timeout is refused later. In a session that has been full for over a second it is still refused at once.

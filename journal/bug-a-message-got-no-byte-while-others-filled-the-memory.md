@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,17 +14,22 @@ With four peers' 4,000 messages of 300 KB, all succeeded, and the longest stall 
 [Turns stop at the limit on memory](bug-turns-of-waiting-messages-took-memory-without-bound.md). Two peers, or two ports of one member, can use up what turns may bring beyond it.
 A message that waits for a buffer then gets nothing until one is free. With the default limit, 2 GiB must be under way for that.
 
-## What was tried
+Turns every 47 ms used that room up in 150 ms.
 
-Nothing, for lack of time. Thousands of waiting messages cannot each get a chunk every 500 ms in bounded memory, so the receiver would have to refuse some.
-A peer that has staged little could be left a share of its own.
+## Fix
+
+The room is made to last (rule A5). Once an eighth of it is used, a waiting message gets a chunk only after 330 ms without a byte, and a probe until then.
+A peer may take only as much as is left, so some always remains for a peer that has sent little.
+
+Three loads of 1,400 to 4,000 messages, from one to four peers into 16 MB, then had no stall of 500 ms. The room is still finite, as it must be: about 2,900 chunks for one peer.
+A backlog that needs more than that beyond `memory_bytes` still waits.
 
 ## Test
 
-`a_message_keeps_moving_while_other_peers_fill_the_memory` in `crates/proto/src/tests/long_messages.rs`, an expected failure.
+`a_message_keeps_moving_while_other_peers_fill_the_memory` in `crates/proto/src/tests/long_messages.rs`. Without the fix it stalls for 752 ms.
 
     cargo test -p lanebreak-proto other_peers_fill
 
 ## Cost
 
-None, as nothing was changed.
+Where memory is short, a waiting message gets a byte every 350 ms or so from the start, and not every 47. The wire is unchanged.

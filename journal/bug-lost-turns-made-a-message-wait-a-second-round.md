@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -14,20 +14,21 @@ long messages that short calls shut out had come to 499.8 ms.
 
 A late turn was repeated only twice. Its message then counted as absent, and its next turn came a whole round later. While short calls filled the link it was not repeated at all.
 
-## What was tried
+There was a second cause. A repeat goes before all other turns, and took up to 15 others of its flow with it. Those lost some and earned more repeats, so a flow with none to repeat could wait for 500 ms.
 
-A late turn is repeated up to four times if its flow has brought a chunk meanwhile, and also in a silence (rule G6). Of 97 such loads, two now have a wait of over 500 ms: 503 and 610.
+## Fix
+
+A repeat goes alone. A late turn is repeated up to ten times if its flow has brought a chunk meanwhile, from the second on after 16 ms, and also in a silence (rule G6).
 Repeating it whether or not the flow is heard was tried: a dead sender's messages then made the others wait 612 ms.
 
-Those two were not traced. But five turns can still be lost in a row, and shorter rounds would cost a busy receiver more. With 5% of loss each way, one of four runs had 534 ms, for 744.
+Of 160 random backlogs of 2,000 to 7,000 pages with 1 to 8% of loss, 19 had a wait of over 500 ms, and up to 916. Now none has, and the longest is 444 ms.
 
 ## Test
 
-In `lab/sim/tests/sim/long_messages.rs`, `a_message_whose_turns_are_lost_does_not_wait_a_second_round` passes, and
-`turns_keep_a_backlog_moving_amid_heavy_loss` is an expected failure.
+In `lab/sim/tests/sim/long_messages.rs`: `a_message_whose_turns_are_lost_does_not_wait_a_second_round`, `turns_keep_a_backlog_moving_amid_heavy_loss` and `repeated_turns_do_not_keep_other_flows_waiting`.
 
     cargo test -p lanebreak-sim --test sim turns
 
 ## Cost
 
-When a sender with half of a backlog of 4,000 was killed, the others waited 408 and 381 ms in two runs, for 404 and 352. The wire is unchanged.
+A lossy backlog makes more sends. The wire is unchanged.

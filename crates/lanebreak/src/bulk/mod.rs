@@ -74,6 +74,8 @@ struct Shared {
 struct Timer {
     due: AtomicU64,
     keeper: AtomicUsize,
+    /// Whether it found the host behind with a backlog.
+    is_pressed: AtomicBool,
 }
 
 /// The way to one thread.
@@ -160,7 +162,7 @@ impl BulkLane {
             source_ports,
             outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),
-            timer: Timer { due: u64::MAX.into(), keeper: 0.into() }.into(),
+            timer: Timer { due: u64::MAX.into(), keeper: 0.into(), is_pressed: false.into() }.into(),
             egress: Arc::new(Egress::new(&config)),
             express_wire_bytes: CachePadded::default(),
             failed_sends: 0.into(),

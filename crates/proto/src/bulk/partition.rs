@@ -139,6 +139,11 @@ impl Partition {
         self.senders.iter().filter_map(Sender::next_timeout).min()
     }
 
+    /// Whether a message that it sends is running out of time.
+    pub fn is_time_short(&self) -> bool {
+        self.senders.iter().any(|sender| sender.is_laxity_low)
+    }
+
     /// Whether there is anything for the scheduler.
     pub fn has_feedback(&self) -> bool {
         !self.reassembler.feedback.is_empty()

@@ -6,6 +6,7 @@ const NOW: Time = Time(200_000_000);
 /// At 8 Gbit/s a megabyte takes a millisecond.
 fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
     Job {
+        class: Class::Normal,
         tag: Tag(tag),
         bytes: megabytes * 1_000_000,
         length: Some(megabytes * 1_000_000),
@@ -18,7 +19,7 @@ fn job(tag: u64, megabytes: usize, due_in_ms: u32) -> Job {
 
 fn plan(known_gbps: Option<f64>, jobs: Vec<Job>) -> Plan {
     let mut planner = Planner::new(known_gbps.map(Rate::from_gbps), SharedPlans::default());
-    planner.admit(NOW - PLAN_EVERY, 0);
+    planner.admit(NOW - PLAN_EVERY, 0, MAX_TIMEOUT);
     planner.on_carried(10_000_000);
     planner.plan(NOW, jobs.len(), jobs)
 }
@@ -51,8 +52,21 @@ fn a_measured_rate_only_defers_what_a_known_one_refuses() {
 
 #[test]
 fn a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it() {
-    let classes = plan(None, vec![job(1, 1, 600), job(2, 500, 700), job(3, 1, 990)]).classes;
+    let jobs = [job(1, 1, 600), job(2, 500, 700), job(3, 1, 990)];
+    let classes = plan(None, jobs.map(|job| Job { class: Class::Deferred, ..job }).into()).classes;
     assert_eq!(classes, [(Tag(1), Class::Urgent), (Tag(2), Class::Urgent), (Tag(3), Class::Normal)]);
+}
+
+#[test]
+fn a_large_backlog_is_planned_seldom_unless_a_message_has_little_time() {
+    let mut planner = Planner::new(None, SharedPlans::default());
+    planner.admit(NOW - PLAN_EVERY, 0, MAX_TIMEOUT);
+    planner.on_carried(10_000_000);
+    let jobs = Vec::from_iter((0..3_000).map(|tag| job(tag, 0, 900)));
+    assert_eq!(planner.plan(NOW, jobs.len(), jobs).classes, []);
+    assert_eq!(planner.due(), Some(NOW + 60 * MS));
+    planner.admit(NOW + MS, 0, 320 * MS);
+    assert_eq!(planner.due(), Some(NOW + 20 * MS));
 }
 
 #[test]
@@ -62,7 +76,7 @@ fn planners_that_share_a_link_refuse_together_the_fewest_that_make_the_rest_fit(
     let mut jobs = [0, 2, 4].map(|tag| vec![job(tag, 200, 900), job(tag + 1, 200, 900)]);
     for _ in 0..3 {
         for (planner, jobs) in planners.iter_mut().zip(&mut jobs) {
-            planner.admit(NOW - PLAN_EVERY, 0);
+            planner.admit(NOW - PLAN_EVERY, 0, MAX_TIMEOUT);
             let refused = planner.plan(NOW, jobs.len(), jobs.clone()).refused;
             jobs.retain(|job| !refused.contains(&job.tag));
         }
@@ -73,7 +87,7 @@ fn planners_that_share_a_link_refuse_together_the_fewest_that_make_the_rest_fit(
 #[test]
 fn a_message_too_long_to_pass_at_once_passes_the_urgent_when_its_share_has_been_saved_up() {
     let mut planner = Planner::new(None, SharedPlans::default());
-    planner.admit(NOW - PLAN_EVERY, 0);
+    planner.admit(NOW - PLAN_EVERY, 0, MAX_TIMEOUT);
     let passing_after = |plans: u32| {
         planner.on_carried(10_000_000);
         let jobs = vec![job(1, 500, 700), job(2, 5, 800), job(3, 6, 800)];

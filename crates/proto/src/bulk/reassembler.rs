@@ -26,7 +26,7 @@ use crate::wire::{Dropped, Transmit};
 
 pub(super) struct Reassembler {
     memory_bytes: usize,
-    messages: FxHashMap<Tag, Message>,
+    messages: FxHashMap<Tag, Box<Message>>,
     tags: FxHashMap<PeersMessage, Tag>,
     /// Whole messages whose senders have not been told, each with the path of its last chunk.
     done: VecDeque<(Identity, Path)>,
@@ -84,7 +84,8 @@ impl Reassembler {
         let (tag, missing, progress_at) = (identity.tag, identity.layout.end().0, identity.began);
         self.feedback.push(Feedback(tag, Event::Began(Box::new(identity.clone()), allowance)));
         self.tags.insert((identity.peer, identity.id), tag);
-        self.messages.insert(tag, Message { identity, storage, arrived: Vec::new(), missing, progress_at });
+        let message = Message { identity, storage, arrived: Vec::new(), missing, progress_at };
+        self.messages.insert(tag, message.into());
     }
 
     /// Gives a message up, unless it has ended already.
@@ -104,7 +105,7 @@ impl Reassembler {
             tally.announced += 1;
             tally.chunks_received += u64::from(message.full_chunks());
         });
-        Some(message)
+        Some(*message)
     }
 
     /// Takes a chunk that has `waited` in the socket, and that a switch may have `marked`.

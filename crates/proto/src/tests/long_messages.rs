@@ -1,7 +1,5 @@
 //! Grants: their order, their budget, and deadlines.
 
-use lanebreak_test_support::expect_failure;
-
 use super::network::*;
 use crate::*;
 use bytes::Bytes;
@@ -263,10 +261,7 @@ fn a_message_keeps_moving_while_other_peers_fill_the_memory() {
     let mut network = network_with_full_memory();
     let other = network.call(1, 0, SINK, payload(3_000_000));
     assert_eq!(network.finish(other).err(), None);
-    let bug = "bug-a-message-got-no-byte-while-others-filled-the-memory";
-    lanebreak_test_support::expect_failure(bug, "it stalled", || {
-        assert!(network.longest_stall < 500 * MS, "it stalled for {:?}", network.longest_stall);
-    });
+    assert!(network.longest_stall < 500 * MS, "it stalled for {:?}", network.longest_stall);
 }
 
 /// Rule G7.
@@ -360,13 +355,11 @@ fn short_calls_beside_a_burst_of_long_requests_are_served() {
 /// Rule O7. The link needs 0.1 s for all.
 #[test]
 fn a_burst_of_long_requests_with_a_short_timeout_is_served() {
-    expect_failure("bug-a-burst-of-long-requests-with-a-short-timeout-is-refused", "Overloaded", || {
-        let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
-        let page = payload(20_000);
-        let calls = Vec::from_iter((0..6_000).map(|_| {
-            network.start(1, NewCall { timeout: 600 * MS, ..network.new_call(0, SINK, page.clone()) }).0
-        }));
-        let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
-        assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
-    });
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    let page = payload(20_000);
+    let calls = Vec::from_iter((0..6_000).map(|_| {
+        network.start(1, NewCall { timeout: 600 * MS, ..network.new_call(0, SINK, page.clone()) }).0
+    }));
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
 }

@@ -1,7 +1,6 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
 use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
 use rayon::prelude::*;
 
@@ -125,8 +124,19 @@ fn a_message_whose_turns_are_lost_does_not_wait_a_second_round() {
 /// Rule G6. Some lose five.
 #[test]
 fn turns_keep_a_backlog_moving_amid_heavy_loss() {
-    expect_failure("bug-lost-turns-made-a-message-wait-a-second-round", "a wait of", || {
-        judge_backlog_amid_loss(5_000, 8.0);
+    judge_backlog_amid_loss(5_000, 8.0);
+}
+
+/// Rule G6. A repeat goes first, and must not take its flow's other turns with it. A lost answer is found by a poll.
+#[test]
+fn repeated_turns_do_not_keep_other_flows_waiting() {
+    judge(&[(6_107, 5.0, 3, 20), (6_616, 8.0, 5, 38), (3_728, 5.0, 5, 57)], |&(count, loss, peers, seed)| {
+        let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+        workload.trace.extend((0..count).map(|row| call(0, 1 + row % peers, 18_000, false)));
+        workload.faults.push(Fault { value: loss, ..Fault::outage(0, Action::Loss, 0, 5 * SECOND) });
+        let history = run(&workload, seed);
+        let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
+        (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
     });
 }
 

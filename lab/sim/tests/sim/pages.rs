@@ -66,6 +66,24 @@ fn a_backlog_of_pages_does_not_feed_itself() {
     }
 }
 
+/// Rules B5, G6 and R3. Turns and polls are work that only a backlog brings. This one lasts a second.
+#[test]
+fn a_host_that_is_behind_does_little_more_for_each_page() {
+    const PAGES: u32 = 12_000;
+    for seed in 1..=2 {
+        let mut workload = Workload::new(Topology { host_cores: 1, ..Topology::new(1, 6, 3.0, 40.0) });
+        let page = |nth| Row::new(u64::from(nth) * 10 * US, Host(0), Host(1 + nth % 5), 100, PAGE_BYTES);
+        workload.trace.extend((0..PAGES).map(page));
+        workload.faults.push(Fault { value: 30.0, ..Fault::outage(0, Action::Busy, 0, 2 * SECOND) });
+        let history = run(&workload, Options { hosts: Hosts::Plain, seed, ..Options::default() });
+        let (errors, stall_ms) = errors_and_stall_ms(&history);
+        assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+        let each = |counter| history.counters.details[counter] as f64 / f64::from(PAGES);
+        let (turns, polls) = (each("fairness_grants_sent"), each("probes_sent"));
+        assert!(turns < 1.8 && polls < 2.5, "{turns:.1} turns and {polls:.1} polls for each page");
+    }
+}
+
 /// The receiver knows its own link's rate, as it does of any real NIC, but its 50 stores are behind a slower uplink.
 #[test]
 fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {

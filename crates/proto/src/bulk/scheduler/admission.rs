@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::Scheduler;
 use super::inbound::Inbound;
-use crate::bulk::plan::{Class, Job, PLAN_EVERY};
+use crate::bulk::plan::{Job, PLAN_EVERY};
 use crate::handoff::{Leg, Order, ToBulk};
 use crate::units::{Tag, Time};
 
@@ -18,20 +18,19 @@ impl Scheduler {
     pub(super) fn plan(&mut self, now: Time) {
         // A message whose sender is absent is no load on the link. But the caller of such a request may be alive, and
         // learns that it was not executed only if it is refused in time.
+        let next_plan = now + self.planner.gap();
         let jobs = self.messages.values().filter_map(|message| {
             let mut job = Job::new(&message.identity, message.class, message.remaining_bytes());
             job.is_heard = message.progress_at > message.identity.began;
-            let is_expiring = message.identity.id.leg == Leg::Request && job.is_due_by(now + PLAN_EVERY);
+            let is_expiring = message.identity.id.leg == Leg::Request && job.is_due_by(next_plan);
             (!message.is_absent() || is_expiring).then_some(job)
         });
         let jobs = jobs.collect();
         let plan = self.planner.plan(now, self.messages.len(), jobs);
-        self.pacer.is_laxity_low = plan.is_laxity_low;
+        self.pacer.on_plan(plan.is_laxity_low, self.messages.len());
         plan.refused.into_iter().for_each(|tag| self.refuse(tag, plan.retry_after));
         for (tag, class) in plan.classes {
-            if let Some(message) = self.messages.get_mut(&tag)
-                && ![class, Class::Passing].contains(&message.class)
-            {
+            if let Some(message) = self.messages.get_mut(&tag) {
                 message.class = class;
                 self.rebook(tag);
             }

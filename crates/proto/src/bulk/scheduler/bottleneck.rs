@@ -17,6 +17,8 @@ const STARTUP_GAIN: f64 = 2.0;
 const STARTUP_INTERVALS: u32 = 3;
 /// While messages are short of time, startup is repeated after so many.
 const RESTART_INTERVALS: u32 = 16;
+/// At a pressed host the rate is the best that was seen lately, as in BBR. This much of it is left after an interval.
+const PRESSED_DECAY: f64 = 15.0 / 16.0;
 /// A queue of our own falls to this part by the time that the rate does.
 const RELIEF: f64 = 0.5;
 /// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
@@ -40,6 +42,8 @@ pub(super) struct Sample {
     pub cushion: Duration,
     /// Some message is running out of time.
     pub is_laxity_low: bool,
+    /// The host is behind with a backlog, so neither the rate nor the bursts' delay says much of the network.
+    pub is_pressed: bool,
     /// The mean time that grants and their chunks queued.
     pub delay: Duration,
     /// There was at times nothing to grant, so the rate is not the network's limit (BBR's "application-limited").
@@ -131,7 +135,8 @@ impl Bottleneck {
 
     /// How fast to grant while chunks meet this `delay`, if there is anything to go by.
     pub fn pace(&self, delay: Duration) -> Option<Rate> {
-        let gain = if self.is_starting() { STARTUP_GAIN } else { self.gain(delay) };
+        let is_pressed = self.last.is_some_and(|last| last.is_pressed);
+        let gain = if self.is_starting() || is_pressed { STARTUP_GAIN } else { self.gain(delay) };
         self.rate.map(|rate| rate.times(gain)).into_iter().chain(self.known).reduce(Rate::min)
     }
 
@@ -157,6 +162,9 @@ impl Bottleneck {
         let earlier = self.last.replace(sample).map(|last| last.delay);
         let rate = if self.is_starting() {
             self.start_up(sample, earlier.unwrap_or_default())
+        } else if sample.is_pressed {
+            self.phase = Phase::Steady;
+            self.rate.map_or(sample.rate, |rate| rate.times(PRESSED_DECAY).max(sample.rate))
         } else {
             self.follow(sample, earlier.unwrap_or(sample.delay))
         };
@@ -165,7 +173,11 @@ impl Bottleneck {
 
         self.since_startup = if self.is_starting() { 0 } else { self.since_startup.saturating_add(1) };
         let may_be_faster = self.known.is_none_or(|known| rate.times(MAX_GAIN) < known);
-        if sample.is_laxity_low && may_be_faster && self.since_startup >= RESTART_INTERVALS {
+        if sample.is_laxity_low
+            && !sample.is_pressed
+            && may_be_faster
+            && self.since_startup >= RESTART_INTERVALS
+        {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
         self.ambient_age += 1;

@@ -33,7 +33,14 @@ impl Link {
             }
             let (rate, delay) = (Rate::from_gbps(used * self.gbps), micros(queued + self.noise_us));
             let (cushion, is_laxity_low) = (Duration::ZERO, self.is_laxity_low);
-            self.belief.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle: false });
+            self.belief.on_sample(Sample {
+                rate,
+                cushion,
+                is_laxity_low,
+                is_pressed: false,
+                delay,
+                was_idle: false,
+            });
             (all_used, all_queued) = (all_used + used, all_queued + queued);
         }
         (all_used / intervals as f64, all_queued / intervals as f64)
@@ -107,9 +114,28 @@ fn one_stall_does_not_lower_the_rate_but_a_second_does() {
     link.run(50);
     let (rate, cushion, delay) = (Rate::from_gbps(1.0), Duration::ZERO, Duration::from_millis(10));
     let mut stall = || {
-        link.belief.on_sample(Sample { rate, cushion, is_laxity_low: false, delay, was_idle: false });
+        link.belief.on_sample(Sample {
+            rate,
+            cushion,
+            is_laxity_low: false,
+            is_pressed: false,
+            delay,
+            was_idle: false,
+        });
         link.belief.rate().unwrap().gbps()
     };
     assert!(stall() > 9.0);
     assert!(stall() < 1.1);
+}
+
+#[test]
+fn a_pressed_hosts_own_absences_do_not_pass_for_a_slow_link() {
+    let (link, delay) = (Rate::from_gbps(3.0), Duration::from_millis(2));
+    let mut belief = Bottleneck::new(None, 1_500);
+    for part in [1.0, 1.0, 1.0, 1.0, 1.0, 0.1, 0.1, 0.1] {
+        let (rate, cushion, is_pressed) = (link.times(part), Duration::ZERO, part < 1.0);
+        let delay = if is_pressed { delay } else { Duration::ZERO };
+        belief.on_sample(Sample { rate, cushion, is_laxity_low: false, is_pressed, delay, was_idle: false });
+    }
+    assert!(belief.pace(delay) >= Some(link), "{:?}", belief.pace(delay));
 }

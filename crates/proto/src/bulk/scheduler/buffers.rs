@@ -7,8 +7,11 @@ use rustc_hash::FxHashMap;
 use crate::bulk::feedback::Allowance;
 use crate::bulk::identity::Identity;
 
-/// Messages that wait may have staged this much in turns even while buffers fill the limit, and one peer's half of it.
+/// Messages that wait may have staged this much in turns even while buffers fill the limit, and one peer's as much as
+/// is left of it. So some is always left for a peer that has staged little.
 const STAGING_BYTES: usize = 8 << 20;
+/// Turns that could wait may use only one part in so many of that, or of half the limit. The rest has to last until deadlines.
+const EAGER_PARTS: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Buffers {
@@ -57,15 +60,19 @@ impl Buffers {
         fits
     }
 
-    /// Allows a message's first `bytes`, for a turn, if there is room of both kinds.
-    pub fn stage(&mut self, message: &Identity, allowance: &Allowance, bytes: usize) -> bool {
+    /// Allows a message's first `bytes`, for a turn, if there is room. There is less for one that `can_wait`.
+    pub fn stage(&mut self, message: &Identity, allowance: &Allowance, bytes: usize, can_wait: bool) -> bool {
         let more_bytes = bytes.saturating_sub(allowance.bytes());
         let of_peer = self.by_peer.get(&message.peer).copied().unwrap_or_default();
-        let has_room = |held: Held, parts: usize| {
-            held.bytes + more_bytes <= self.limit_bytes / parts
-                || held.staged_bytes + more_bytes <= STAGING_BYTES / parts
+        let staged_bytes = self.total.staged_bytes + more_bytes;
+        let is_within_limit = self.total.bytes + more_bytes <= self.limit_bytes
+            && of_peer.bytes + more_bytes <= self.limit_bytes / 2;
+        let has_room = match can_wait {
+            true if is_within_limit => staged_bytes <= STAGING_BYTES.max(self.limit_bytes / 2) / EAGER_PARTS,
+            true => staged_bytes <= STAGING_BYTES / EAGER_PARTS,
+            false => is_within_limit || of_peer.staged_bytes + staged_bytes <= STAGING_BYTES,
         };
-        let fits = more_bytes == 0 || has_room(self.total, 1) && has_room(of_peer, 2);
+        let fits = more_bytes == 0 || has_room;
         if fits {
             self.set(message, allowance, allowance.bytes() + more_bytes);
         }

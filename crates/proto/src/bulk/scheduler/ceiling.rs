@@ -38,7 +38,7 @@ impl Ceiling {
         self.reached_at = now;
     }
 
-    /// Comes down to the present cap, so that the cut that follows is felt.
+    /// Comes down to what is in use, so that the cut that follows is felt.
     pub fn lower_to(&mut self, now: Time, cap_bytes: usize) {
         self.lowered_at = now;
         self.window.get_or_insert(Window::new(cap_bytes)).limit(cap_bytes);

@@ -21,6 +21,8 @@ const MARKED_INTERVALS: u32 = 8;
 const QUANTUM: Duration = Duration::from_micros(55);
 /// While time is not short, no more queue than this stands by for late threads. Twice this doubled a step's P90 on VMs.
 const MAX_CUSHION: Duration = Duration::from_micros(500);
+/// A host that is later than that cushion makes up for, with more messages than this, only falls further behind.
+const CROWD_MESSAGES: usize = 500;
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
 pub(super) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for a round trip of the pace, and at least for this time and these bytes.
@@ -48,6 +50,8 @@ pub(super) struct Pacer {
     marked_intervals: u32,
     /// Some message is running out of time.
     pub is_laxity_low: bool,
+    /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
+    pub is_pressed: bool,
     shaper: Shaper,
     pub ceiling: Ceiling,
 }
@@ -85,9 +89,21 @@ impl Pacer {
             lateness: Duration::ZERO,
             marked_intervals: 0,
             is_laxity_low: false,
+            is_pressed: false,
             shaper: Shaper::default(),
             ceiling: Ceiling::default(),
         }
+    }
+
+    /// Takes what a plan for so many `messages` has found. A host stays pressed although it is then less late.
+    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize) {
+        let is_behind = self.is_pressed || self.lateness > MAX_CUSHION;
+        self.is_laxity_low = is_laxity_low;
+        self.is_pressed = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
+    }
+
+    pub fn packet_bytes(&self) -> usize {
+        self.packet_bytes
     }
 
     /// The bottleneck's rate, if anything is known of it.
@@ -220,10 +236,10 @@ impl Pacer {
         self.base = base;
         let unqueued = *self.unqueued.insert((sum.whole / count - delay).min(base + MAX_IN_HOSTS));
         // When time is short, the queue may be a whole round trip, with its time in hosts, unless the port is too small.
-        let is_laxity_low = self.is_laxity_low;
+        let (is_laxity_low, is_pressed) = (self.is_laxity_low, self.is_pressed);
         let may_deepen = is_laxity_low && !self.ceiling.has_overflowed();
         let cushion = self.cushion().max(if may_deepen { unqueued } else { base / 4 });
-        self.bottleneck.on_sample(Sample { rate, cushion, is_laxity_low, delay, was_idle });
+        self.bottleneck.on_sample(Sample { rate, cushion, is_laxity_low, is_pressed, delay, was_idle });
         // Our own cuts let some chunks through unmarked, so marks stay given up while most have one.
         if marked_bytes == bytes {
             self.marked_intervals = self.marked_intervals.saturating_add(1);

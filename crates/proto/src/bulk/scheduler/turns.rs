@@ -2,7 +2,8 @@
 //!
 //! Every message has one time at which its turn is due. It is in the scheduler's timers, and in its flow's list.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Scheduler;
@@ -25,10 +26,15 @@ const RUN_EARLY: Duration = Duration::from_millis(12);
 const LASTING_PARTS: u32 = 16;
 /// Turns then take no more than that part, unless a round would last longer than this.
 const STANDING_ROUND: Duration = Duration::from_millis(200);
+/// At a pressed host a turn costs a fifth of what a whole page does. So a round is as long as leaves room for repeats.
+const PRESSED_ROUND: Duration = Duration::from_millis(360);
+/// While staged chunks are short of memory, a message gets one only after this long without a byte.
+const SPARING_AFTER: Duration = Duration::from_millis(330);
 /// After this long without a byte, half of what is promised, turns take the most that they may.
 const OVERDUE_AFTER: Duration = Duration::from_millis(250);
-/// So many repeats of a late turn fit into the other half.
-const MAX_REPEATS: u32 = 4;
+/// A late turn that has been lost twice is repeated this soon, and so many times in all. They fit into what is left.
+const REPEAT_AFTER: Duration = Duration::from_millis(16);
+const MAX_REPEATS: u32 = 10;
 
 /// Spaces an endpoint's turns.
 #[derive(Debug, Default)]
@@ -36,8 +42,9 @@ pub(super) struct TurnPacer {
     next: Shaper,
     /// The share that turns have used, which drains at the part that may last.
     used: Shaper,
-    /// Turns that came late, and when they were given. If one brings nothing, its message must not wait another round.
-    late: VecDeque<(Time, Tag)>,
+    /// Turns that came late: when each is to be repeated, and when it was given. If one brings nothing, its message must
+    /// not wait another round.
+    late: BinaryHeap<Reverse<(Time, Time, Tag)>>,
 }
 
 impl TurnPacer {
@@ -48,7 +55,7 @@ impl TurnPacer {
 
     /// When the oldest late turn should have been answered.
     pub fn retry_at(&self) -> Time {
-        self.late.front().map_or(Time::NEVER, |&(at, _)| at + FAIRNESS_AFTER)
+        self.late.peek().map_or(Time::NEVER, |&Reverse((due, ..))| due)
     }
 
     fn is_backlog_standing(&self, now: Time) -> bool {
@@ -74,13 +81,16 @@ impl Scheduler {
     /// scoreboard: if one is lost, the next turn comes.
     pub(super) fn write_fairness_grants(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         while now >= self.turns.due() {
-            let tag = self.next_turn(now)?;
-            let Some(mut run) = self.take_turn(now, now, tag, buffer) else { continue };
+            let starved_by = now - self.patience();
+            let (tag, by) = self.next_turn(now, starved_by)?;
+            let Some(mut run) = self.take_turn(now, by, tag, buffer) else { continue };
             let key = self.messages[&tag].flow;
             // What may be lost goes alone: on a trial path, past short calls that fill the link, or for a second time.
-            let may_run =
-                self.chunks_since_silence >= RUN_CHUNKS && run.path == self.flows[&key].steering.settled();
-            let by = now + RUN_EARLY;
+            // Repeats also go first, so runs behind them would keep the flows that lose nothing waiting.
+            let may_run = self.messages[&tag].unanswered_turns == 1
+                && self.chunks_since_silence >= RUN_CHUNKS
+                && run.path == self.flows[&key].steering.settled();
+            let by = starved_by + RUN_EARLY;
             while may_run
                 && run.bytes + GRANT_BYTES <= GRANTS_BYTES.min(buffer.len())
                 && self.turns.due() < now + RUN_TIME
@@ -96,19 +106,50 @@ impl Scheduler {
         None
     }
 
-    /// A message whose late turn has brought nothing, or else the one that has waited longest.
-    fn next_turn(&mut self, now: Time) -> Option<Tag> {
+    /// When there may next be a turn to give.
+    pub(super) fn next_turn_at(&mut self) -> Time {
+        let first = self.fairness_timers.next(|tag| Some(self.messages.get(&tag)?.fairness_due));
+        let first = if first == Time::NEVER { first } else { first + self.patience() };
+        first.min(self.turns.retry_at()).max(self.turns.due())
+    }
+
+    /// How much longer than usual a message waits for its turn at a pressed host. Many then need none, since their
+    /// scheduled grants come first.
+    fn patience(&self) -> Duration {
+        if !self.pacer.is_pressed {
+            return Duration::ZERO;
+        }
+        let (bytes, messages) = (self.pacer.packet_bytes(), self.messages.len() as u32);
+        let round = PRESSED_ROUND.min(lasting_gap(self.pacer.estimate(), bytes) * messages);
+        round.saturating_sub(FAIRNESS_AFTER + self.pressed_gap(bytes) * messages)
+    }
+
+    /// At a pressed host turns take a fifth of what it really carries, unless a round would then be too long.
+    fn pressed_gap(&self, bytes: usize) -> Duration {
+        let (link, messages) = (self.carried(), self.messages.len().max(1));
+        ((PRESSED_ROUND - FAIRNESS_AFTER) / messages as u32)
+            .clamp(shortest_gap(link, bytes), usual_gap(link, bytes))
+    }
+
+    fn carried(&self) -> Rate {
+        presumed_rate(self.known_rate, self.planner.measured())
+    }
+
+    /// A message whose late turn has brought nothing, or else the one that has waited longest, if it was `starved_by` then.
+    /// It comes with the time to judge it by.
+    fn next_turn(&mut self, now: Time, starved_by: Time) -> Option<(Tag, Time)> {
         while now >= self.turns.retry_at() {
-            let (at, tag) = self.turns.late.pop_front()?;
+            let Reverse((_, at, tag)) = self.turns.late.pop()?;
             if self
                 .messages
                 .get(&tag)
                 .is_some_and(|message| message.turn_at == at && message.progress_at < at)
             {
-                return Some(tag);
+                return Some((tag, at + FAIRNESS_AFTER));
             }
         }
-        self.fairness_timers.pop(now, |tag| Some(self.messages.get(&tag)?.fairness_due))
+        let due_of = |tag| Some(self.messages.get(&tag)?.fairness_due);
+        Some((self.fairness_timers.pop(starved_by, due_of)?, starved_by))
     }
 
     /// Sets a message's next turn, and writes its grant if it will be starved `by` then.
@@ -121,10 +162,13 @@ impl Scheduler {
         let is_starved = by >= ready_at && message.fairness_due >= message.progress_at + FAIRNESS_AFTER;
         let chunk = message.board.any_missing().filter(|_| is_starved);
         // Without room for the chunk the turn is a probe, which still shows whether the sender is there.
+        let can_wait = now < message.progress_at + SPARING_AFTER && !self.pacer.is_pressed;
         let is_probe = chunk.zip(message.staged()).is_some_and(|(chunk, allowance)| {
-            !self.buffers.stage(&message.identity, allowance, message.identity.layout.bytes(chunk).end)
+            let bytes = message.identity.layout.bytes(chunk).end;
+            !self.buffers.stage(&message.identity, allowance, bytes, can_wait)
         });
-        let since = if is_probe { now } else { message.fairness_due.min(now) };
+        // A pressed host's lost turns are late ones, which are repeated.
+        let since = if is_probe || self.pacer.is_pressed { now } else { message.fairness_due.min(now) };
         let next_turn = if is_starved { since + FAIRNESS_AFTER } else { ready_at };
         flow.turns.remove(&(message.fairness_due, tag));
         flow.turns.insert((next_turn, tag));
@@ -151,7 +195,10 @@ impl Scheduler {
         let is_unlucky = flow.heard_at > message.unanswered_since && message.unanswered_turns < MAX_REPEATS;
         let late_after = if self.may_be_shut_out { STANDING_ROUND } else { 2 * FAIRNESS_AFTER };
         if !is_probe && now > message.progress_at + late_after && (!message.is_absent() || is_unlucky) {
-            self.turns.late.push_back((now, tag));
+            let is_repeat = message.unanswered_turns > 0 && is_unlucky;
+            let wait =
+                if is_repeat { flow.rtt.upper().clamp(REPEAT_AFTER, FAIRNESS_AFTER) } else { FAIRNESS_AFTER };
+            self.turns.late.push(Reverse((now + wait, now, tag)));
         }
         (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
         let (chunks, priority) = match is_probe {
@@ -177,10 +224,18 @@ impl Scheduler {
         let with_catch_up = |gap: Duration| {
             (gap, (gap * (self.pacer.cap_bytes() / bytes) as u32).clamp(FAIRNESS_BURST, MAX_IN_HOSTS))
         };
-        if self.may_be_shut_out {
+        let has_waited = |time| now > message.progress_at + time && !message.is_absent();
+        if self.pacer.is_pressed {
+            let is_overdue = has_waited(PRESSED_ROUND + FAIRNESS_AFTER / 2);
+            with_catch_up(if is_overdue {
+                shortest_gap(self.carried(), bytes)
+            } else {
+                self.pressed_gap(bytes)
+            })
+        } else if self.may_be_shut_out {
             // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
             (Duration::clamp(spread_over(3 * FAIRNESS_AFTER), gap, 6 * gap), FAIRNESS_BURST)
-        } else if now > message.progress_at + OVERDUE_AFTER && !message.is_absent() {
+        } else if has_waited(OVERDUE_AFTER) {
             with_catch_up(shortest_gap(presumed, bytes))
         } else if self.turns.is_backlog_standing(now) {
             with_catch_up(spread_over(STANDING_ROUND).min(lasting_gap(measured, bytes)).max(gap))

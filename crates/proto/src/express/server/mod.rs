@@ -46,6 +46,8 @@ const GOODBYE_RESETS: usize = 2;
 struct Common {
     tally: Tally,
     draining: bool,
+    /// The few sessions in which long requests find no room: since when, and when one last did.
+    full: Vec<(SessionId, Time, Time)>,
 }
 
 pub(super) struct Server {

@@ -16,6 +16,12 @@ use crate::wire::frame::{Frame, Gap, Says, Stamp};
 /// A parked call is polled in case its server has crashed, or its answer and the notice of that are both lost.
 /// It waits between half of this and all of it.
 const POLL_WITHIN: Duration = Duration::from_millis(80);
+/// Polls must not take a host's time just when long messages pile up. So only about so many of a session's keep that pace,
+/// and the rest are polled this rarely.
+const WATCHFUL_CALLS: usize = 32;
+const RARE_POLL_WITHIN: Duration = Duration::from_millis(480);
+/// A request may have arrived, and both the word of that and its answer be lost. Then only a poll gets the answer.
+const RARE_REQUEST_POLL_WITHIN: Duration = Duration::from_millis(200);
 /// An unfinished request is withdrawn when one part in this many of its time is left.
 const LAST_CHANCE_PARTS: u32 = 128;
 
@@ -31,7 +37,19 @@ impl Flight {
             return timeout_at;
         }
         // Thousands of long messages may be waiting, so the polls of one session share packets.
-        timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + POLL_WITHIN))
+        let within = self.poll_within(session);
+        timeout_at.max(Grid::new(POLL_WITHIN / 2, self.session.0).at_or_before(self.active_at + within))
+    }
+
+    /// Among many in the bulk lane, most can leave it to others' polls to show a crash.
+    fn poll_within(&self, session: &Session) -> Duration {
+        let stride = (session.calls().len() / WATCHFUL_CALLS).max(1) as u64;
+        match self.reply {
+            _ if self.probes > 0 || self.seq.0.is_multiple_of(stride) => POLL_WITHIN,
+            Reply::InBulk { .. } => RARE_POLL_WITHIN,
+            _ if self.sending => RARE_REQUEST_POLL_WITHIN,
+            _ => POLL_WITHIN,
+        }
     }
 
     /// Puts off the retry of a try that seems to be queued in its server's socket. Returns whether it did.
