@@ -22,7 +22,8 @@ long as either end finishes other long messages, of whatever kind.
 ## Test
 
 `it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece`, and for a pull
-`it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece`. They are cases of `a_transfer_tells_a_crowd_from_a_broken_path` in
+`it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece`, which passed before too and guards against a busy sender's being taken
+for a broken path. They are cases of `a_transfer_tells_a_crowd_from_a_broken_path` in
 `crates/transfer/tests/transfers/patience.rs`, and need root, `nft` and `tc`.
 
     cargo test -p lanebreak-transfer --test transfers tells_a_crowd

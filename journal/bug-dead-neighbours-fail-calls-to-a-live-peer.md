@@ -16,7 +16,7 @@ what was for live peers was dropped too.
 
 ## Fix
 
-Each express port has a reserve socket. A packet that finds its own socket full takes that, unless the kernel lists its destination as an unresolved
+Each express port has a reserve socket. A packet that finds its own socket full takes that, unless the kernel lists its next hop as an unresolved
 neighbour (`lanebreak/src/express/neighbours.rs`). Going by the kernel's list covers every kind of packet, and a live peer that has not been called before.
 No try is put off, so a peer that returns is noticed as soon as before.
 
@@ -26,5 +26,5 @@ No try is put off, so a peer that returns is noticed as soon as before.
 
 ## Cost
 
-While a socket is full, the list of neighbours is read every 50 ms by a thread that sends; not measured. Up to seven more sockets. It does not help where a sandbox
-refuses netlink, nor against packets that wait for a dead *gateway*, since their own destinations are not in the list.
+While a socket is full, the list of neighbours is read every 50 ms, and each peer's route every second, by a thread that sends; not measured. Up to seven more sockets. It does not help where a sandbox
+refuses netlink.

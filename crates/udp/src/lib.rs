@@ -28,7 +28,7 @@ pub use link::{Link, link_of, link_toward, links_of_wildcard};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use receive::{Batch, Inbox};
 pub use resolver::is_denial;
-pub use routes::{interface_toward, unresolved_neighbours};
+pub use routes::{NextHop, next_hop, unresolved_neighbours};
 pub use scheduling::{lengthen_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};

@@ -13,8 +13,17 @@ const ATTRIBUTE_BYTES: usize = 4;
 /// The kernel makes each part of a list no longer than the buffer, if that has this size.
 const PART_BYTES: usize = 32 << 10;
 
-/// The index of the interface by which a packet to `peer` would leave, from the address `local` if it has one.
-pub fn interface_toward(peer: IpAddr, local: Option<IpAddr>) -> Option<u32> {
+/// How a packet leaves this host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NextHop {
+    /// The interface's index.
+    pub interface: u32,
+    /// A gateway, or else the destination itself.
+    pub neighbour: IpAddr,
+}
+
+/// How a packet to `peer` would leave, from the address `local` if it has one.
+pub fn next_hop(peer: IpAddr, local: Option<IpAddr>) -> Option<NextHop> {
     let octets = |ip: IpAddr| match ip.to_canonical() {
         IpAddr::V4(ip) => ip.octets().to_vec(),
         IpAddr::V6(ip) => ip.octets().to_vec(),
@@ -29,11 +38,14 @@ pub fn interface_toward(peer: IpAddr, local: Option<IpAddr>) -> Option<u32> {
             request.extend([&length.to_ne_bytes()[..], &kind.to_ne_bytes(), &address].concat());
         }
     }
-    let mut interface = None;
-    let take =
-        |route: &[u8]| interface = attribute(route, libc::RTA_OIF).and_then(|index| index.try_into().ok());
-    ask(libc::RTM_GETROUTE, libc::NLM_F_ACK, &request, take).ok()?;
-    interface.map(u32::from_ne_bytes)
+    let parse = |route: &[u8]| {
+        let interface = u32::from_ne_bytes(attribute(route, libc::RTA_OIF)?.try_into().ok()?);
+        let gateway = attribute(route, libc::RTA_GATEWAY).and_then(address);
+        Some(NextHop { interface, neighbour: gateway.unwrap_or(peer.to_canonical()) })
+    };
+    let mut next_hop = None;
+    ask(libc::RTM_GETROUTE, libc::NLM_F_ACK, &request, |route| next_hop = parse(route)).ok()?;
+    next_hop
 }
 
 /// The neighbours that have not answered ARP or neighbour discovery. A packet for one waits in its socket's buffer.
@@ -41,12 +53,8 @@ pub fn unresolved_neighbours() -> io::Result<HashSet<IpAddr>> {
     const STATE_OFFSET: usize = 8;
     let unresolved = |entry: &[u8]| {
         let state = u16::from_ne_bytes(*entry.get(STATE_OFFSET..)?.first_chunk()?);
-        let address = attribute(entry, libc::NDA_DST)
-            .filter(|_| state & (libc::NUD_INCOMPLETE | libc::NUD_FAILED) != 0)?;
-        <[u8; 4]>::try_from(address)
-            .map(IpAddr::from)
-            .or(<[u8; 16]>::try_from(address).map(IpAddr::from))
-            .ok()
+        let is_unresolved = state & (libc::NUD_INCOMPLETE | libc::NUD_FAILED) != 0;
+        address(attribute(entry, libc::NDA_DST).filter(|_| is_unresolved)?)
     };
     let mut all = HashSet::new();
     ask(libc::RTM_GETNEIGH, libc::NLM_F_DUMP, &[0; FIXED_BYTES], |entry| all.extend(unresolved(entry)))?;
@@ -86,4 +94,8 @@ fn attribute(body: &[u8], wanted: u16) -> Option<&[u8]> {
         }
         rest = rest.get(length.next_multiple_of(4)..)?;
     }
+}
+
+fn address(octets: &[u8]) -> Option<IpAddr> {
+    <[u8; 4]>::try_from(octets).map(IpAddr::from).or(<[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
-use lanebreak_udp::{Options, Socket};
+use lanebreak_udp::{NextHop, Options, Socket};
 
 /// Further interfaces share the last.
 pub(crate) const MAX_OUTLETS: usize = 16;
@@ -50,7 +50,7 @@ impl Outlets {
             *forget_at = now + FORGET_EVERY;
         }
         *routes.entry((peer, local)).or_insert_with(|| {
-            let Some(interface) = lanebreak_udp::interface_toward(peer, local) else { return 0 };
+            let Some(NextHop { interface, .. }) = lanebreak_udp::next_hop(peer, local) else { return 0 };
             if !interfaces.contains(&interface) && interfaces.len() < MAX_OUTLETS {
                 interfaces.push(interface);
             }

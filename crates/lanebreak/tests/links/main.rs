@@ -99,10 +99,14 @@ fn the_kernel_tells_which_interface_leads_to_a_peer_and_which_neighbours_do_not_
         subnets.push("fd00::");
     }
     for subnet in subnets {
-        let [own, live, dead] = [1, 2, 3].map(|number| ip(&format!("{subnet}{number}")));
-        host.sh(format!("ip neigh add {live} lladdr 02:00:00:00:00:02 dev wire"));
+        let [own, live, dead, far] = [1, 2, 3, 4].map(|number| ip(&format!("{subnet}{number}")));
+        host.sh(format!(
+            "ip neigh add {live} lladdr 02:00:00:00:00:02 dev wire; ip route add {far} via {dead}"
+        ));
         host.run(move || {
-            let toward = lanebreak_udp::interface_toward;
+            let toward = |peer, local| lanebreak_udp::next_hop(peer, local).map(|hop| hop.interface);
+            let neighbour = |peer| lanebreak_udp::next_hop(peer, None).unwrap().neighbour;
+            assert_eq!([live, far].map(neighbour), [live, dead]);
             assert!(toward(live, None).is_some() && toward(live, None) != toward(own, None));
             assert_eq!((toward(dead, Some(own)), toward(ip("192.0.2.1"), None)), (toward(live, None), None));
             UdpSocket::bind((own, 0)).unwrap().send_to(&[0], (dead, 9)).unwrap();
