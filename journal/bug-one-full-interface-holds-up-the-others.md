@@ -28,3 +28,4 @@ is asked for the interface toward each peer, and asked again after 10 s. A messa
 Each long message takes one more lock, and each peer a netlink request every 10 s; not measured. Each further interface takes a socket and 64 KiB for each bulk thread,
 and up to seven sockets for its other paths. Interfaces beyond the sixteenth share one. All share one, as before, where a sandbox refuses netlink or
 `SO_REUSEPORT`. A rate that is given by `link_gbps` still holds for all of them together.
+What *arrives* by a full interface is [another bug](bug-slow-senders-keep-a-fast-one-out.md).

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hosts::*;
-use lanebreak::{Endpoint, Lane};
+use lanebreak::{Bytes, Endpoint, Handler, Lane};
+use lanebreak_test_support::may_fail;
 
 /// What TCP finishes within this fits.
 const FITS: Duration = Duration::from_millis(1_200);
@@ -84,6 +85,32 @@ fn a_full_link_does_not_hold_up_messages_for_another() {
     });
     assert!(by_tcp.iter().all(|&time| time < FITS), "CONTROL: TCP took {by_tcp:.0?}");
     assert!(came == [true; 2], "which came: {came:?}. TCP took {by_tcp:.0?}");
+}
+
+/// The other way round: sixteen callers keep their slow link to a server full, and another sends by an idle one.
+#[test]
+fn senders_behind_a_full_link_do_not_hold_up_a_message_from_another() {
+    if !has_hosts() {
+        return;
+    }
+    may_fail("bug-slow-senders-keep-a-fast-one-out", || {
+        let ([slow, hub], fast) = (pair(100, 1_500), Host::new());
+        hub.sh(format!("ip link add fast type veth peer name wire netns {}", fast.thread));
+        hub.sh("ip addr add 10.78.0.1/24 dev fast; ip link set fast up");
+        fast.sh("ip addr add 10.78.0.2/24 dev wire; ip link set wire up");
+        let _server =
+            hub.bind(builder().handle("put", Handler::inline(|_| Ok(Bytes::new()))), "0.0.0.0:7400");
+        let caller = |number| {
+            slow.bind(builder().threads(Lane::Bulk, 1), &format!("10.77.0.1:{}", 7400 + 16 * number))
+        };
+        let (callers, client) = (Vec::from_iter((0..16).map(caller)), fast.bind(builder(), "10.78.0.2:7400"));
+        let put = |client: &Endpoint, to: &str, bytes| client.call(to, "put", SHARD.slice(..bytes)).wait();
+        let (callers, once) = (&callers, || put(&client, "10.78.0.1:7400", 64 * MB));
+        let steadily = |caller: usize| move || _ = put(&callers[caller], "10.77.0.2:7400", 300_000);
+        let result = beside(16, steadily, once);
+        assert!(once().is_ok(), "CONTROL: it does not come even alone");
+        assert!(result.is_ok(), "{result:?}");
+    });
 }
 
 #[test]
