@@ -10,6 +10,7 @@ mod failover;
 pub mod hostile;
 #[cfg(test)]
 mod impostors;
+#[cfg(test)]
 mod long_messages;
 mod members;
 mod network;

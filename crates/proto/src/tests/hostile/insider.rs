@@ -11,18 +11,20 @@ use super::member::{self, MEMBER, Member, usual_parameters};
 use super::{HonestCalls, MAX_STEPS, wait};
 use crate::handoff::MessageId;
 use crate::path::Path;
-use crate::tests::network::{ECHO, HOLD, MS, Network};
+use crate::tests::network::{ECHO, HOLD, MS, Network, US};
 use crate::units::{Chunk, Chunks, GrantNumber, Priority, Seq, SessionId, Time};
 use crate::wire::bulk::{Grant, Header, Layout, chunk_bytes_in};
 use crate::wire::frame::{Echo, Frame, Gap, Piece, Reading, Says, Stamp};
-use crate::wire::handshake::Reset;
-use crate::wire::{Parameters, kind};
+use crate::wire::handshake::{Reset, Welcome};
+use crate::wire::{Parameters, Sealed, kind};
 use crate::{Answer, CallHandle, Config, MAX_TIMEOUT, NewCall, Rate, Verdict};
 
 /// Room for two of the longest messages, so that the limits are reached and one peer may not take it all.
 const MEMORY_BYTES: usize = 600_000_000;
 /// What messages that wait their turn may keep beside that, and what the express lane may hold.
 const SLACK_BYTES: usize = 20_000_000;
+/// What the victim may have queued to send, however often it was asked.
+const BACKLOG_BYTES: usize = 2_000_000;
 const LENGTHS: [usize; 8] = [0, 100, 1_500, 8_192, 8_193, 20_000, 65_535, 400_000];
 static ZEROS: [u8; 400_000] = [0; _];
 
@@ -74,7 +76,8 @@ impl Attack<'_> {
             1 | 2 => wait(network, input),
             3 => sessions.extend(Member::start_handshake(network, input.byte(), parameters(input))),
             4 => {
-                sessions.extend(Member::welcome(network, SessionId(input.number(64) ^ 4), parameters(input)))
+                let name = name(network, input);
+                sessions.extend(Member::welcome(network, name, parameters(input)));
             }
             5 => self.make_victim_call(),
             6 => self.make_victim_act(),
@@ -83,7 +86,7 @@ impl Attack<'_> {
                 match choice {
                     7 | 8 => self.send_head(at, seq),
                     9 => sessions[at].say(network, Frame { seq, says: remark(input) }, &[]),
-                    10 => self.misuse_session(at),
+                    10 => self.misuse_session(at, seq),
                     11 | 12 => sessions[at].grant(network, seq, &grant(input)),
                     13 | 14 => self.serve_grants(at, seq),
                     _ => self.send_any_bulk(at, seq),
@@ -145,13 +148,35 @@ impl Attack<'_> {
         session.say(&mut self.network, Frame { seq, says }, &ZEROS[..bytes]);
     }
 
-    fn misuse_session(&mut self, at: usize) {
+    fn misuse_session(&mut self, at: usize, seq: Seq) {
         let (session, input) = (&mut self.sessions[at], &mut self.input);
         match input.below(4) {
             0 => session.next_number = input.number(64),
             1 => member::send(&mut self.network, Reset::new(session.id.0.into()).as_bytes().to_vec()),
-            _ => session.say_raw(&mut self.network, input.bytes()),
+            2 => session.say_raw(&mut self.network, input.bytes()),
+            _ => self.send_barrage(at, seq),
         }
+    }
+
+    /// Says one thing of many calls, or of a few again and again, perhaps while the victim cannot send.
+    fn send_barrage(&mut self, at: usize, first: Seq) {
+        let Self { network, input, sessions, .. } = self;
+        let (says, stride, calls) =
+            (remark(input), input.pick(&[1, 2, 1 << 20]), input.pick(&[1, 4, u64::MAX]));
+        let frames = (0..input.number(11)).map(|nth| {
+            let seq = first.0.saturating_add(nth % calls * stride).min(u64::MAX >> 2);
+            let says = if let Says::Ack { .. } = says { Says::Ack { end: Seq(seq + 1) } } else { says };
+            Frame { seq: Seq(seq), says }
+        });
+        network.hosts[0].cannot_send = input.flag();
+        sessions[at].say_all(network, frames);
+        network.run(20 * US);
+        network.hosts[0].cannot_send = false;
+        let before = network.sent.len();
+        network.run(Duration::ZERO);
+        assert!(
+            network.sent[before..].iter().map(|packet| packet.bytes.len()).sum::<usize>() <= BACKLOG_BYTES
+        );
     }
 
     /// Sends the chunks that the latest grants ask for, leaving some out and lying about the rest.
@@ -200,6 +225,17 @@ impl Attack<'_> {
         }
         session.send_bulk(&mut self.network, message, header, body);
     }
+}
+
+/// Any name for a session, or that of the newest, which may be another's. The attacker does not outrun its welcome.
+fn name(network: &mut Network, input: &mut Input<'_>) -> SessionId {
+    let number = input.number(64);
+    let newest = network.sent.iter().rev().find_map(|packet| {
+        let welcome =
+            Sealed::<Welcome>::parse(&packet.bytes).ok().filter(|_| packet.bytes[0] == kind::WELCOME)?;
+        Some(SessionId(welcome.header.session.get()))
+    });
+    newest.filter(|_| number == 3).inspect(|_| network.run(MS)).unwrap_or(SessionId(number ^ 4))
 }
 
 fn parameters(input: &mut Input<'_>) -> Parameters {
