@@ -1,29 +1,41 @@
 //! Tests that join whole endpoints on a virtual clock. Each ends by checking that nothing is left.
+//!
+//! The fuzzers build this too, without dev-dependencies, and need only `hostile` and its harness.
 
+#[cfg(test)]
 mod addresses;
+#[cfg(test)]
 mod bounds;
 mod bulk_lane;
+#[cfg(test)]
 mod calls;
 #[cfg(test)]
 mod deadlines;
+#[cfg(test)]
 mod failover;
 pub mod hostile;
 #[cfg(test)]
 mod impostors;
 #[cfg(test)]
 mod long_messages;
+#[cfg(test)]
 mod members;
 mod network;
+#[cfg(test)]
 mod one_packet;
+#[cfg(test)]
 mod overload;
 #[cfg(test)]
 mod paths;
+#[cfg(test)]
 mod recovery;
 #[cfg(test)]
 mod restarts;
+#[cfg(test)]
 mod sessions;
 #[cfg(test)]
 mod slow_handlers;
+#[cfg(test)]
 mod steps;
 #[cfg(test)]
 mod trickling;
