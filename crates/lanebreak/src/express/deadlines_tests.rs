@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 
 use super::*;
 use crate::wait::block_for;
-use crate::{Doubt, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal};
+use crate::{Call, Doubt, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal};
 
 const PROMISED: Duration = Duration::from_secs(2);
 /// What the promise allows beyond a call's timeout.
@@ -43,6 +43,11 @@ fn hold_locks(endpoint: &Endpoint) -> Vec<mpsc::Sender<()>> {
 
 /// Stops the endpoint's own thread until the result is dropped.
 fn stop_own_thread(endpoint: &Endpoint) -> mpsc::Sender<()> {
+    trap_own_thread(endpoint).0
+}
+
+/// The same, and gives the call in whose ending that thread has stopped.
+fn trap_own_thread(endpoint: &Endpoint) -> (mpsc::Sender<()>, Call) {
     struct Trap(mpsc::Sender<bool>, Mutex<mpsc::Receiver<()>>);
     impl Wake for Trap {
         fn wake(self: Arc<Self>) {
@@ -55,9 +60,9 @@ fn stop_own_thread(endpoint: &Endpoint) -> mpsc::Sender<()> {
         let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
         let waker = Waker::from(Arc::new(Trap(spring, released.into())));
         // Nobody waits for this call, so the endpoint's own thread fires its timer.
-        let call = pin!(endpoint.with_timeout(Duration::from_millis(10)).call(dead, "echo", ""));
-        (call.poll(&mut Context::from_waker(&waker)).is_pending() && sprung.recv().unwrap())
-            .then_some(release)
+        let mut call = endpoint.with_timeout(Duration::from_millis(10)).call(dead, "echo", "");
+        (pin!(&mut call).poll(&mut Context::from_waker(&waker)).is_pending() && sprung.recv().unwrap())
+            .then_some((release, call))
     };
     std::iter::repeat_with(try_once).flatten().next().unwrap()
 }
@@ -75,10 +80,11 @@ fn assert_in_time(timeout: Duration, wait: impl FnOnce()) {
 #[test]
 fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     let (server, client, (_socket, dead)) = (endpoint(), endpoint(), silent_peer());
-    let cancelled = client.call(dead, "echo", "");
-    cancelled.cancel();
-    assert_eq!(cancelled.wait().unwrap_err().outcome(), Outcome::NotExecuted);
+    let [awaited, left] = [(); 2].map(|()| client.call(dead, "echo", ""));
     let (held, runtime) = (hold_locks(&client), runtime());
+    awaited.cancel();
+    left.cancel();
+    let awaited = thread::spawn(move || awaited.wait());
     let timed_step = || {
         let (began, step) = (Instant::now(), client.step([(server.address(), "echo", ""); 300]));
         async move { (step.await, began.elapsed()) }
@@ -90,14 +96,23 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     for result in blocking.0.into_iter().chain(task.0) {
         assert_eq!(result.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
+    // Only the protocol knows that a cancelled call never left, so it can say that only once the stop is over.
+    assert_eq!(awaited.join().unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     drop(held);
+    let began = Instant::now();
+    // To ask for its result would end it as overdue.
+    while !format!("{left:?}").contains("ended: true") {
+        assert!(began.elapsed() < HUNG_AFTER, "the cancelled call hung");
+        thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(left.wait().unwrap_err().outcome(), Outcome::NotExecuted);
     assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
 }
 
 #[test]
 fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
     let (server, client) = (endpoint(), endpoint());
-    let _stopped = (stop_own_thread(&client), hold_locks(&client));
+    let ((stopped, trapped), held) = (trap_own_thread(&client), hold_locks(&client));
     let (runtime, (tell, told)) = (runtime(), mpsc::channel());
     let call = client.call(server.address(), "echo", "");
     runtime.spawn(async move { tell.send(call.await) });
@@ -105,6 +120,8 @@ fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a
     for result in [blocking, told.recv_timeout(HUNG_AFTER).ok()] {
         assert_eq!(result.expect("the call hung").unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
+    drop((stopped, held));
+    block_for(pin!(trapped), HUNG_AFTER).expect("the trapped call hung").unwrap_err();
 }
 
 #[test]
