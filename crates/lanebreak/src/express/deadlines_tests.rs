@@ -35,7 +35,7 @@ fn silent_peer() -> (UdpSocket, SocketAddr) {
 fn hold_locks(endpoint: &Endpoint) -> Vec<mpsc::Sender<()>> {
     let hold = |partition: crate::express::Partition| {
         let ((spring, sprung), (release, released)) = (mpsc::channel(), mpsc::channel());
-        thread::spawn(move || partition.inspect(|_| (spring.send(()), released.recv())));
+        thread::spawn(move || partition.hold_lock(|| (spring.send(()), released.recv())));
         sprung.recv().map(|()| release).unwrap()
     };
     endpoint.lanes().callers().map(hold).collect()
@@ -165,6 +165,39 @@ fn a_call_on_a_closed_endpoint_ends_while_its_stats_are_read() {
 }
 
 #[test]
+fn asking_for_stats_or_suspects_waits_for_no_thread_that_has_stopped_in_a_turn() {
+    let (server, client, (tell, told)) = (endpoint(), endpoint(), mpsc::channel());
+    client.call(server.address(), "echo", "").wait().unwrap();
+    let (_held, asker) = (hold_locks(&client), client.clone());
+    thread::spawn(move || tell.send((asker.suspects(), asker.stats().counters.calls_ok)));
+    assert_eq!(told.recv_timeout(HUNG_AFTER / 3), Ok((Vec::new(), 1)));
+}
+
+#[test]
+fn a_thread_that_calls_opens_few_of_the_packets_that_have_gathered_behind_a_stopped_turn() {
+    const PACKETS: u64 = 1_000;
+    let (client, (socket, dead)) = (endpoint(), silent_peer());
+    let (stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    // With no call open, a thread that calls would read first.
+    let _open = client.call(dead, "echo", "");
+    let opened = || client.stats().counters.dropped_malformed;
+    caller.hold_lock(|| {
+        for _ in 0..PACKETS {
+            socket.send_to(&[0; 40], client.address()).unwrap();
+            while caller.read().0 == 0 {}
+        }
+    });
+    let _call = client.call(dead, "echo", "");
+    assert!(opened() < PACKETS / 2, "it opened {}", opened());
+    drop(stopped);
+    let began = Instant::now();
+    while opened() < PACKETS {
+        assert!(began.elapsed() < HUNG_AFTER, "only {} were ever opened", opened());
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
 fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped() {
     struct Tell(mpsc::Sender<()>);
     impl Wake for Tell {
@@ -191,37 +224,22 @@ fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_h
 }
 
 #[test]
-fn calls_go_on_though_the_own_thread_stops_while_it_catches_up() {
+fn calls_go_on_though_the_own_thread_has_stopped_and_timers_are_overdue() {
     let (server, client, runtime, (_socket, dead)) = (endpoint(), endpoint(), runtime(), silent_peer());
-    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    let _stopped = stop_own_thread(&client);
     let fall_behind = || {
         let unwatched = client.with_timeout(Duration::from_millis(20)).call(dead, "echo", "").detached();
-        let _held = (hold_locks(&client), unwatched);
+        let held = (hold_locks(&client), unwatched);
         thread::sleep(Duration::from_millis(30));
-        caller.catch_up(client.lanes().clock.now());
+        drop(held);
     };
     fall_behind();
     client.call(server.address(), "echo", "").wait().expect("a thread takes over at once");
     fall_behind();
-    thread::sleep(crate::express::own_thread::LEASE);
-    let call = client.call(server.address(), "echo", "");
-    runtime.block_on(runtime.spawn(call)).unwrap().expect("a task takes over after the lease");
-}
-
-#[test]
-fn a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped() {
-    let (server, client, runtime, (_socket, dead)) = (endpoint(), endpoint(), runtime(), silent_peer());
-    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
-    client.call(server.address(), "echo", "").wait().unwrap();
-    let _unwatched = client.with_timeout(Duration::from_millis(20)).call(dead, "echo", "");
-    let held = hold_locks(&client);
-    thread::sleep(Duration::from_millis(30));
-    caller.catch_up(client.lanes().clock.now());
-    drop(held);
     // Waits until the holder has let go.
-    caller.inspect(|_| ());
+    client.lanes().caller().hold_lock(|| ());
     let call = client.call(server.address(), "echo", "");
-    runtime.block_on(runtime.spawn(call)).unwrap().expect("it was left in the mail");
+    runtime.block_on(runtime.spawn(call)).unwrap().expect("so does a task");
 }
 
 #[test]

@@ -6,12 +6,12 @@
 //! wakes one thread at its server and at most one at its caller. The endpoint's [own thread](own_thread) does whatever
 //! the application leaves undone.
 
-mod catch_up;
 #[cfg(feature = "tokio")]
 mod cork;
 mod deadlines;
 mod drain;
 mod event_loops;
+mod figures;
 #[cfg(feature = "tokio")]
 mod io_driver;
 mod looks;
@@ -31,6 +31,7 @@ mod sender;
 mod state;
 mod threads;
 mod turn_lock;
+mod unopened;
 mod watchdog;
 
 /// What the hand-over is built from. Its model check puts other types here.

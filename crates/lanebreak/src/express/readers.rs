@@ -74,7 +74,7 @@ impl Partition {
         let (pollers, lanes) = (&self.shared().readers.pollers, self.lanes());
         let goes_on = pollers.go_on(polls, lanes.clock.now(), lanes.express.cores);
         match lanes.settings.express_polling {
-            Polling::Briefly if goes_on => _ = self.attend_briefly(),
+            Polling::Briefly if goes_on => _ = self.attend(),
             Polling::Yielding => std::thread::yield_now(),
             _ => {}
         }

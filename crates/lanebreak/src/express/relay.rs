@@ -2,8 +2,8 @@
 //!
 //! A waking from another thread puts a task at the end of Tokio's global queue. One from the driver, as a timer's is,
 //! goes to a worker's own queue. So the wakers are left here, and a task that waits only for a pipe calls them.
-//! What must stay true: a waker that is left here is called, by that task, by the [watchdog](super::watchdog)
-//! after [`MAX_DELAY`], or when the runtime or the endpoint goes.
+//! What must stay true: a waker that is left here is called, by that task, by the next [request's](Spawner), by the
+//! [watchdog](super::watchdog) after [`MAX_DELAY`], or when the runtime or the endpoint goes.
 
 use std::io::{self, PipeWriter, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use super::Partition;
 use crate::callbacks::{self, Guarded};
 use crate::lanes::Lanes;
+use crate::serve::Spawner;
 
 /// A busy worker looks for I/O about as often as it takes two tasks from the global queue, so a short one is no slower.
 const BACKLOG_TASKS: usize = 4;
@@ -31,6 +32,7 @@ pub(super) struct Relays(RwLock<Vec<Arc<Relay>>>);
 
 pub(crate) struct Relay {
     runtime: Handle,
+    spawner: Arc<Spawner>,
     lanes: Weak<Lanes>,
     /// `None` once the relay has been dismissed.
     pending: Mutex<Option<Pending>>,
@@ -87,12 +89,13 @@ impl Relay {
         let (bell, ear) = pipe::pipe()?;
         let bell = bell.into_nonblocking_fd()?.into();
         let pending = Some(Pending { bell, wakers: Vec::new(), due: Time::NEVER }).into();
-        let relay = Arc::new(Self { runtime: runtime.clone(), lanes: Arc::downgrade(lanes), pending });
+        let (runtime, spawner) = (runtime.clone(), Spawner::current());
+        let relay = Arc::new(Self { runtime, spawner, lanes: Arc::downgrade(lanes), pending });
         Ok((relay.clone(), RelayTask { relay, ear }))
     }
 
     /// Wakes a task of the relay's runtime.
-    pub fn wake(&self, waker: Guarded<Waker>) {
+    pub fn wake(self: &Arc<Self>, waker: Guarded<Waker>) {
         let is_on_it = || Handle::try_current().is_ok_and(|current| current.id() == self.runtime.id());
         let would_wait = !is_on_it() && self.runtime.metrics().global_queue_depth() > BACKLOG_TASKS;
         let Some(lanes) = would_wait.then(|| self.lanes.upgrade()).flatten() else {
@@ -106,10 +109,16 @@ impl Relay {
         if pending.wakers.is_empty() {
             pending.due = lanes.clock.now() + MAX_DELAY;
             lanes.express.threads.watchdog.on_deadline(pending.due);
+            self.spawner.flush_first(Arc::downgrade(self));
             // If the pipe is full, the bell is ringing already.
             let _ = pending.bell.write(&[0]);
         }
         pending.wakers.push(waker);
+    }
+
+    /// Calls the wakers.
+    pub fn flush(&self) {
+        self.flush_if_due(Time::NEVER);
     }
 
     /// Calls the wakers if they are due by `time`. Otherwise returns when they will be.
@@ -149,7 +158,7 @@ struct RelayTask {
 impl RelayTask {
     async fn run(self) {
         while self.ear.readable().await.is_ok() && !matches!(self.ear.try_read(&mut [0; 64]), Ok(0)) {
-            self.relay.flush_if_due(Time::NEVER);
+            self.relay.flush();
         }
     }
 }

@@ -40,11 +40,6 @@ impl RuntimeReader {
         self.task.wake();
     }
 
-    /// The task takes a turn when it is next recalled, though no packet has come.
-    pub fn expect_mail(&self) {
-        self.is_corked.store(true, SeqCst);
-    }
-
     /// The task ends when it is next recalled.
     pub fn dismiss(&self) {
         *self.readiness() = None;
@@ -132,12 +127,10 @@ impl ReadingTask {
                 tokio::task::yield_now().await;
                 readers.runtime.is_corked.store(false, SeqCst);
             }
-            while !partition.attend_briefly() {
+            while !partition.attend() {
                 tokio::task::yield_now().await;
             }
-            let is_idle =
-                !partition.shared().has_open_calls() && !partition.shared().has_held_back.load(SeqCst);
-            if readers.pollers.succeed() && is_idle {
+            if readers.pollers.succeed() && !partition.shared().has_open_calls() {
                 return self.retire();
             }
         }

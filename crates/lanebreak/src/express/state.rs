@@ -31,8 +31,6 @@ pub(crate) enum Command {
     Cancel(Arc<Slot>),
     Answer(RequestId, Answer),
     FromBulk(ToExpress),
-    /// A packet that was read by somebody who could not hand it in.
-    Packet(Arrival, Box<[u8]>),
     Route(Method, Handler),
     SetKeys(Box<Keys>),
     Drain(Arc<Ending>),
@@ -66,13 +64,15 @@ pub(super) struct State {
     dispatcher: Dispatcher,
     meter: Meter,
     drain: Drain,
+    /// [`Express::suspect_changes`], when the suspects were last listed.
+    listed_changes: u64,
     /// The time for which the lock has been held in turns that did something.
     pub busy: Duration,
 }
 
 impl State {
     pub fn new(express: Express<Ending>, dispatcher: Dispatcher, meter: Meter) -> Self {
-        Self { express, dispatcher, meter, drain: Drain::default(), busy: Duration::ZERO }
+        Self { express, dispatcher, meter, drain: Drain::default(), listed_changes: 0, busy: Duration::ZERO }
     }
 
     pub fn obey(&mut self, now: Time, command: Command) {
@@ -95,7 +95,6 @@ impl State {
                 self.express.answer(now, id, answer);
             }
             Command::FromBulk(report) => self.express.handle_handoff(now, report),
-            Command::Packet(arrival, packet) => self.receive(now, arrival, &packet),
             Command::Route(method, handler) => self.dispatcher.routes.insert(Some(method), handler),
             Command::SetKeys(keys) => self.express.set_keys(*keys),
             Command::Suspect(peer) => self.express.adopt_suspect(now, peer),
@@ -175,8 +174,10 @@ impl State {
         self.express.close(now);
     }
 
-    pub fn suspects(&self) -> Vec<SocketAddr> {
-        self.express.suspects().collect()
+    pub fn suspects_if_changed(&mut self) -> Option<Arc<[SocketAddr]>> {
+        let changes = self.express.suspect_changes();
+        let has_changed = std::mem::replace(&mut self.listed_changes, changes) != changes;
+        has_changed.then(|| self.express.suspects().collect())
     }
 
     pub fn stats(&self) -> Stats {

@@ -1,5 +1,4 @@
 //! A thread that takes no turns, and only sweeps the [deadlines](super::deadlines) and the wakers that a relay has left lying.
-//! It also ends the application's [holding back](super::catch_up).
 //!
 //! The endpoint's own thread sweeps deadlines too, but it also takes turns, and so may be the very thread that has stopped
 //! in the middle of one. What must stay true: the watchdog sweeps no later than any watched call is overdue, until
@@ -50,7 +49,7 @@ impl Watchdog {
         Ok(())
     }
 
-    /// A call, a waker or held-back work that is overdue `at` has just been added.
+    /// A call or a waker that is overdue `at` has just been added.
     pub fn on_deadline(&self, at: Time) {
         if at.0 < self.sweep_at.load(SeqCst) && at.0 < self.sweep_at.fetch_min(at.0, SeqCst) {
             self.wake();
@@ -77,7 +76,6 @@ impl Watchdog {
             self.sweep_at.store(Time::NEVER.0, SeqCst);
             for caller in lanes.callers() {
                 self.sweep_at.fetch_min(caller.shared().deadlines.sweep(now).0, SeqCst);
-                self.sweep_at.fetch_min(caller.end_holding_back(now).0, SeqCst);
             }
             #[cfg(feature = "tokio")]
             self.sweep_at.fetch_min(lanes.express.relays.flush_neglected(now).0, SeqCst);

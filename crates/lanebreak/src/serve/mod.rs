@@ -19,5 +19,7 @@ pub use self::job::Job;
 pub(crate) use self::job::Queue;
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
+#[cfg(feature = "tokio")]
+pub(crate) use self::spawner::Spawner;
 #[cfg(feature = "tower")]
 pub(crate) use self::task::Ready;

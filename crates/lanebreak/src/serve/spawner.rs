@@ -4,23 +4,40 @@
 //! in one queue for all the handlers on a runtime. A few get their tasks at once, and each task that begins spawns the
 //! next two. What must stay true: a request waits here only while some task has not begun, and each of those goes on
 //! with the queue, or drops it with its runtime.
+//!
+//! The end of a call comes before any request. So the unstarted tasks are bounded by the time that they will take, and
+//! each task that begins first calls the wakers that lie in the runtime's [relays](Relay). A worker may run 240 such tasks
+//! before it looks for I/O, which is how a relay is heard otherwise.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 
 use super::task::Pending;
+use crate::express::Relay;
 
 /// A request gets its task at once while a worker has fewer unstarted. Each may go to the global queue, which a busy
 /// worker visits seldom. It is more than one, since a worker can keep one where no other can take it.
 const AT_ONCE_PER_WORKER: usize = 2;
 /// Half as many tasks as a worker runs between two looks at its timers.
 const MAX_UNSTARTED_PER_WORKER: usize = 30;
+/// How long a worker's unstarted tasks may take. Tokio runs up to three of its successors with each, so a task that is
+/// woken waits four times as long.
+const MAX_UNSTARTED_TIME: Duration = Duration::from_micros(500);
+/// The time of a first poll is averaged over so many, since on a busy core one in dozens loses a time slice.
+const AVERAGED_POLLS: u64 = 64;
 
-pub(super) struct Spawner {
+pub(crate) struct Spawner {
     pub runtime: Handle,
     workers: usize,
+    /// A moving average of how long a task's first poll takes, by the clock.
+    poll_ns: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -28,6 +45,8 @@ pub(super) struct Spawner {
 struct State {
     queue: VecDeque<Pending>,
     unstarted: usize,
+    /// The relays in which wakers may lie.
+    relays: Vec<Weak<Relay>>,
 }
 
 /// Held by a task until its first poll.
@@ -43,13 +62,20 @@ impl Spawner {
         let known = all.iter().filter_map(Weak::upgrade).find(|spawner| spawner.runtime.id() == runtime.id());
         known.unwrap_or_else(|| {
             let workers = runtime.metrics().num_workers();
-            let spawner = Arc::new(Self { runtime, workers, state: Mutex::default() });
+            let spawner = Arc::new(Self { runtime, workers, poll_ns: 0.into(), state: Mutex::default() });
             all.push(Arc::downgrade(&spawner));
             spawner
         })
     }
 
-    pub fn spawn(self: Arc<Self>, request: Pending) {
+    /// Has the next task that begins flush `relay`.
+    pub fn flush_first(&self, relay: Weak<Relay>) {
+        let relays = &mut self.state().relays;
+        relays.retain(|known| known.strong_count() > 0 && !known.ptr_eq(&relay));
+        relays.push(relay);
+    }
+
+    pub(super) fn spawn(self: Arc<Self>, request: Pending) {
         let mut state = self.state();
         if state.unstarted >= AT_ONCE_PER_WORKER * self.workers {
             return state.queue.push_back(request);
@@ -62,9 +88,24 @@ impl Spawner {
     fn spawn_with_permit(self: Arc<Self>, request: Pending) {
         let permit = Permit(Some(self.clone()));
         self.runtime.spawn(async move {
-            permit.pass_on();
-            request.run().await;
+            let (mut first, mut run) = (permit.pass_on().map(|it| (it, Instant::now())), pin!(request.run()));
+            poll_fn(|context| {
+                let polled = run.as_mut().poll(context);
+                first.take().inspect(|(spawner, began)| spawner.on_first_poll(began.elapsed()));
+                polled
+            })
+            .await;
         });
+    }
+
+    fn on_first_poll(&self, took: Duration) {
+        let sum = (AVERAGED_POLLS - 1) * self.poll_ns.load(Relaxed) + took.as_nanos() as u64;
+        self.poll_ns.store(sum / AVERAGED_POLLS, Relaxed);
+    }
+
+    fn max_unstarted(&self) -> usize {
+        let fit = MAX_UNSTARTED_TIME.as_nanos() as u64 / self.poll_ns.load(Relaxed).max(1);
+        (fit as usize).clamp(AT_ONCE_PER_WORKER, MAX_UNSTARTED_PER_WORKER) * self.workers
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -73,14 +114,17 @@ impl Spawner {
 }
 
 impl Permit {
-    fn pass_on(mut self) {
-        let Some(spawner) = self.0.take() else { return };
-        let mut state = spawner.state();
-        let may_grow = state.unstarted < MAX_UNSTARTED_PER_WORKER * spawner.workers;
-        let next = [state.queue.pop_front(), may_grow.then(|| state.queue.pop_front()).flatten()];
-        state.unstarted = state.unstarted - 1 + next.iter().flatten().count();
+    fn pass_on(mut self) -> Option<Arc<Spawner>> {
+        let spawner = self.0.take()?;
+        let (most, mut state) = (spawner.max_unstarted(), spawner.state());
+        let others = state.unstarted - 1;
+        let next = [0, 1].map(|nth| (others + nth < most).then(|| state.queue.pop_front()).flatten());
+        state.unstarted = others + next.iter().flatten().count();
+        let relays = std::mem::take(&mut state.relays);
         drop(state);
+        relays.iter().filter_map(Weak::upgrade).for_each(|relay| relay.flush());
         next.into_iter().flatten().for_each(|request| spawner.clone().spawn_with_permit(request));
+        Some(spawner)
     }
 }
 

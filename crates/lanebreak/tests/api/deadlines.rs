@@ -1,7 +1,9 @@
 //! A deadline waits behind no other work. Wherever they can, these tests count work instead of measuring time.
 
-use std::sync::Arc;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use lanebreak::{MAX_TIMEOUT, Outcome};
@@ -43,6 +45,63 @@ fn a_task_that_is_woken_does_not_wait_behind_a_burst_of_requests_for_many_method
     let before_the_task = runtime.block_on(runtime.spawn(async move { served.load(SeqCst) })).unwrap();
     assert!(before_the_task < 200, "{before_the_task} requests went first");
     assert_eq!(runtime.block_on(burst).iter().flatten().count(), BURST);
+}
+
+/// Has `runtime` work off a burst of slow requests, and runs `midway` in one of them. `served` counts them.
+fn serve_slowly(runtime: &Runtime, served: Arc<AtomicUsize>, midway: impl Fn() + Send + Sync + 'static) {
+    const BURST: usize = 200;
+    let (client, entered) = (bind(builder()), runtime.enter());
+    let slow = Handler::tokio(move |_| {
+        compute(Duration::from_micros(500));
+        if served.fetch_add(1, SeqCst) == BURST / 2 {
+            midway();
+        }
+        std::future::ready(Ok(Bytes::new()))
+    });
+    let server = bind(builder().handle("slow", slow));
+    drop(entered);
+    let burst = client.step([(server.address(), "slow", ""); BURST]);
+    eventually("the burst has arrived", || server.stats().counters.requests_dispatched == BURST as u64);
+    runtime.block_on(burst);
+}
+
+#[test]
+fn a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow() {
+    let (runtime, served, (tell, told)) = (one_thread(), Arc::<AtomicUsize>::default(), mpsc::channel());
+    serve_slowly(&runtime, served.clone(), move || {
+        let (before, served, tell) = (served.load(SeqCst), served.clone(), tell.clone());
+        tokio::spawn(async move { tell.send(served.load(SeqCst) - before) });
+    });
+    // There is no count if the host stood still until the requests had run out of time.
+    told.try_iter().for_each(|ahead| assert!(ahead < 10, "{ahead} requests went first"));
+}
+
+#[test]
+fn a_call_that_ends_does_not_wait_until_a_runtime_that_serves_looks_for_io() {
+    let runtime = runtime::Builder::new_current_thread().enable_all().event_interval(1_000).build().unwrap();
+    let (client, served, (_socket, dead)) = (bind(builder()), Arc::<AtomicUsize>::default(), silent_peer());
+    let (call, (tell, told)) = (Arc::new(Mutex::new(client.call(dead, "echo", ""))), mpsc::channel());
+    let (polled, seen, handle) = (call.clone(), served.clone(), runtime.handle().clone());
+    let waiter = runtime.spawn(async move {
+        poll_fn(|context| Pin::new(&mut *polled.lock().unwrap()).poll(context)).await.unwrap_err();
+        (seen.load(SeqCst), Instant::now())
+    });
+    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
+    serve_slowly(&runtime, served.clone(), move || {
+        let end_behind_a_backlog = || {
+            (0..100).for_each(|_| drop(handle.spawn(async {})));
+            let _ = tell.send((served.load(SeqCst), Instant::now()));
+            let call = call.lock().unwrap();
+            call.cancel();
+            eventually("it has ended", || format!("{call:?}").contains("ended: true"));
+        };
+        thread::scope(|scope| _ = scope.spawn(end_behind_a_backlog));
+    });
+    let (after, seen_at) = runtime.block_on(waiter).unwrap();
+    let Ok((before, ended_at)) = told.try_recv() else { return };
+    let (ahead, took) = (after.saturating_sub(before), seen_at.saturating_duration_since(ended_at));
+    // On a host that stands still for 80 ms, the task is woken by way of the backlog.
+    assert!(ahead < 40 || took >= Duration::from_millis(80), "{ahead} requests went first");
 }
 
 #[test]
@@ -106,8 +165,8 @@ fn a_call_ends_on_another_executor_inside_a_runtime_with_a_backlog() {
 
 fn sleep_inside_a_runtime_with_a_backlog(after: Duration) {
     let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
-    let (handle, (done, is_done)) = (runtime.handle().clone(), std::sync::mpsc::channel());
-    struct Tell(std::sync::mpsc::Sender<()>);
+    let (handle, (done, is_done)) = (runtime.handle().clone(), mpsc::channel());
+    struct Tell(mpsc::Sender<()>);
     impl std::task::Wake for Tell {
         fn wake(self: Arc<Self>) {
             let _ = self.0.send(());

@@ -234,6 +234,11 @@ impl<T> Express<T> {
         self.caller.suspects()
     }
 
+    /// How often a peer has joined or left the [suspects](Self::suspects).
+    pub fn suspect_changes(&self) -> u64 {
+        self.caller.suspect_changes()
+    }
+
     /// Whether `peer` is among the [suspects](Self::suspects).
     pub fn is_suspect(&self, peer: SocketAddr) -> bool {
         self.caller.is_suspect(peer)
