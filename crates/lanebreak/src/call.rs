@@ -131,7 +131,10 @@ impl<T> Call<T> {
         };
         #[cfg(feature = "tokio")]
         if !polls_again && !self.slot.has_ended() {
-            self.slot.wake_by(self.relay());
+            let relay = self.relay();
+            // Calls that have ended come before those that this worker may go on to start.
+            relay.iter().for_each(|relay| relay.flush());
+            self.slot.wake_by(relay);
         }
         if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use lanebreak::{MAX_TIMEOUT, Outcome};
+use lanebreak::{Call, MAX_TIMEOUT, Outcome};
 use tokio::runtime::{self, Runtime};
+use tokio::task::JoinHandle;
 
 use crate::*;
 
@@ -76,32 +77,72 @@ fn a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow() {
     told.try_iter().for_each(|ahead| assert!(ahead < 10, "{ahead} requests went first"));
 }
 
+/// On a host that stands still for so long, a task is woken by way of its runtime's backlog after all.
+const RELAY_DELAY: Duration = Duration::from_millis(80);
+
+/// Has a task sleep on `call`. That task gives the `count` and the time at which it saw the end.
+fn await_elsewhere(
+    runtime: &Runtime,
+    call: Call,
+    count: Arc<AtomicUsize>,
+) -> (Arc<Mutex<Call>>, JoinHandle<(usize, Instant)>) {
+    let call = Arc::new(Mutex::new(call));
+    let polled = call.clone();
+    let waiter = runtime.spawn(async move {
+        poll_fn(|context| Pin::new(&mut *polled.lock().unwrap()).poll(context)).await.unwrap_err();
+        (count.load(SeqCst), Instant::now())
+    });
+    // A waiter first polls the socket for a while.
+    for _ in 0..5 {
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(2)).await });
+    }
+    (call, waiter)
+}
+
+fn end(call: &Mutex<Call>) {
+    let call = call.lock().unwrap();
+    call.cancel();
+    eventually("it has ended", || format!("{call:?}").contains("ended: true"));
+}
+
 #[test]
 fn a_call_that_ends_does_not_wait_until_a_runtime_that_serves_looks_for_io() {
     let runtime = runtime::Builder::new_current_thread().enable_all().event_interval(1_000).build().unwrap();
-    let (client, served, (_socket, dead)) = (bind(builder()), Arc::<AtomicUsize>::default(), silent_peer());
-    let (call, (tell, told)) = (Arc::new(Mutex::new(client.call(dead, "echo", ""))), mpsc::channel());
-    let (polled, seen, handle) = (call.clone(), served.clone(), runtime.handle().clone());
-    let waiter = runtime.spawn(async move {
-        poll_fn(|context| Pin::new(&mut *polled.lock().unwrap()).poll(context)).await.unwrap_err();
-        (seen.load(SeqCst), Instant::now())
-    });
-    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
+    let (client, served, (_socket, dead)) =
+        (bind(builder().tokio_has_io()), Arc::<AtomicUsize>::default(), silent_peer());
+    let (call, waiter) = await_elsewhere(&runtime, client.call(dead, "echo", ""), served.clone());
+    let (handle, (tell, told)) = (runtime.handle().clone(), mpsc::channel());
     serve_slowly(&runtime, served.clone(), move || {
         let end_behind_a_backlog = || {
             (0..100).for_each(|_| drop(handle.spawn(async {})));
             let _ = tell.send((served.load(SeqCst), Instant::now()));
-            let call = call.lock().unwrap();
-            call.cancel();
-            eventually("it has ended", || format!("{call:?}").contains("ended: true"));
+            end(&call);
         };
         thread::scope(|scope| _ = scope.spawn(end_behind_a_backlog));
     });
     let (after, seen_at) = runtime.block_on(waiter).unwrap();
     let Ok((before, ended_at)) = told.try_recv() else { return };
     let (ahead, took) = (after.saturating_sub(before), seen_at.saturating_duration_since(ended_at));
-    // On a host that stands still for 80 ms, the task is woken by way of the backlog.
-    assert!(ahead < 40 || took >= Duration::from_millis(80), "{ahead} requests went first");
+    assert!(ahead < 40 || took >= RELAY_DELAY, "{ahead} requests went first");
+}
+
+#[test]
+fn a_call_that_ends_does_not_wait_until_a_runtime_that_starts_calls_looks_for_io() {
+    const STARTERS: usize = 200;
+    let runtime = runtime::Builder::new_current_thread().enable_all().event_interval(1_000).build().unwrap();
+    let (client, started, (_socket, dead)) =
+        (bind(builder().tokio_has_io()), Arc::<AtomicUsize>::default(), silent_peer());
+    let (call, waiter) = await_elsewhere(&runtime, client.call(dead, "echo", ""), started.clone());
+    for (client, started) in std::iter::repeat_n((client, started), STARTERS) {
+        runtime.spawn(async move {
+            started.fetch_add(1, SeqCst);
+            client.call(dead, "echo", "").await
+        });
+    }
+    let began = Instant::now();
+    end(&call);
+    let (ahead, seen_at) = runtime.block_on(waiter).unwrap();
+    assert!(ahead < STARTERS / 2 || seen_at >= began + RELAY_DELAY, "{ahead} calls began first");
 }
 
 #[test]
