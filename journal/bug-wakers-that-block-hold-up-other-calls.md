@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -10,20 +10,21 @@ Two calls to a dead peer had wakers that slept. A third, with a timeout of 50 ms
 
 ## Cause
 
-Whoever ends a call runs its waker. The first held up the endpoint's own thread, and the second the watchdog, so nobody was left to fire a timer. With one of them stopped, calls still end in time.
-The destructor of a long message or of a lent buffer also holds up the thread that runs it. That was not tested.
+Whoever ends a call runs its waker. The first held up the endpoint's own thread, and the second the watchdog, so nobody was left to fire a timer.
 
-## What was tried
+## Fix
 
-Nothing was built. One more thread only needs one more waker, so a fix must start a thread whenever the last is stuck, or cost each call a second waking.
-The wakers of Tokio and of `wait` do not block.
+Before a watchdog calls a waker, it hands its watch to another, which it starts if there is none (`express/watchdog.rs`). That one sweeps 2 ms later. A relay gives out its wakers one at a time, so one that blocks takes no others with it.
+
+Up to 256 watchdogs may be held up at once. Each waker that blocks delays the calls that are overdue behind it by 2 ms, so some 25 at one instant use up the 100 ms.
+The destructor of a long message, of a lent buffer or of a waker still holds up the thread that runs it. That was not tested.
 
 ## Test
 
-`crates/lanebreak/src/express/deadlines_tests.rs`. It runs in real time, so it only reports its result.
+`crates/lanebreak/src/express/deadlines_tests.rs`: `wakers_that_block_delay_the_end_of_no_other_call` and `calls_that_are_overdue_together_end_though_each_has_a_waker_that_blocks`.
 
-    cargo test -p lanebreak --lib wakers_that_block
+    cargo test -p lanebreak --lib that_block
 
 ## Cost
 
-None.
+An endpoint whose watchdog has once had to wake somebody keeps a second one, asleep.

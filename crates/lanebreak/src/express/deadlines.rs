@@ -28,11 +28,14 @@ impl Deadlines {
     }
 
     /// Ends the calls that are overdue, and forgets those that have ended. Returns when to sweep again at the latest.
-    pub fn sweep(&self, now: Time) -> Time {
+    pub fn sweep(&self, now: Time, before_waking: &dyn Fn()) -> Time {
         loop {
             // Ending a call wakes the application, which must not hold up another sweep.
             match self.pop_overdue(now) {
-                Ok(slot) => _ = slot.end_if_overdue(now),
+                Ok(slot) => {
+                    before_waking();
+                    slot.end_if_overdue(now);
+                }
                 Err(next) => return next,
             }
         }

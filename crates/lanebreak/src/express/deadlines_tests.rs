@@ -243,6 +243,30 @@ fn calls_go_on_though_the_own_thread_has_stopped_and_timers_are_overdue() {
 }
 
 #[test]
+fn calls_that_are_overdue_together_end_though_each_has_a_waker_that_blocks() {
+    struct Block(mpsc::Sender<()>, Mutex<mpsc::Receiver<()>>);
+    impl Wake for Block {
+        fn wake(self: Arc<Self>) {
+            let _ = (self.0.send(()), self.1.lock().unwrap().recv());
+        }
+    }
+    let (client, (_socket, dead), (spring, sprung)) = (endpoint(), silent_peer(), mpsc::channel());
+    let _stopped = stop_own_thread(&client);
+    let start = |_| {
+        let (release, released) = mpsc::channel();
+        let waker = Waker::from(Arc::new(Block(spring.clone(), released.into())));
+        let mut call = client.with_timeout(Duration::from_millis(50)).call(dead, "echo", "");
+        (release, pin!(&mut call).poll(&mut Context::from_waker(&waker)).is_pending(), call)
+    };
+    // This thread must not be the one that ends them.
+    let _held = hold_locks(&client);
+    let calls = Vec::from_iter((0..20).map(start));
+    for _ in calls.iter().filter(|(_, waits, _)| *waits) {
+        sprung.recv_timeout(HUNG_AFTER / 3).expect("a call hung");
+    }
+}
+
+#[test]
 fn wakers_that_block_delay_the_end_of_no_other_call() {
     struct Block(mpsc::Sender<()>);
     impl Wake for Block {
@@ -250,7 +274,7 @@ fn wakers_that_block_delay_the_end_of_no_other_call() {
             let _ = (self.0.send(()), thread::sleep(HUNG_AFTER));
         }
     }
-    lanebreak_test_support::may_fail("bug-wakers-that-block-hold-up-other-calls", || {
+    lanebreak_test_support::in_own_process(|| {
         let (client, runtime, (_socket, dead)) = (endpoint(), runtime(), silent_peer());
         let (client, timeout) = (client.with_timeout(Duration::from_millis(50)), Duration::from_millis(500));
         // Closing it would wait for its own thread.

@@ -5,6 +5,7 @@
 //! What must stay true: a waker that is left here is called, by that task, by the next [request's](Spawner), by the
 //! [watchdog](super::watchdog) after [`MAX_DELAY`], or when the runtime or the endpoint goes.
 
+use std::collections::VecDeque;
 use std::io::{self, PipeWriter, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, Weak};
 use std::task::Waker;
@@ -41,16 +42,16 @@ pub(crate) struct Relay {
 struct Pending {
     /// Dropping it ends the task.
     bell: PipeWriter,
-    wakers: Vec<Guarded<Waker>>,
+    wakers: VecDeque<Guarded<Waker>>,
     /// When the first of them has waited too long.
     due: Time,
 }
 
 impl Relays {
     /// Calls the wakers that a runtime has left lying. Returns when to do so again at the latest.
-    pub fn flush_neglected(&self, now: Time) -> Time {
+    pub fn flush_neglected(&self, now: Time, before_waking: &dyn Fn()) -> Time {
         let relays = self.0.read().unwrap_or_else(PoisonError::into_inner).clone();
-        relays.iter().map(|relay| relay.flush_if_due(now)).min().unwrap_or(Time::NEVER)
+        relays.iter().map(|relay| relay.flush_if_due(now, before_waking)).min().unwrap_or(Time::NEVER)
     }
 
     pub fn dismiss(&self) {
@@ -88,7 +89,7 @@ impl Relay {
         let _entered = runtime.enter();
         let (bell, ear) = pipe::pipe()?;
         let bell = bell.into_nonblocking_fd()?.into();
-        let pending = Some(Pending { bell, wakers: Vec::new(), due: Time::NEVER }).into();
+        let pending = Some(Pending { bell, wakers: VecDeque::new(), due: Time::NEVER }).into();
         let (runtime, spawner) = (runtime.clone(), Spawner::current());
         let relay = Arc::new(Self { runtime, spawner, lanes: Arc::downgrade(lanes), pending });
         Ok((relay.clone(), RelayTask { relay, ear }))
@@ -113,26 +114,27 @@ impl Relay {
             // If the pipe is full, the bell is ringing already.
             let _ = pending.bell.write(&[0]);
         }
-        pending.wakers.push(waker);
+        pending.wakers.push_back(waker);
     }
 
     /// Calls the wakers.
     pub fn flush(&self) {
-        self.flush_if_due(Time::NEVER);
+        self.flush_if_due(Time::NEVER, &|| ());
     }
 
     /// Calls the wakers if they are due by `time`. Otherwise returns when they will be.
-    fn flush_if_due(&self, time: Time) -> Time {
-        let wakers = match &mut *self.pending() {
-            Some(pending) if time < pending.due => return pending.due,
-            Some(pending) => {
-                pending.due = Time::NEVER;
-                std::mem::take(&mut pending.wakers)
-            }
-            None => Vec::new(),
-        };
-        wake_all(wakers);
-        Time::NEVER
+    fn flush_if_due(&self, time: Time, before_waking: &dyn Fn()) -> Time {
+        loop {
+            // One at a time, so that a waker that blocks keeps no other from the next watchdog.
+            let waker = match &mut *self.pending() {
+                Some(Pending { wakers, due, .. }) if time < *due && !wakers.is_empty() => return *due,
+                Some(pending) => pending.wakers.pop_front(),
+                None => None,
+            };
+            let Some(waker) = waker else { return Time::NEVER };
+            before_waking();
+            wake_all([waker]);
+        }
     }
 
     fn dismiss(&self) {
