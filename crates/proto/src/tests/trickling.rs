@@ -50,3 +50,21 @@ fn a_message_does_not_lose_its_buffer_for_the_time_that_its_receiver_was_paused(
     network.hosts[0].frozen = false;
     assert_eq!(calls.map(|call| network.finish(call).err()), [None, None]);
 }
+
+/// Rule A5. The same, with pauses that are each too short to count as a break.
+#[test]
+fn a_message_does_not_lose_its_buffer_for_several_short_pauses_of_its_receiver() {
+    for (pause, times) in [(280 * MS, 2), (100 * MS, 7)] {
+        let mut network = Network::with(3, Config { memory_bytes: 3_000_000, ..Config::default() });
+        network.port_rate = Rate::from_gbps(0.1);
+        let calls = [1, 2].map(|sender| network.call(sender, 0, Method(3), payload(2_000_000)));
+        network.run(20 * MS);
+        for _ in 0..times {
+            network.hosts[0].frozen = true;
+            network.run(pause);
+            network.hosts[0].frozen = false;
+            network.run(MS);
+        }
+        assert_eq!(calls.map(|call| network.finish(call).err()), [None, None], "{times} pauses");
+    }
+}

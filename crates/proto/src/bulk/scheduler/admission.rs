@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::Scheduler;
 use super::inbound::Inbound;
+use crate::bulk::fairness::FAIRNESS_AFTER;
 use crate::bulk::plan::{Job, PLAN_EVERY};
 use crate::handoff::{Leg, Order, ToBulk};
 use crate::units::{Tag, Time};
@@ -16,6 +17,9 @@ const ABANDONED_AFTER: Duration = Duration::from_millis(500);
 
 impl Scheduler {
     pub(super) fn plan(&mut self, now: Time) {
+        if self.planner.due().is_some_and(|due| now > due + FAIRNESS_AFTER) {
+            self.messages.values_mut().for_each(|message| message.on_receiver_paused(now));
+        }
         // A message whose sender is absent is no load on the link. But the caller of such a request may be alive, and
         // learns that it was not executed only if it is refused in time.
         let next_plan = now + self.planner.gap();

@@ -131,6 +131,13 @@ impl Inbound {
         (self.progress_at, self.unanswered_turns) = (now, 0);
     }
 
+    /// Learns that this host has not run for a while, which says nothing of the message's pace.
+    pub fn on_receiver_paused(&mut self, now: Time) {
+        if self.asked_since.0 < now {
+            self.asked_since = (now, self.remaining_bytes());
+        }
+    }
+
     /// Whether not even a turn has brought it anything, as when either host is paused or cut off.
     fn has_stopped(&self, now: Time) -> bool {
         now > self.progress_at + LONGEST_ROUND
