@@ -25,3 +25,7 @@ The seed is in `lab/sim/tests/sim/seeds_that_failed.txt`.
 ## Cost
 
 A wrong key at a server that has been away is reported up to seven hellos later.
+
+## Review
+
+An independent review saw the seed fail without the fix. It lost up to 13 hellos and damaged one to seven, in 196 patterns. Of those calls 108 failed without the fix, and 17 with it, each after several damaged hellos.

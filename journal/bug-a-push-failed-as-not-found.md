@@ -24,3 +24,7 @@ The push begins again.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix. It also put a rival's object in place of the removed one: of the same length, of another, and with the same bytes. Each push ended `Superseded`, and the rival's stayed.

@@ -15,7 +15,7 @@ The link was followed from a handle to its own folder, which it could not leave.
 
 ## Fix
 
-It is followed from the served folder.
+It is followed wherever it leads.
 
 ## Test
 
@@ -24,3 +24,9 @@ It is followed from the served folder.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix, and pushed to ten kinds of link. Chains of links were refused, but **an absolute link to a folder, or one by way of a folder further out, was still replaced**.
+A link is now followed as the host's own programs would follow it, only to see whether it leads to a folder. So a peer can learn that much of a link that leads outside.
+`a_push_does_not_replace_an_absolute_link_to_a_folder` failed before.

@@ -25,3 +25,7 @@ It says *too large* of a request that would not fit in an empty server.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix. It sent 58 lengths around an idle server's memory, with and without metadata. Each succeeded or was too large, and none was called an overload.

@@ -36,3 +36,6 @@ An independent review put the question to asyncio servers of grpcio 1.49, 1.62 a
 It found that the usual authenticating interceptor, which gives the call a unary handler that aborts, never answered, because the question had no message. The first upload waited 2 s, and
 with a shorter deadline it failed and left the next to ask again. The question now carries the message that cannot be decompressed, so the core ends the call as soon as it is read:
 `test_an_upload_does_not_wait_for_a_server_that_denies_other_calls`. A handler for all methods that neither reads nor answers still causes that wait.
+
+A second review saw that test fail without the message. It asked threaded and asyncio servers, with three sets of encodings, whose handler for all other methods was unary or streaming, and served or denied.
+In all 24 the first upload took under 0.1 s, and no handler was given the message.

@@ -45,3 +45,7 @@ It also stays open where a sandbox forbids those calls, on an overlay that is mo
 A second reading or a resume waits for the source's dirty pages to be written, and fails if the disk does. `lanebreak cp` of 300 MB, just written to ext4 and
 still open, in a development build, three runs each: 0.68 to 0.77 s against 0.73 to 0.80. A slow disk would show more. Other than on those three file systems, each piece
 costs a sync, which may flush the disk's cache; not measured.
+
+## Review
+
+An independent review saw the test on disk fail without the write-back. Another process flipped both ends of a mapped file on ext4 during 80 pushes and pulls: 39 failed as changed, and no mix arrived.

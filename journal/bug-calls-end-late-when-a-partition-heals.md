@@ -48,3 +48,6 @@ While a partition is behind, one thread does its work. If that thread stops just
 
 An independent review found a lost waking. If the own thread stopped while it caught up, a call that a task had left to it stayed in the mail until its deadline, since nothing woke that task after the 100 ms. Now the watchdog does. `a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped` (`express/deadlines_tests.rs`) failed without that.
 It also made 13,156 calls to a live peer while 20,000 others timed out at once, 24 times, with a close, a drain or neither. None hung, the slowest took 63 ms, and none failed on an endpoint that stayed open.
+
+A second review saw that test fail without the watchdog's part. In 96 rounds it left calls to the stopped thread: from threads, tasks and `block_on`, on both kinds of runtime, one or 200 at once. Every short call was answered within 0.4 s.
+A long call times out while that thread is stopped, whether or not it was catching up.

@@ -25,3 +25,7 @@ They are now: `ConfigError::Partition`.
 ## Cost
 
 `ConfigError` has one more variant.
+
+## Review
+
+An independent review saw the test fail without the fix. Of every `partition` with up to 39 `partitions`, 256 pairs are valid, and each carried a short call and a long one. Those include a `partition` that is not under `partitions`.

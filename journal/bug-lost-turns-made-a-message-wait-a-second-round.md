@@ -32,3 +32,8 @@ In `lab/sim/tests/sim/long_messages.rs`: `a_message_whose_turns_are_lost_does_no
 ## Cost
 
 A lossy backlog makes more sends. The wire is unchanged.
+
+## Review
+
+An independent review of the first four repeats saw `a_message_whose_turns_are_lost_does_not_wait_a_second_round` fail without them, with waits of 600 to 870 ms. On ten more seeds the longest was 446 ms, but with 6% of loss four had 526 to 724 ms.
+`the_turns_of_a_dead_sender_do_not_hold_up_those_of_the_living` also passed with turns repeated whether or not the flow is heard, so it did not guard that condition.

@@ -23,3 +23,7 @@ Only a sequence is made into a list. Anything else is refused, as before.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix. It gave ten kinds of collection as keys, as values, and as the pieces of a value and of a message. Each was refused, or kept its order.

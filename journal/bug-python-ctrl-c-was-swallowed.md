@@ -23,3 +23,7 @@ What they raise is raised, also from a step, whose calls' errors are results.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix. It sent 9,000 signals at random moments into calls, steps, arrivals, quorums, streams and pulls that were failing. Each raised its `KeyboardInterrupt`.

@@ -23,3 +23,7 @@ A generator starts only after the end of the requests. A second request fails th
 ## Cost
 
 A client that opens a stream both ways to such a method must finish its requests before it gets a response. `stream` and `call` always did.
+
+## Review
+
+An independent review saw the test fail without the fix. The generator did not run when the second request was empty, had 3 MiB, came 1.2 s late or was one of 50, nor when the client cancelled, timed out or died after its first.

@@ -34,3 +34,5 @@ In the table of scenarios, `chaos` went from 729 errors to 732, and its queue fr
 ## Review
 
 An independent review read the fix, and ran no attack. It found no hole: the search is bounded, and an unfinished call's deadline is never passed over.
+
+A second review saw both tests fail without the fix, the simulated one with 18,412 failed calls. In 200 runs it mixed answered and unfinished calls, short and long, with random deadlines, and stopped their caller. No handler was cancelled over 21 ms late, and nothing was left.

@@ -34,3 +34,6 @@ While memory is short, a message whose path would have recovered after half a se
 
 An independent review found that the fix refused a healthy message after its *receiver* had been paused for 0.6 s, since the pause counted as a slow pace. Going 300 ms without a byte now starts the measure afresh.
 `a_message_does_not_lose_its_buffer_for_the_time_that_its_receiver_was_paused`, in the same file, failed before.
+
+A second review saw that test fail without its fix, and paused either end in 176 patterns. **Several pauses of the receiver, each under 300 ms, still cost a healthy message its buffer.** Now a plan that is 47 ms late starts the measure afresh too:
+`a_message_does_not_lose_its_buffer_for_several_short_pauses_of_its_receiver` failed before. No pattern that pauses the receiver fails now. A *sender* that is paused for about half a second, at once or in parts, can lose its buffer to a waiting message, as rule A5 says.

@@ -38,3 +38,5 @@ It found two faults:
 - The cost above falls on other peers too, and breaks a promise. That is [open](bug-a-message-got-no-byte-while-others-filled-the-memory.md).
 
 A session's calls beyond about 2,830 at once were refused as *overloaded* with 4 MB, 16 MB or 100 MB of memory, and none of 3,000 with 2 GB. At 416700f all 3,000 were served with 4 MB and 16 MB. That [has been mended](bug-a-burst-of-long-requests-was-refused.md).
+
+A second review saw the probe's test fail without its fix. It stopped two senders of 600 to 3,000 messages at several moments, with and without 3% of loss, in 72 runs. A live peer's call always succeeded, within 0.58 s.
