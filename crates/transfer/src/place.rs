@@ -98,12 +98,9 @@ impl Place {
         }
     }
 
-    /// A link is followed only within the handle that it is looked up from, and one in a served folder may go up.
+    /// As this host's own programs would follow it, so also by an absolute path. Nothing there is read or written.
     fn leads_to_a_folder(&self, folder: &Dir) -> bool {
-        match &self.base {
-            Base::Served(root) => root.is_dir(self.path.join(&self.name)),
-            Base::Local(_) => folder.is_dir(&self.name),
-        }
+        rustix::fs::openat(folder, &self.name, ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty()).is_ok()
     }
 
     /// Whether a link leads to a file or to nothing, and not by way of a descriptor, as `/dev/stdout` does.

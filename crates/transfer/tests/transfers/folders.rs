@@ -143,6 +143,17 @@ fn a_push_does_not_replace_a_link_to_a_folder_beside_its_own() {
 }
 
 #[test]
+fn a_push_does_not_replace_an_absolute_link_to_a_folder() {
+    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
+    let (server, latest) = (serve(folder(&there)), there.path().join("latest"));
+    client.push(server.address(), "steps/100/weights", "saved").wait().unwrap();
+    symlink(there.path().join("steps/100"), &latest).unwrap();
+    let result = client.push(server.address(), "latest", "with the slash forgotten").wait();
+    assert!(matches!(result, Err(TransferError::Refused { .. })), "{result:?}");
+    assert_eq!(fs::read(latest.join("weights")).unwrap(), b"saved");
+}
+
+#[test]
 fn a_file_that_is_longer_than_it_says_is_neither_sent_nor_served() {
     let (server, client) = (serve(Folder::open("/proc").unwrap().read_only()), bind(builder()));
     let pulled = client.pull(server.address(), "version").wait().unwrap_err();
