@@ -27,6 +27,7 @@ enum Duty {
 }
 
 /// What waits for a handler.
+#[allow(clippy::large_enum_variant, reason = "nearly all are calls, and a box would cost each an allocation")]
 pub enum Waiting {
     Call(Job),
     Stream(Box<Pending>),
