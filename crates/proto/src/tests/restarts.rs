@@ -134,22 +134,45 @@ fn a_late_welcome_lets_only_the_calls_leave_that_began_soon_after_its_hello() {
 /// Both servers lie behind a queue, for which calls to the first keep waiting.
 #[test]
 fn a_restart_costs_no_call_to_a_server_behind_the_callers_bottleneck() {
+    for (one_way, gap) in [40, 60, 90].into_iter().flat_map(|ms| [10, 20, 30].map(|gap| (ms * MS, gap))) {
+        let mut network = Network::new(3);
+        network.echo(0, 1, 10);
+        network.echo(0, 2, 10);
+        network.script = Box::new(move |_| vec![one_way]);
+        network.echo(0, 2, 10);
+        network.run(300 * MS);
+        network.restart(2);
+        let mut calls = Vec::new();
+        for tick in 0..3_000 / gap {
+            network.call(0, 1, ECHO, payload(10));
+            calls.extend((tick == 1_050 / gap).then(|| network.call(0, 2, ECHO, payload(10))));
+            network.run(gap * MS);
+        }
+        assert_ne!(network.finish(calls[0]), Err(Failure::Unknown(Doubt::SessionLost)));
+    }
+}
+
+/// The same, where the caller's calls go to many servers in turn, so that most of them find their sessions lapsed.
+#[test]
+fn a_restart_costs_no_call_of_a_congested_caller_that_seldom_calls_any_one_server() {
     expect_failure("bug-restart-costs-a-congested-caller-a-call", "SessionLost", || {
-        for (one_way, gap) in [40, 60, 90].into_iter().flat_map(|ms| [10, 20, 30].map(|gap| (ms * MS, gap))) {
-            let mut network = Network::new(3);
-            network.echo(0, 1, 10);
-            network.echo(0, 2, 10);
+        const SERVERS: usize = 200;
+        for (one_way, gap) in [60, 90].into_iter().flat_map(|ms| [10, 20].map(|gap| (ms * MS, gap * MS))) {
+            let mut network = Network::new(1 + SERVERS);
+            (1..=SERVERS).for_each(|server| network.echo(0, server, 10));
             network.script = Box::new(move |_| vec![one_way]);
-            network.echo(0, 2, 10);
-            network.run(300 * MS);
-            network.restart(2);
             let mut calls = Vec::new();
-            for tick in 0..3_000 / gap {
-                network.call(0, 1, ECHO, payload(10));
-                calls.extend((tick == 1_050 / gap).then(|| network.call(0, 2, ECHO, payload(10))));
-                network.run(gap * MS);
+            for nth in 0..3 * SERVERS {
+                calls.push(network.call(0, 1 + nth % SERVERS, ECHO, payload(10)));
+                network.run(gap);
+                // Its next call is over a second away, and its last has long been answered.
+                if nth % 10 == 0 {
+                    network.restart(1 + (nth + SERVERS * 3 / 5) % SERVERS);
+                }
             }
-            assert_ne!(network.finish(calls[0]), Err(Failure::Unknown(Doubt::SessionLost)));
+            for call in calls {
+                assert_ne!(network.finish(call), Err(Failure::Unknown(Doubt::SessionLost)));
+            }
         }
     });
 }
