@@ -20,6 +20,7 @@ in most seconds 20,000 to 35,000 pings were answered, and under 200 `Pull`s. A s
 
 One task pings for all the streams that a thread has opened to one server, 127 in a call (`crates/stream/src/client/pinger.rs`). A stream whose `Open` is late counts
 from what its neighbours have heard, at both ends. On three cores no stream has ended since, in either case, and 16,000 calls of 4 s all had their answers within 6 s.
+Between two processes with 3,000 streams, three pauses of 0.88 s of either ended none. After a cut of either way, or a death, all had ended by 1.95 s.
 
 ## What was tried
 
@@ -32,16 +33,17 @@ In those that were traced, the client's task got the answer 1.3 s after it had l
 
 ## Test
 
-In `crates/stream/src/server/liveness_tests.rs` and `table_tests.rs`:
+In `crates/stream/src`, in `server/liveness_tests.rs`, `server/table_tests.rs` and `client/pinger_tests.rs`:
 
 - `streams_whose_calls_are_late_share_their_pings_and_one_that_is_forgotten_ends_alone`
 - `a_ping_for_many_streams_is_answered_while_the_servers_runtime_is_blocked`
 - `an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients`
+- `a_stream_whose_open_was_answered_late_counts_from_the_last_ping_of_its_neighbours`
 
 What is left is `streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_or_live`, in `crates/stream/tests/streams/overloads.rs`. It depends on timing, and so only reports its result.
 
 ```text
-cargo test -p lanebreak-stream --lib -- share_their_pings a_ping_for_many an_open_that_is_late
+cargo test -p lanebreak-stream --lib -- share_their_pings a_ping_for_many an_open_that_is_late its_neighbours
 taskset -c 0 cargo test -p lanebreak-stream --test streams -- --nocapture opened_faster
 ```
 

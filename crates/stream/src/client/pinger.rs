@@ -186,3 +186,7 @@ impl Roll {
         self.members.remove(&id).map(|member| member.end.send(failure));
     }
 }
+
+#[cfg(test)]
+#[path = "pinger_tests.rs"]
+mod tests;
