@@ -68,6 +68,28 @@ def test_a_long_call_outlives_two_seconds_or_ends_at_its_timeout(client, either_
     eventually(lambda: is_released(client, either_peer))
 
 
+@pytest.mark.xfail(reason="bug-a-stream-that-timed-out-blamed-a-restart")
+def test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out():
+    async def generate(request):
+        while True:
+            yield b"item"
+            await asyncio.sleep(0.001)
+
+    async def endings(address):
+        # The timers of each endpoint tick in a phase of their own.
+        async with lanebreak.AsyncEndpoint() as client:
+            for number in range(30):
+                with pytest.raises(TimeoutError):
+                    async for _ in client.stream(address, "generate", timeout=0.01 + number * 0.00073):
+                        pass
+
+    async def run():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"generate": generate}) as server:
+            return await asyncio.gather(*(endings(server.address) for _ in range(8)), return_exceptions=True)
+
+    assert [error for error in asyncio.run(run()) if error] == []
+
+
 def test_a_reader_that_stops_holds_back_the_generator_and_closing_closes_it(client, either_peer):
     with contextlib.closing(client.stream(either_peer.address, "numbers", b"100000")) as items:
         expect(items, range(1))

@@ -36,11 +36,12 @@ def sample():
     fault("cut", "prefill", 20, 24)
     add("load", 19.9, 22, offer=add("offer", 19.8, 22, node="prefill", digest="KW"), needs=["prefill"], started=19.9, ok=False)
 
-    # A stream that ends well, and one that is cut off at 20.
+    # A stream that ends well, one that times out, and one that is cut off at 20.
     stream = dict(how="stream", needs=["handler"], sends=["up"], finished=True, ending="well", longest_wait=0.1)
     run = dict(node="handler", sends=["1", "2"], got=["up"], whole=True)
     add("ask", 1, 1.2, call="whole", timeout=1, got=["1", "2"], ok=True, bulk=True, is_quick=True, **stream)
     add("run", 1.01, 1.19, call="whole", finished=True, **run)
+    add("ask", 3, 4.01, call="late", timeout=1, got=[], ok=False, timed_out=True, **stream)
     fault("cut", "handler", 20, 24)
     add("ask", 19, 21.9, call="cut", got=["1"], ok=False, outcome="unknown", **stream)
     add("run", 19.01, 21.9, call="cut", **run)

@@ -110,13 +110,25 @@ def dropped(record):
             yield ask, seconds > SILENCE + SLACK + YIELD_SECONDS and f"its handler went on for {seconds:.2f} s"
 
 
-@rule("exchange.needless", setting(ok=False, is_handlers=False, ending="well", timed_out=False))
+def is_out_of_time(ask):
+    """A timeout may be told a little early, so that it is never late."""
+    return ask.timeout and not ask.ok and ask.end > ask.begin + (0.9 * ask.timeout - SLACK if ask.timed_out else ask.timeout)
+
+
+@rule("exchange.reason", setting(timed_out=False))
+def reason(record):
+    """What ends at its timeout, with no fault about, says so."""
+    for ask, runs in asks(record):
+        is_handlers = ask.is_handlers or ask.ending == "oddly" and runs and runs[0].finished
+        if is_out_of_time(ask) and not (ask.cancelled or ask.forbidden or ask.overloads or is_handlers or is_disturbed(record, ask)):
+            yield ask, not ask.timed_out and f"it ended at its timeout, as {ask.error}"
+
+
+@rule("exchange.needless", setting(ok=False, is_handlers=False, ending="well", timeout=None))
 def needless(record):
     """A drain lets those in progress finish. A plain call has no time to ride out a pause."""
     for ask, runs in asks(record):
-        # An error comes a little before its deadline, so that it is never after it.
-        is_out_of_time = ask.timed_out and ask.timeout and ask.end > ask.begin + 0.9 * ask.timeout - SLACK
-        if ask.forbidden or ask.overloads or is_out_of_time:
+        if ask.forbidden or ask.overloads or is_out_of_time(ask):
             continue
         drains = [it for it in faults(record, ask) if it.how == "drain" and runs and runs[0].begin < it.begin]
         if not is_disturbed(record, ask, pause=0 if ask.how == "call" else RIDDEN_OUT, ignoring=drains):

@@ -1,0 +1,29 @@
+# A stream that reached its timeout said that its peer had restarted
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+In the audit's scene `generators`, a stream with a timeout of 0.453 s ended after 0.455 s as `SessionLost`, with no fault about. [The guide](../docs/streams.md#what-a-stream-is-promised) says `TimedOut`,
+and `except TimeoutError` does not catch this. Of 800 streams on loopback whose items were still flowing at their timeout, 12 and 39 ended so, and 36 at 416700f. The outcome, unknown, is true.
+
+## Cause
+
+Read in the code, and not traced. The server forgets a stream at its deadline (`keep` in `crates/stream/src/server/table.rs`). The client's own timer fires at the next tick of its runtime,
+so a `Pull` can be answered "forgotten" first. `pull_all` (`crates/stream/src/client/driver.rs`) blames the deadline only for an error that comes in a chunk.
+
+## What was tried
+
+Nothing yet. Each of those errors came after the client's deadline, so `Driver::spawn` could call any such failure a timeout.
+
+## Test
+
+`crates/python/tests/test_streams.py`: `test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out`. It is a race, and showed in 11 runs of 20, so its mark is not strict.
+
+    scripts/test-python -k reaches_its_timeout
+
+## Cost
+
+None known.
