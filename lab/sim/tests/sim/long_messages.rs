@@ -1,7 +1,7 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload};
+use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload};
 use rayon::prelude::*;
 
 const MB: u32 = 1_000_000;
@@ -68,6 +68,24 @@ fn random_loss_amid_jitter_refuses_no_pull_that_fits() {
     judge(&cases, |&((count, loss, jitter_us), seed)| {
         let came = pulls_amid_noise(count, loss, jitter_us, seed);
         (came < count as usize).then(|| format!("{came} of {count} came ({loss}%, {jitter_us} us)"))
+    });
+}
+
+/// The hosts have two cores, which other threads want all of, and small sockets. The link needs 0.3 s.
+#[test]
+fn busy_hosts_amid_loss_refuse_no_long_message_that_fits() {
+    judge(&Vec::from_iter(0..24_u32), |&case| {
+        let topology =
+            Topology { host_cores: 2, socket_buffer_bytes: 212_992, ..Topology::new(1, 6, 1.0, 10.0) };
+        let mut workload = Workload::new(Topology { delay_ns: Some(75 * US), ..topology });
+        let (count, is_pull) = ([1, 4, 16][case as usize % 3], case % 2 == 0);
+        workload.trace.extend((0..count).map(|row| call(50 * MS, 1 + row % 5, 32 * MB / count, is_pull)));
+        let lasting = |(action, value)| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
+        let loss_percent = f64::from(1 + case / 12);
+        workload.faults.extend([(Action::Loss, loss_percent), (Action::Jitter, 2_500.0)].map(lasting));
+        workload.faults.push(Fault { target: Target::All, ..lasting((Action::Busy, 100.0)) });
+        let failed = errors(&run(&workload, case.into()));
+        (failed > 0).then(|| format!("{failed} of {count} failed in case {case}"))
     });
 }
 

@@ -29,12 +29,14 @@ fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> Histo
     history
 }
 
-/// The longest stall in each of two cases, which twenty seeds take in turn. Every run keeps the promises.
-fn longest_stalls(workload: impl Fn(usize, u64) -> Workload + Sync) -> [f64; 2] {
+/// The longest stall in each of two cases, which twenty seeds take in turn, and the mean of the drops. Every run keeps
+/// the promises.
+fn longest_stalls(workload: impl Fn(usize, u64) -> Workload + Sync) -> ([f64; 2], u64) {
     let run = |seed: u64| run_with_stalls_up_to(PROMISED_MS, &workload(seed as usize % 2, seed), seed);
-    let stall_ms = |seed| run(seed).counters.longest_stall_ms.unwrap();
-    let stalls_ms = Vec::from_par_iter((1..=20_u64).into_par_iter().map(stall_ms));
-    [1, 0].map(|first| stalls_ms[first..].iter().step_by(2).copied().fold(0.0, f64::max))
+    let runs = Vec::from_par_iter((1..=20_u64).into_par_iter().map(|seed| run(seed).counters));
+    let stalls_ms = |first: usize| runs[first..].iter().step_by(2).map(|run| run.longest_stall_ms.unwrap());
+    let drops = runs.iter().map(|run| run.switch_drops).sum::<u64>() / runs.len() as u64;
+    ([1, 0].map(|first| stalls_ms(first).fold(0.0, f64::max)), drops)
 }
 
 fn assert_stalls_up_to(limits_ms: [f64; 2], stalls_ms: [f64; 2]) {
@@ -77,18 +79,18 @@ fn long_messages_that_short_calls_shut_out_do_not_clog_the_port() {
 }
 
 /// The seeds take the four cases in turn.
-static SHUT_OUT_STALLS: LazyLock<[f64; 2]> =
+static SHUT_OUT_STALLS: LazyLock<([f64; 2], u64)> =
     LazyLock::new(|| longest_stalls(|case, seed| shut_out(SHUT_OUT[case].0, SHUT_OUT[case].1, seed % 4 < 2)));
 
 #[test]
 fn long_messages_that_short_calls_shut_out_keep_moving_on_any_seed() {
-    assert_stalls_up_to([PROMISED_MS; 2], *SHUT_OUT_STALLS);
+    assert_stalls_up_to([PROMISED_MS; 2], SHUT_OUT_STALLS.0);
 }
 
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn long_messages_that_short_calls_shut_out_stall_no_longer_than_they_once_did() {
-    let stalls_ms = *SHUT_OUT_STALLS;
+    let stalls_ms = SHUT_OUT_STALLS.0;
     expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
         assert_stalls_up_to([193.7, 353.3], stalls_ms)
     });
@@ -168,27 +170,37 @@ fn sixty_receivers(count: u32, bytes: u32) -> Workload {
 /// Rules G4 and A3. Their first budgets overflow the uplink, and none of them can see what the others still need.
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing() {
-    expect_failure("bug-crowded-links-miss-their-aims", "with seed 1", || {
-        SIXTY_RECEIVERS.into_par_iter().for_each(|(count, bytes)| {
-            let drops = run_without_stalls(&sixty_receivers(count, bytes), 1).counters.switch_drops;
-            assert!(drops < 5_000, "{drops} drops of {count} messages with seed 1");
-        });
+    let run = |(count, bytes)| run_with_stalls_up_to(PROMISED_MS, &sixty_receivers(count, bytes), 1).counters;
+    let runs = Vec::from_par_iter(SIXTY_RECEIVERS.into_par_iter().map(run));
+    expect_failure("bug-crowded-links-miss-their-aims", "over the aims of 100 ms and 5,000 drops", || {
+        for run in &runs {
+            let (stall_ms, drops) = (run.longest_stall_ms.unwrap(), run.switch_drops);
+            let keeps_aims = stall_ms <= 100.0 && drops < 5_000;
+            assert!(keeps_aims, "{stall_ms} ms and {drops} are over the aims of 100 ms and 5,000 drops");
+        }
     });
 }
 
-static SIXTY_RECEIVERS_STALLS: LazyLock<[f64; 2]> = LazyLock::new(|| {
+static SIXTY_RECEIVERS_STALLS: LazyLock<([f64; 2], u64)> = LazyLock::new(|| {
     longest_stalls(|case, _| sixty_receivers(SIXTY_RECEIVERS[case].0, SIXTY_RECEIVERS[case].1))
 });
 
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_keep_moving_on_any_seed() {
-    assert_stalls_up_to([PROMISED_MS; 2], *SIXTY_RECEIVERS_STALLS);
+    assert_stalls_up_to([PROMISED_MS; 2], SIXTY_RECEIVERS_STALLS.0);
+}
+
+/// Each run has about 200,000 chunks. One seed may drop ten times what another does, so the limit is on their mean.
+#[test]
+fn sixty_receivers_behind_one_slow_uplink_lose_under_a_tenth_of_their_chunks() {
+    let drops = SIXTY_RECEIVERS_STALLS.1;
+    assert!(drops < 20_000, "{drops} drops a run");
 }
 
 /// The limits are what 416700f has on those seeds.
 #[test]
 fn sixty_receivers_behind_one_slow_uplink_stall_no_longer_than_they_once_did() {
-    let stalls_ms = *SIXTY_RECEIVERS_STALLS;
+    let stalls_ms = SIXTY_RECEIVERS_STALLS.0;
     expect_failure("bug-crowded-links-miss-their-aims", "stalls of", || {
         assert_stalls_up_to([52.1, 235.1], stalls_ms)
     });
