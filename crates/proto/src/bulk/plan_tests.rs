@@ -58,6 +58,15 @@ fn a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it() {
 }
 
 #[test]
+fn time_is_short_sooner_only_for_a_message_that_newcomers_pass() {
+    let beside_newcomer = |megabytes| {
+        let newcomer = Job { began: NOW, ..job(2, megabytes, 1_000) };
+        plan(None, vec![job(1, 16, 500), newcomer]).is_laxity_low
+    };
+    assert_eq!([1, 16].map(beside_newcomer), [true, false]);
+}
+
+#[test]
 fn a_large_backlog_is_planned_seldom_unless_a_message_has_little_time() {
     let mut planner = Planner::new(None, SharedPlans::default());
     planner.admit(NOW - PLAN_EVERY, 0, MAX_TIMEOUT);
