@@ -59,3 +59,32 @@ Only the last two rows fit by the rule of 1.2 s. In a trace of the first, the me
 and turns grew to 60,000 a second. With no turns at all, two runs of two had no error, so their work still feeds the backlog. No ceiling on the cap, a deeper queue, and ignoring silences each cured nothing.
 
 Of 138 random simulated loads of pages, pushed and pulled, 18 had errors at 416700f. Four still do, and no other. Some [waited over 500 ms under loss](bug-lost-turns-made-a-message-wait-a-second-round.md), which is now rarer.
+
+## A profile, and a second attempt
+
+The receiver's two cores were profiled during a collapse. Five things grew or went wrong with the backlog, and each is changed (rules B5, G6, R3 and section A):
+
+| What | Now |
+|---|---|
+| Plans took about half of the bulk threads' time, under the scheduler's lock | They are up to ten times rarer, and touch only messages whose class changes |
+| Every waiting call was polled every 40 to 80 ms, which took most of a core | Most of a session's are polled every 200 or 480 ms |
+| The bulk threads gave way after every batch | Not at a *pressed* host: one that is late, and has 500 messages or is short of time |
+| The pacer took their absences for a slow link | A pressed host goes by its best recent rate, and by losses and marks |
+| 50,000 turns a second filled the socket ahead of scheduled chunks | A pressed host gives a turn as late as it can, by 360 ms |
+
+Failed calls of 53,652, and the slowest call, on eight cores of a busy machine, of which the receiver had two:
+
+| | Before | Now | `tcp-dscp` |
+|---|---|---|---|
+| Plain hosts | 5,480; 28,455 | 0; 0; 0 (0.7 s) | 0; 0; 0 (1.0 to 1.4 s) |
+| The same as pushes | 5,304; 25,805 | 0; 0 (0.8 s) | 0; 0 (1.0 s) |
+| The kernel's rack | 27,603; 27,985; 30,907 | 0; 0; 0 (0.6 to 1.1 s) | 0 (0.8 s) |
+| Tuned hosts | 0; 0 (1.3 s) | 0; 0 (0.6 s) | not run |
+
+**It stays open.** When other programs slowed the machine's memory, two cores carried only 2.1 of the 2.7 Gbit/s even with no backlog, and drafts of this fix then failed up to 15,000 calls on the kernel's rack,
+in about one run of four. Every waiting message still costs a turn each 360 ms, so a host that is a second behind carries about half of what it could. Only cheaper messages would cure that.
+
+`a_host_that_is_behind_does_little_more_for_each_page` fails without it: 2.1 turns and 5.7 polls a page, for 1.5 and 0.5. No test holds the threads to not giving way.
+
+It costs this. At a pressed host short calls share the cores equally with bulk, the port's queue may reach the threshold for marks, and a waiting message gets a byte every 360 ms.
+A lost refusal of one among hundreds of long calls is noticed after up to 480 ms. In the simulated scenarios, the short P99 of `shuffle` is 207 us for 199, and of `backlog` 3,165 for 3,010.

@@ -43,3 +43,11 @@ The stalls in the table.
 An independent review checked the tests over twenty seeds, which demanded only the promise. It measured 416700f on the same runs, and added the tests with those limits.
 Since then [lost turns are repeated](bug-lost-turns-made-a-message-wait-a-second-round.md) in a silence too. Under `lanebreak sim`, that took the second row from 499 to 363 ms.
 The third is mostly the cost of [resuming slow start after marks](bug-early-marks-make-a-message-late.md).
+
+## Since repeated turns go alone
+
+[That fix](bug-lost-turns-made-a-message-wait-a-second-round.md) and others left the four rows at 210, 337, 165 and 141 ms. So the second and fourth are better than at 416700f, and the first and third still worse.
+Sixty receivers cannot see each other, and their first 64 KiB each is nearly four times the uplink's buffer. A smaller start would slow every lone message, and was not tried.
+
+The expected failure of sixty receivers now covers only its two aims: an error or a stall of 500 ms fails it. `sixty_receivers_behind_one_slow_uplink_lose_under_a_tenth_of_their_chunks` enforces a mean
+of under 20,000 drops on twenty seeds, where there are 12,543.

@@ -42,3 +42,16 @@ On the process rack the ceiling does help: 412 to 2,483, for 21,410 and 31,399 w
 ## At full scale
 
 On 32 idle cores, `lanebreak lab incast` then dropped no packet in seven runs, where 416700f dropped 5,124 to 11,296.
+
+## A second attempt
+
+Many drops were of our own making: a bulk thread that gave way was absent for milliseconds, and the cap grew to cover that. [A pressed host](bug-a-backlog-of-pages-feeds-itself.md) no longer gives way,
+and a burst of losses now lowers the ceiling from the credit that was out, and not from the cap. On eight busy cores the pages lose 0 to 201 packets on the process rack. On the kernel's they lose 1,631 to 2,020,
+for 3,461 to 5,099, where TCP loses 16,879. That is not yet 400. There the interface reports 10 Gbit/s for a port of 3, so the first windows overflow it before anything has been measured.
+Counting any four lost chunks as an overflow, with or without a queue, still lost 1,685 to 2,148, and failed a call.
+
+## The short calls of `incast`
+
+Since the first fixes, `lab incast` missed Fast in 3 of 12 runs, for none at 416700f. In simulation the flood P99 of eight seeds is the same before and after. A real trace showed one new cause:
+a wave that ran into the next counted as passed by newcomers, so time was short and the queue deeper. Equal messages now pass nothing (rule A1, and the test `time_is_short_sooner_only_for_a_message_that_newcomers_pass`).
+With overlapping waves and no priorities the simulated P99 is 1,151 us for 1,339, and with priorities no better. Whether that was the cause of the three misses has not been measured.

@@ -39,3 +39,8 @@ The same load at 5 and at 7 Gbit/s failed none in one run each, and was quicker 
 ## At full scale
 
 On 32 idle cores, `lanebreak lab starve` then failed no call in seven runs, where 416700f failed 4,663 to 8,948. With `--hosts tuned` it failed none in six runs and 1,784 in one, where 416700f failed over 20,000. All were of one seed.
+
+## After the profile of the backlog of pages
+
+[Those fixes](bug-a-backlog-of-pages-feeds-itself.md) apply to pushes too. On eight cores of a busy machine, `lab starve --seed 2` failed no call in two plain and two tuned runs, where 416700f failed 1,209 of 6,906 in one plain run.
+Pushed pages failed none, for 5,304 and 25,805. The whole scenario, which needs 32 idle cores, has not been run since, so this stays open.
