@@ -2,7 +2,7 @@
 
 Found as: known-3
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,18 +13,30 @@ On idle links, 0 to 50 ms of jitter sheds 77 to 80% of 2,000 calls a second. So 
 Any round trip over the target counts as our own queue, and nothing checks that a cut has lowered it (`express/caller/window.rs`). The window falls to 1, and regrows by one a round trip.
 The first step that is shed caps the backlog's wait, which stops the target from easing.
 
-## What was tried
+## Fix
 
-An independent review's sketch took a delay that had not halved at a shut window as ambient, as rule B2 does, and grew faster while calls waited. It passed these loads, but broke two tests of overload.
-To one caller, loss behind a steady delay looks like a buffer that other callers keep full. Jitter and distance without loss should be cured first.
+A cut is a trial, as in rule B2 (`express/caller/ambient.rs`, rule R6). If a quarter as many tries are answered in a round trip and two thirds of the delay remain, the window is restored, and the target lies above that delay.
+Callers that share a queue could outbid each other so. Therefore nothing is found once the delay has halved, and a finding that makes the delay rise is taken back for 4 s.
+
+| Also | Without it |
+|---|---|
+| During the trial the window keeps a twelfth of its fullest round | Its few answers come too late, and hide the jitter: 150 ms of it sheds 30 to 80% of the calls |
+| An empty retry budget is an overflow only if something has been lost | 150 ms of jitter sheds on 3 seeds of 12 |
+| Calls that wait take half of the room under the target in each round trip, as in FAST TCP | 30 ms of jitter at 20,000 calls a second sheds on 6 seeds of 12 |
+| Taking back a finding that raises the delay | Eighty callers at a port of 640 ms: 89,001 calls end unknown over twelve seeds, for 8 |
+
+Those figures were taken while the other parts were still changing. In the end 33 loads ran on twelve new seeds: jitter of 2 to 250 ms each way, paths of up to 300 ms, up to 8% of loss, and TCP neighbours.
+Thirty failed no call, the first six among them. [The other three are an open bug](bug-half-a-second-of-ambient-delay-sheds-calls.md). None of this was run on real processes.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`. The seed in `swarm.rs` stopped showing it, by chance, when the retries changed.
+In `lab/sim/tests/sim/fitting.rs`, with `express/caller/ambient_tests.rs` for the rule itself.
 
-    cargo test -p lanebreak-sim --test sim delay_that_is_not_the_callers_own_queue_only_slows_its_calls
-    cargo test -p lanebreak-sim --test sim loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call
+    cargo test -p lanebreak-sim --test sim -- delay_that_is_not_the_callers_own_queue a_long_path_or_jitter do_not_outbid
 
 ## Cost
 
-None yet.
+When such delay begins, calls still wait for several round trips: the slowest takes up to 1.8 s behind 300 ms.
+
+A true overload is now and then taken for ambient, and then queues for longer. Twenty callers that offer twice what a port of 160 ms carries leave 110 calls unknown on four seeds, and stall for up to 1.8 s; before, two seeds had none, and 0.4 s.
+In `recovery overload-deep-5 --scale 0.1`, 50% of the link goes to whole steps, for 58%, and 3,128 calls end unknown, for 2,187. `overload-port-250` stalls for 504 ms, for 453. These are of seed 1.

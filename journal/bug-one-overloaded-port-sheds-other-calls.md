@@ -2,7 +2,7 @@
 
 Found as: known-5
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,17 +12,20 @@ Status: open
 
 The short target that one port earned applies to every peer, so any round trip 2 ms over the base puts that peer on probation. A step in the backlog is not looked at again until it is shed.
 
-## What was tried
+## Fix
 
-An independent review's sketch had waiting steps look every 100 ms whether their peers were clear. Four runs of six passed, but the backlog left in a burst, which broke two tests of overload.
-Not tried: keeping the short target only for peers that have themselves lost a try.
+It is losses that show a shallow buffer. So a peer that has answered 16 times and lost little is held to the usual target, and not to the short one (`express/caller/probation.rs`, rule R6).
+To spare every peer that had lost nothing was tried first: the shrunk `relapse`, whose sessions are nearly all new, then failed fourteen times as many calls.
+A step that is about to be shed for want of time now leaves, if its peers are such, and have been quick enough (rule R7).
+
+With 0, 1 or 3 ms of jitter, no such call fails on twelve new seeds. [With other buffers, or with loss, a few seeds still shed some](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md).
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim calls_that_do_not_cross_the_bottleneck_go_on
 
 ## Cost
 
-None yet.
+None known. The overloaded port drops about as many packets as before.

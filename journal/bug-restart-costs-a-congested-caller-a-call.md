@@ -34,7 +34,7 @@ The mended cases are `a_restart_costs_no_call_to_a_server_behind_the_callers_bot
 
 ## Cost
 
-The handshakes make [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md) fail about 1.8 times as many calls. A congested caller with few lapsed sessions sends up to a quarter more packets.
+The handshakes made [the shrunk `relapse`](bug-a-shrunk-relapse-sheds-steps.md) fail about 1.8 times as many calls, until a peer ceased to count as clear where most such prove not to be. A congested caller with few lapsed sessions sends up to a quarter more packets.
 
 ## Review
 

@@ -6,7 +6,8 @@ use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recove
 use rayon::prelude::*;
 
 use crate::loads::{
-    COLD, Load, Steps, WARM, assert_each, assert_no_errors, assert_none, distant, rack, stall,
+    COLD, Load, Steps, WARM, assert_each, assert_each_on, assert_no_errors, assert_none, distant, errors,
+    rack, stall,
 };
 
 /// Each server is at most 40% full, so the calls that were made during its pause need about 0.3 s more at most.
@@ -64,47 +65,91 @@ fn calls_that_take_tens_of_milliseconds_are_not_shed() {
 /// The links are all but idle, or are filled by others.
 #[test]
 fn delay_that_is_not_the_callers_own_queue_only_slows_its_calls() {
-    expect_failure("bug-ambient-delay-shuts-the-window", "calls failed", || {
-        let steps = |calls_per_s, hosts| Steps::new(0..7_000, calls_per_s, 0..1, 1..hosts).of(4);
-        let from_1_s = 1_000..9_000;
-        let one_queue = Options { no_priorities: true, ..WARM };
-        assert_no_errors(&[
-            Load::new("jitter-50-ms", rack(4), steps(2_000, 4)).with(
-                Action::Jitter,
-                0..1,
-                from_1_s.clone(),
-                50_000.0,
-            ),
-            Load::new("jitter-30-ms", rack(4), steps(20_000, 4)).with(
-                Action::Jitter,
-                0..1,
-                from_1_s.clone(),
-                30_000.0,
-            ),
-            Load::new("jitter-150-ms", rack(4), steps(2_000, 4)).with(
-                Action::Jitter,
-                0..1,
-                from_1_s.clone(),
-                150_000.0,
-            ),
-            Load::new("loss-behind-20-ms", distant(9, 20), steps(4_000, 9)).with(
-                Action::Loss,
-                0..1,
-                from_1_s.clone(),
-                4.0,
-            ),
-            Load::new("loss-behind-40-ms", distant(9, 40), steps(4_000, 9)).with(
-                Action::Loss,
-                0..1,
-                from_1_s.clone(),
-                4.0,
-            ),
-            Load {
-                options: one_queue,
-                ..Load::new("neighbour", Topology { link_gbps: 0.1, ..rack(8) }, steps(2_000, 8))
-            }
-            .with(Action::Neighbour, 0..1, from_1_s, 4.0),
-        ]);
+    let steps = |calls_per_s, hosts| Steps::new(0..7_000, calls_per_s, 0..1, 1..hosts).of(4);
+    let from_1_s = 1_000..9_000;
+    let one_queue = Options { no_priorities: true, ..WARM };
+    assert_no_errors(&[
+        Load::new("jitter-50-ms", rack(4), steps(2_000, 4)).with(
+            Action::Jitter,
+            0..1,
+            from_1_s.clone(),
+            50_000.0,
+        ),
+        Load::new("jitter-30-ms", rack(4), steps(20_000, 4)).with(
+            Action::Jitter,
+            0..1,
+            from_1_s.clone(),
+            30_000.0,
+        ),
+        Load::new("jitter-150-ms", rack(4), steps(2_000, 4)).with(
+            Action::Jitter,
+            0..1,
+            from_1_s.clone(),
+            150_000.0,
+        ),
+        Load::new("loss-behind-20-ms", distant(9, 20), steps(4_000, 9)).with(
+            Action::Loss,
+            0..1,
+            from_1_s.clone(),
+            4.0,
+        ),
+        Load::new("loss-behind-40-ms", distant(9, 40), steps(4_000, 9)).with(
+            Action::Loss,
+            0..1,
+            from_1_s.clone(),
+            4.0,
+        ),
+        Load {
+            options: one_queue,
+            ..Load::new("neighbour", Topology { link_gbps: 0.1, ..rack(8) }, steps(2_000, 8))
+        }
+        .with(Action::Neighbour, 0..1, from_1_s, 4.0),
+    ]);
+}
+
+/// Rule R6. The same for distance, for loss beside the delay, and for callers that share it.
+#[test]
+fn a_long_path_or_jitter_with_loss_sheds_no_call() {
+    let steps = |calls_per_s, callers, servers| Steps::new(0..5_000, calls_per_s, callers, servers).of(4);
+    let (jitter, loss) = (Action::Jitter, Action::Loss);
+    assert_no_errors(&[
+        Load::new("round-trip-200-ms", distant(9, 200), steps(2_000, 0..1, 1..9)),
+        Load::new("loss-behind-100-ms", distant(9, 100), steps(2_000, 0..1, 1..9)).with(
+            loss,
+            0..1,
+            1_000..9_000,
+            4.0,
+        ),
+        Load::new("jitter-and-loss", rack(4), steps(2_000, 0..1, 1..4))
+            .with(jitter, 0..1, 1_000..9_000, 50_000.0)
+            .with(loss, 0..1, 1_000..9_000, 4.0),
+        Load::new("jitter-at-the-server", rack(20), steps(6_000, 1..20, 0..1)).with(
+            jitter,
+            0..1,
+            1_000..9_000,
+            100_000.0,
+        ),
+    ]);
+}
+
+/// A round trip takes up to 0.7 s, on idle links.
+#[test]
+fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
+    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
+        let load = Load::new("jitter-350-ms", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4));
+        assert_no_errors(&[load.with(Action::Jitter, 0..1, 1_000..9_000, 350_000.0)]);
+    });
+}
+
+/// Rule R6. To each of eighty callers the others' queue looks ambient. If they all act on that, the queue grows to the
+/// port's 640 ms, and thousands of calls end unknown where they could have been shed.
+#[test]
+fn callers_that_share_a_deep_queue_do_not_outbid_each_other() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 4_000_000, ..rack(81) };
+    let steps = Steps { request_bytes: 2_048, ..Steps::new(0..8_000, 6_000, 1..81, 0..1) };
+    assert_each(&[Load::new("deep-queue", topology, steps)], |_, _, history| {
+        let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+        (unknown > history.calls.len() / 100).then(|| format!("{unknown} calls ended unknown"))
     });
 }
 
@@ -118,19 +163,41 @@ fn a_welcome_that_took_800_ms_lets_calls_leave() {
 /// Host 0's port is offered three times what it carries. The other ports are a fiftieth full.
 #[test]
 fn calls_that_do_not_cross_the_bottleneck_go_on() {
-    expect_failure("bug-one-overloaded-port-sheds-other-calls", "calls failed", || {
-        let load = |name, jitter_us| {
-            let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(10) };
-            let mut load = Load::new(name, topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
-            load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
-            Load { is_owed: |row| row.dst != Host(0), ..load }.with(
-                Action::Jitter,
-                1..10,
-                0..9_000,
-                jitter_us,
-            )
-        };
-        assert_no_errors(&[load("bystanders", 0.0), load("bystanders-jitter", 1_000.0)]);
+    let load = |name, jitter_us| {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 60_000, ..rack(10) };
+        let mut load = Load::new(name, topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+        load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+        Load { is_owed: |row| row.dst != Host(0), ..load }.with(Action::Jitter, 1..10, 0..9_000, jitter_us)
+    };
+    assert_no_errors(&[load("bystanders", 0.0), load("bystanders-jitter", 1_000.0)]);
+}
+
+/// The same with a port that holds 160 ms. About one seed in eight shows it.
+#[test]
+fn calls_that_do_not_cross_a_deep_bottleneck_go_on_on_any_seed() {
+    expect_failure("bug-a-deep-overloaded-port-now-and-then-sheds-other-calls", "calls failed", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(10) };
+        let mut load = Load::new("deep-bystanders", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+        load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+        assert_each_on(
+            101..125,
+            &[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)],
+            |_, workload, history| errors(workload, history, |row| row.dst != Host(0)),
+        );
+    });
+}
+
+/// Rule R6. The port holds 4 ms, which jitter could explain, so its losses may never count.
+#[test]
+fn jitter_does_not_hide_an_overflowing_port() {
+    expect_failure("bug-jitter-hides-an-overflowing-port", "ended unknown", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
+        let mut load = Load::new("hidden", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+        load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+        assert_each(&[load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0)], |_, _, history| {
+            let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+            (unknown > 1_000).then(|| format!("{unknown} calls ended unknown"))
+        });
     });
 }
 

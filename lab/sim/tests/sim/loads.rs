@@ -116,7 +116,7 @@ pub fn distant(hosts: u32, round_trip_ms: u64) -> Topology {
     Topology { delay_ns: Some(round_trip_ms * MS / 4), ..rack(hosts) }
 }
 
-fn errors(workload: &Workload, history: &History, is_owed: fn(&Row) -> bool) -> Option<String> {
+pub fn errors(workload: &Workload, history: &History, is_owed: fn(&Row) -> bool) -> Option<String> {
     let owed = Vec::from_iter(workload.trace.iter().zip(&history.calls).filter(|(row, _)| is_owed(row)));
     let failed = owed.iter().filter(|(_, call)| call.outcome.is_error()).count();
     (failed > 0).then(|| format!("{failed} of {} calls failed", owed.len()))
@@ -132,7 +132,15 @@ pub fn assert_none(breaches: Vec<String>) {
 }
 
 pub fn assert_each(loads: &[Load], breach: impl Fn(&Load, &Workload, &History) -> Option<String> + Sync) {
-    let runs = Vec::from_iter(loads.iter().flat_map(|load| SEEDS.map(move |seed| (load, seed))));
+    assert_each_on(SEEDS, loads, breach);
+}
+
+pub fn assert_each_on(
+    seeds: Range<u64>,
+    loads: &[Load],
+    breach: impl Fn(&Load, &Workload, &History) -> Option<String> + Sync,
+) {
+    let runs = Vec::from_iter(loads.iter().flat_map(|load| seeds.clone().map(move |seed| (load, seed))));
     assert_none(Vec::from_par_iter(runs.into_par_iter().filter_map(|(load, seed)| {
         let (workload, history) = load.run(seed);
         breach(load, &workload, &history).map(|what| format!("{}, seed {seed}: {what}", load.name))

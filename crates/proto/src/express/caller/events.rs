@@ -69,7 +69,10 @@ impl<T> Caller<T> {
         let call = &mut self.calls[handle];
         let Stage::Sent(flight) = &mut call.stage else { return Ok(()) };
         // Under heavy loss the budget lets few repairs show it. That live peers wait for tokens is then the sign.
-        let is_starved = now < self.budget.ready_at(false) && self.peers.first_answering().is_some();
+        // With no repair at all, it is only a delay that has outrun the timeout.
+        let is_starved = self.rto.is_lossy()
+            && now < self.budget.ready_at(false)
+            && self.peers.first_answering().is_some();
         self.peers.on_answer(call.peer);
         let earning = flight.hear((now, waited), says, session, &mut self.rto);
         let (steering, is_repair) = (&mut self.peers[call.peer].steering, earning == Some(Earning::Repair));

@@ -66,6 +66,11 @@ impl Rto {
         self.lossy_for = LOSSY_AFTER_LOSS;
     }
 
+    /// Whether a retry has lately turned out to be needed, or too little is known to say.
+    pub fn is_lossy(&self) -> bool {
+        self.lossy_for > 0
+    }
+
     /// How long an answer may take.
     pub fn timeout(&self) -> Duration {
         self.probe_timeout.max(MIN_RTO)
@@ -74,7 +79,7 @@ impl Rto {
     /// The first wait of a call, if the latest of its session took so long. A far peer or a slow handler is slower
     /// than most.
     pub fn timeout_for(&self, response_time: Duration) -> Duration {
-        let shared = if self.lossy_for > 0 { self.probe_timeout } else { self.timeout() };
+        let shared = if self.is_lossy() { self.probe_timeout } else { self.timeout() };
         shared.max((2 * response_time).min(MAX_BACKOFF))
     }
 

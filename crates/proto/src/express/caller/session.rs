@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::baseline::Baseline;
+use super::probation::Probation;
 use super::server_clock::ServerClock;
 use super::socket_queue::SocketQueue;
-use super::window::{Probation, Signal};
+use super::window::Signal;
 use super::{CallHandle, Timer};
 use crate::CALL_LIFETIME;
 use crate::crypto::Keys;

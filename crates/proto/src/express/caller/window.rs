@@ -6,15 +6,17 @@
 //!
 //! A step should leave at once, so the window binds only while a good part of the answers show congestion, as DCTCP's
 //! alpha measures. It is then AIMD by the answer, until the congestion and the backlog are both gone. The target delay
-//! grows with the backlog's wait. Thus callers that share a bottleneck share its backlog, and a delay that a smaller
-//! window does not cure stops shrinking the window.
+//! grows with the backlog's wait. Thus callers that share a bottleneck share its backlog, and a cut that lowers no
+//! delay is undone.
 //!
 //! While it does not bind there is only a ceiling, against a burst into a port that is not yet known to be full. Slow
 //! handlers and long paths reach that with no queue at all, so it grows by slow start while calls wait for it.
 
 use std::time::Duration;
 
+use super::ambient::{Ambient, Standing};
 use super::overflow::Overflow;
+use super::probation::Probation;
 use crate::units::Time;
 
 /// The ceiling at first, which holds several of the widest steps, and the least window.
@@ -41,21 +43,25 @@ const LATE_CUT: f32 = 0.5;
 const LOSS_CUT: f32 = 4.0;
 /// A backlog with this wait halves the cut for a loss.
 const HALF_CUT_WAIT: Duration = Duration::from_millis(250);
+/// The short target hardly favours a caller that has waited. So under it each such wait adds a try to a round trip's growth,
+/// as in MulTCP, but no more than one in this time: where round trips are short, that would overflow the buffer.
+const GROWTH_PACE: Duration = Duration::from_millis(10);
 /// The weight of one answer in the averages.
 const GAIN_PARTS: u32 = 32;
 /// Congestion is this share of answers.
 const CONGESTED_SHARE: f32 = 0.25;
-/// With no sign of congestion for this long, the peers that answer quickly speak for the bottleneck too.
+/// With no sign of congestion for this long, the peers that answer quickly speak for the bottleneck too. While calls wait it
+/// takes a round trip, up to the target.
 const CALM_AFTER: Duration = Duration::from_millis(20);
+/// The weight of one welcome in the share of those that show the bottleneck, and the share at which most peers are behind it.
+const WELCOME_PARTS: f32 = 8.0;
+const MOST_PEERS: f32 = 0.5;
+/// Calls that wait take this part of the room under the target in each round trip, as in FAST TCP.
+const HEADROOM_SHARE: f32 = 0.5;
 
 /// A try's place in the window, which must be given back.
 #[derive(Debug, Default)]
 pub(super) struct Slot(bool);
-
-/// How many more answers a peer must give without a sign of congestion, before it is taken to have none. Three do,
-/// if they come much sooner than those from behind the queue.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Probation(u32);
 
 /// What one answer shows of the network.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +92,13 @@ pub(super) struct Window {
     alpha: f32,
     mean_fall: Duration,
     overflow: Overflow,
+    ambient: Ambient,
+    /// Its cuts were in vain, so it doubles each round trip until the backlog is gone or it is cut again.
+    is_reopening: bool,
+    /// A buffer has overflowed since it began to bind, so the room under the target may not be there.
+    has_lost: bool,
+    /// Of the welcomes from peers that seemed clear, the share that showed otherwise.
+    surprises: f32,
     /// The latest answer that showed congestion, and the mean round trip of those.
     congested_at: Time,
     bottleneck_rtt: Duration,
@@ -107,7 +120,12 @@ impl Window {
 
     /// Whether calls to a peer go past the window.
     pub fn lets_pass(&self, probation: Probation) -> bool {
-        self.limit.is_some() && probation.0 == 0
+        self.limit.is_some() && !probation.is_on()
+    }
+
+    /// Whether a peer that has long been idle is likely to be clear still. It is not, if most such have turned out not to be.
+    pub fn is_likely_clear(&self, probation: Probation) -> bool {
+        self.lets_pass(probation) && self.surprises <= MOST_PEERS
     }
 
     /// The latest sign of congestion, if the window binds.
@@ -129,6 +147,21 @@ impl Window {
         self.in_flight -= u32::from(std::mem::take(&mut slot.0));
     }
 
+    /// Takes the answer to a hello.
+    pub fn on_welcome(
+        &mut self,
+        now: Time,
+        signal: Signal,
+        probation: &mut Probation,
+        backlog: Option<Duration>,
+    ) {
+        let seemed_clear = self.lets_pass(*probation);
+        self.on_answer(now, signal, probation, backlog);
+        if seemed_clear {
+            self.surprises += (f32::from(probation.is_on()) - self.surprises) / WELCOME_PARTS;
+        }
+    }
+
     /// Takes an answer. `backlog` is how long the oldest of what waits for the window has done so.
     pub fn on_answer(
         &mut self,
@@ -145,9 +178,12 @@ impl Window {
         }
         // A session that began in the queue has never seen its path empty. While that may be so, the path is taken to be short.
         let base_rtt = if is_least_trusted { least_rtt } else { least_rtt.min(SHALLOW_TARGET_DELAY) };
-        let (target, ease) = match self.overflow.is_shallow(now) {
+        let base_rtt = base_rtt.max(self.ambient.upper());
+        let usual_target = least_rtt.max(self.ambient.delay()) + TARGET_DELAY;
+        let is_shallow = self.overflow.is_shallow(now);
+        let (target, ease) = match is_shallow {
             true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
-            false => (least_rtt + TARGET_DELAY, wait / WAIT_PARTS),
+            false => (usual_target, wait / WAIT_PARTS),
         };
         let jitter = (self.mean_fall * JITTER_FALLS).clamp(SHALLOW_TARGET_DELAY / 8, TARGET_DELAY);
         let has_queued = rtt >= base_rtt + jitter;
@@ -156,21 +192,46 @@ impl Window {
         self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);
         let (is_lost, is_late) = (lost_at.is_some(), rtt > target + ease);
         let is_quick = 2 * rtt < self.bottleneck_rtt;
-        probation.0 = match probation.0 {
-            _ if is_lost || rtt > target => 2 * GAIN_PARTS,
-            left if is_quick => left / 8,
-            left => left.saturating_sub(1),
-        };
+        probation.count_answer(now, is_lost);
+        let is_bystander = is_shallow && probation.loses_little(now) && rtt <= usual_target;
+        let was_behind = probation.is_on();
+        probation.judge(!is_bystander && (is_lost || rtt > target), is_quick);
+        let is_calm = now
+            > self.congested_at
+                + backlog.map_or(CALM_AFTER, |_| self.bottleneck_rtt.clamp(CALM_AFTER, TARGET_DELAY));
         let has_overflowed = is_lost || has_queued && is_starved;
         let is_congested = has_overflowed || is_late;
         if is_congested {
             self.congested_at = now;
             self.bottleneck_rtt = (self.bottleneck_rtt * (GAIN_PARTS - 1) + rtt) / GAIN_PARTS;
-        } else if is_quick && now <= self.congested_at + CALM_AFTER {
+        } else if is_quick && !is_calm {
             return;
         }
         self.alpha += (f32::from(is_congested) - self.alpha) / GAIN_PARTS as f32;
+        self.has_lost |= is_shallow || is_lost;
+        if was_behind || probation.is_on() || self.limit.is_none() {
+            let standing = Standing { limit: self.limit, calls_wait: !wait.is_zero(), is_shallow, target };
+            if let Some(tries) = self.ambient.on_answer(now, rtt, signal.lost_at.is_some(), standing) {
+                self.undo_cuts(tries);
+            }
+        }
         let binds = self.alpha >= CONGESTED_SHARE;
+        if binds {
+            self.ambient.forget();
+        }
+        self.is_reopening &= !binds && backlog.is_some();
+        // While the delay has not been seen to depend on what is sent, what the wait adds to the target is room too.
+        let trial_floor = self.ambient.floor();
+        let room_to = match trial_floor > 0.0 && !is_shallow {
+            true => target + ease,
+            false if self.has_lost => Duration::ZERO,
+            false => target,
+        };
+        let increase = if binds { 0.0 } else { self.increase(rtt, is_quick, room_to, wait) };
+        let is_pressed = is_shallow && !is_congested;
+        let weight = wait.div_duration_f32(HALF_CUT_WAIT).min(rtt.div_duration_f32(GROWTH_PACE));
+        let weight = if is_pressed { weight.max(1.0) } else { 1.0 };
+        let floor = backlog.map_or(0.0, |_| trial_floor);
         self.move_ceiling(is_congested, backlog.is_some());
         self.limit = match self.limit {
             None if binds => {
@@ -181,17 +242,44 @@ impl Window {
                 Some(limit - LOSS_CUT / (1.0 + wait.div_duration_f32(HALF_CUT_WAIT)))
             }
             Some(limit) if binds && is_late => Some(limit - LATE_CUT),
-            limit => limit.filter(|_| binds || backlog.is_some()).map(|limit| limit + limit.recip()),
+            limit => limit
+                .filter(|_| binds || backlog.is_some())
+                .map(|limit| limit + (weight / limit).min(1.0).max(increase)),
         }
-        .map(|limit| limit.clamp(MIN_TRIES, INITIAL_TRIES + self.growth));
+        .map(|limit| limit.max(floor).clamp(MIN_TRIES, self.ceiling()));
+        if self.limit.is_none() {
+            (self.has_lost, self.surprises) = (false, 0.0);
+        }
+    }
+
+    fn undo_cuts(&mut self, tries: f32) {
+        self.limit = self.limit.map(|limit| limit.max(tries));
+        (self.alpha, self.overflow) = (0.0, Overflow::default());
+        (self.is_reopening, self.has_lost) = (true, false);
+    }
+
+    /// What an answer adds once congestion has gone. One try in each round trip would take many seconds, if those are long.
+    fn increase(&self, rtt: Duration, is_quick: bool, target: Duration, wait: Duration) -> f32 {
+        if self.is_reopening && 2 * rtt <= self.ambient.delay() + self.ambient.upper() {
+            1.0
+        } else if !is_quick && wait > rtt {
+            HEADROOM_SHARE * (target.div_duration_f32(rtt) - 1.0).min(1.0)
+        } else {
+            0.0
+        }
+    }
+
+    fn ceiling(&self) -> f32 {
+        INITIAL_TRIES + self.growth
     }
 
     fn size(&self) -> u32 {
-        self.limit.unwrap_or(INITIAL_TRIES + self.growth) as u32
+        self.limit.unwrap_or(self.ceiling()) as u32
     }
 
     fn move_ceiling(&mut self, is_congested: bool, calls_wait: bool) {
-        if self.limit.is_none() && !is_congested && calls_wait && self.in_flight + 1 >= self.size() {
+        let is_at_ceiling = self.limit.is_none_or(|limit| limit + 1.0 >= self.ceiling());
+        if is_at_ceiling && !is_congested && calls_wait && self.in_flight + 1 >= self.size() {
             self.growth = (self.growth + 1.0).min(MAX_TRIES - INITIAL_TRIES);
         } else if !calls_wait && 2 * self.in_flight < self.size() {
             self.growth = (self.growth - UNUSED_CUT).max(0.0);

@@ -22,8 +22,12 @@ struct Trial {
 
 impl Trial {
     fn new() -> Self {
-        let mut trial =
-            Self { window: Window::default(), probation: Probation(0), now: Time(1 << 32), backlog: None };
+        let mut trial = Self {
+            window: Window::default(),
+            probation: Probation::default(),
+            now: Time(1 << 32),
+            backlog: None,
+        };
         (0..100).for_each(|_| trial.window.take(&mut Slot::default()));
         trial
     }

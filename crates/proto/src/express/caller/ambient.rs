@@ -1,0 +1,179 @@
+//! The delay that is there however little we send: jitter, distance, or a queue that TCP keeps (rule R6).
+//!
+//! As in the bulk lane (rule B2), a cut is a *trial*. If a quarter as many tries are answered in a round trip, and most of
+//! the delay is still there, then it is not ours, and holding calls back only adds to it. The cut is undone, and the target
+//! lies above that delay from then on.
+//!
+//! Other callers that keep a queue look the same, and would outbid each other. So there is no such finding once the delay has
+//! been seen to halve, and none for a while after one that made the delay rise.
+
+use std::time::Duration;
+
+use super::baseline::Baseline;
+use crate::units::Time;
+
+/// A round is thin with one part in this many of the fullest round's answers.
+const THIN_PARTS: u32 = 4;
+/// Until the trial is over the window keeps this part, or its few answers would show neither jitter nor anything in time.
+const FLOOR_PARTS: f32 = 12.0;
+/// The delay is judged by the mean of whole rounds with this many answers.
+const SAMPLE_ANSWERS: u32 = 4;
+/// So many samples in a row under half of the peak show that the cut has worked. One may be jitter.
+const LOW_SAMPLES: u32 = 2;
+/// A finding needs so many answers in the fullest round, and thin rounds for this long. Amid heavy loss a wrong one costs more.
+const EVIDENCE: (u32, Duration) = (8, Duration::from_millis(100));
+const EVIDENCE_AMID_LOSS: (u32, Duration) = (32, Duration::from_millis(300));
+/// A shorter delay that stays is a shallow buffer which many callers keep full, and does little harm.
+const LEAST_DELAY: Duration = Duration::from_millis(15);
+/// No more is believed, so that a wrong finding leaves a call time for several tries.
+const MOST_DELAY: Duration = Duration::from_millis(400);
+/// A finding was wrong if the delay then rises by this much, and there is no other for so long.
+const REFUTING_RISE: Duration = Duration::from_millis(50);
+const REFUTED_FOR: Duration = Duration::from_secs(4);
+/// A window of fewer tries is shut. If it stays so for this long, the trial begins again.
+const SHUT_TRIES: f32 = 3.0;
+const RETRIAL_AFTER: Duration = Duration::from_secs(1);
+/// The delay is forgotten when answers have had under half of it for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+
+/// How the window stands when an answer comes.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub limit: Option<f32>,
+    pub calls_wait: bool,
+    pub is_shallow: bool,
+    pub target: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    count: u32,
+    total_rtt: Duration,
+}
+
+impl Answers {
+    fn add(&mut self, count: u32, total_rtt: Duration) {
+        (self.count, self.total_rtt) = (self.count + count, self.total_rtt + total_rtt);
+    }
+}
+
+/// What the rounds have shown since the window began to bind.
+#[derive(Default)]
+struct Trial {
+    most_answers: u32,
+    /// The longest sample, and what that was at the latest finding.
+    peak: Duration,
+    found_peak: Option<Duration>,
+    sample: Answers,
+    low_samples: u32,
+    /// The delay has turned out to depend on what is sent.
+    is_over: bool,
+    thin_since: Option<Time>,
+    shut_since: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Ambient {
+    delay: Duration,
+    seen_at: Time,
+    /// A full buffer loses more than this lets pass.
+    baseline: Baseline,
+    /// A round lasts until a try that left during it is answered, as in BBR.
+    round: Answers,
+    round_began: Time,
+    trial: Trial,
+    refuted_until: Time,
+}
+
+impl Ambient {
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// A round trip that few of the ambient ones exceed. A loss behind no more than this shows no queue of ours.
+    pub fn upper(&self) -> Duration {
+        self.delay + self.delay / 4
+    }
+
+    /// The least window that the trial needs.
+    pub fn floor(&self) -> f32 {
+        let is_on = !self.trial.is_over && self.trial.peak > LEAST_DELAY && self.baseline.is_trusted();
+        if is_on { self.trial.most_answers as f32 / FLOOR_PARTS } else { 0.0 }
+    }
+
+    pub fn forget(&mut self) {
+        self.delay = Duration::ZERO;
+    }
+
+    /// Takes an answer that speaks for the bottleneck. If it shows that the cuts were in vain, returns the window before them.
+    pub fn on_answer(&mut self, now: Time, rtt: Duration, shows_loss: bool, window: Standing) -> Option<f32> {
+        self.baseline.on_answer(shows_loss);
+        if 2 * rtt >= self.delay {
+            self.seen_at = now;
+        }
+        if now > self.seen_at + FORGET_AFTER || shows_loss && !self.baseline.is_trusted() {
+            self.forget();
+        }
+        let mut sample = None;
+        if now - rtt >= self.round_began {
+            self.round_began = now;
+            sample = self.trial.end_round(now, std::mem::take(&mut self.round), window);
+        }
+        self.round.add(1, rtt);
+        self.judge(now, sample?, window)
+    }
+
+    fn judge(&mut self, now: Time, sample: Duration, window: Standing) -> Option<f32> {
+        if self.trial.found_peak.take_if(|peak| sample > *peak + REFUTING_RISE).is_some() {
+            (self.trial.is_over, self.refuted_until) = (true, now + REFUTED_FOR);
+            self.forget();
+        }
+        let trial = &mut self.trial;
+        let (answers, time) = if window.is_shallow { EVIDENCE_AMID_LOSS } else { EVIDENCE };
+        let was_cut = trial.most_answers >= answers && trial.thin_since.is_some_and(|at| now >= at + time);
+        let has_stayed = 3 * sample >= 2 * trial.peak && trial.peak > window.target.max(LEAST_DELAY);
+        let is_full_buffer = window.is_shallow && !self.baseline.is_trusted();
+        if !was_cut || !has_stayed || is_full_buffer || trial.is_over || now < self.refuted_until {
+            return None;
+        }
+        self.delay = trial.peak.min(sample + sample / 4).min(MOST_DELAY);
+        self.seen_at = now;
+        (trial.found_peak, trial.thin_since) = (Some(trial.peak), None);
+        Some(trial.most_answers as f32)
+    }
+}
+
+impl Trial {
+    /// Returns a sample of the delay, if this round completes one.
+    fn end_round(&mut self, now: Time, round: Answers, window: Standing) -> Option<Duration> {
+        let is_shut = self.is_over && !window.is_shallow && window.limit.is_some_and(|it| it < SHUT_TRIES);
+        self.shut_since = self.shut_since.or(Some(now)).filter(|_| is_shut);
+        if window.limit.is_none() {
+            *self = Self::default();
+        } else if self.shut_since.is_some_and(|at| now > at + RETRIAL_AFTER) {
+            *self = Self { most_answers: self.most_answers, ..Self::default() };
+        }
+        self.most_answers = self.most_answers.max(round.count);
+        let is_thin = window.calls_wait && round.count * THIN_PARTS <= self.most_answers;
+        if is_thin && self.thin_since.is_none() {
+            // These tries left behind those of a full round, and met their queue.
+            (self.thin_since, self.sample) = (Some(now), Answers::default());
+            return None;
+        }
+        self.thin_since = self.thin_since.filter(|_| is_thin);
+        self.sample.add(round.count, round.total_rtt);
+        if self.sample.count < SAMPLE_ANSWERS {
+            return None;
+        }
+        let Answers { count, total_rtt } = std::mem::take(&mut self.sample);
+        let sample = total_rtt / count;
+        self.peak = self.peak.max(sample);
+        self.low_samples = if 2 * sample < self.peak { self.low_samples + 1 } else { 0 };
+        self.is_over |= self.low_samples >= LOW_SAMPLES;
+        Some(sample)
+    }
+}
+
+#[cfg(test)]
+#[path = "ambient_tests.rs"]
+mod tests;
