@@ -15,7 +15,8 @@ Beyond the session's share of memory, 32 MiB by default, an answer is not saved 
 
 ## What was tried
 
-Nothing. A larger share only moves the limit. The answers would have to wait where long responses do, and count against `memory_bytes`.
+Letting answers take three quarters of the partition, as long responses may of the endpoint, passes the test. But it only moves the limit, and one member can then hold 42 MB where
+`answers_that_come_long_after_their_requests_were_let_in_stay_within_the_limit` allows 17. It was not kept. The answers would have to wait where long responses do, and count against `memory_bytes`.
 
 ## Test
 

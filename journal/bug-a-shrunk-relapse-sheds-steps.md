@@ -38,7 +38,7 @@ A least window that grows with the wait did better still, but left 56,906 calls 
 
 ## Cost
 
-Where most peers lie behind the bottleneck, [the handshake is spared](bug-restart-costs-a-congested-caller-a-call.md) for the idle ones too, unless the call bypasses the window. On the table's seed the longest stall is 1,455 ms, for 1,304, and one call fails, for five.
+Where most peers lie behind the bottleneck, [the handshake is spared](bug-restart-costs-a-congested-caller-a-call.md) for the idle ones too, unless the call bypasses the window. On the table's seed the longest stall is 1,455 ms, for 1,327, and one call fails, for four.
 
 ## Review
 
