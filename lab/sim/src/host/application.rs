@@ -130,3 +130,7 @@ pub(super) fn end(token: Token, result: Result<Bytes, Failure>, context: &mut Co
         None => context.recorder.connecting -= 1,
     }
 }
+
+#[cfg(test)]
+#[path = "application_tests.rs"]
+mod tests;
