@@ -15,6 +15,7 @@ Whether a runtime has I/O is found out by a caught panic, which is kept from the
 ## What was tried
 
 Tokio 1.55 was searched for another way to tell, and has none that is stable. Without the swap, a hook that exits ends a program whose runtime has no I/O, which is worse. `std::panic::update_hook` would mend it, once that is stable.
+No order of the two calls helps: `set_hook` destroys whichever hook is there, so a loss could be noticed but not undone.
 A program is safe if it sets its hook before its first call or handler on a runtime, or if it says `Builder::tokio_has_io`.
 
 ## Test

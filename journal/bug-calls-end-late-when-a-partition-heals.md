@@ -4,50 +4,65 @@ Found as: audit-2
 
 Status: open
 
+The audit's scene now holds. What is open is a caller with twice its load, whose latest call is sometimes up to 25 ms past the promise.
+
 ## How it showed
 
 A host with two cores, and two busy loops on each, makes 12,000 calls a second and is cut off for 2.6 s. In four runs 787 to 5,741 calls ended after 2 s, the latest at 2,466 ms, while sleeping threads on the same cores were on time. Hundreds overran shorter timeouts.
 
 ## Cause
 
-One welcome releases every call that waited for that peer, thousands, in one turn under the partition's lock (`express/caller/dispatch.rs`). Meanwhile every call, poll and read spins for 40 us on the application's threads.
-The guard that needs no lock fired at 1.95 s whatever the call's timeout.
+The host was profiled, with its context switches, and each late call noted when it was ended, when its waker was called and when its task ran. Most had been ended in time, and waited for their runtime.
+In the 250 ms after the healing, each of its two workers gets a sixth of a core. So 2 ms of the library's work is 12 ms of waiting.
+
+1. `Endpoint::suspects` waited for the partition's lock, spinning and sleeping on a worker. That was 43% of the workers' CPU time. `stats` waited likewise.
+2. A turn opened every packet that had gathered while the lock was held, and more gathered meanwhile. One held the lock for 221 ms. Any thread that came to call could get such a turn.
+3. Wakers lay in a [relay](bug-a-call-ends-long-after-a-timer-on-a-full-runtime.md) for up to 80 ms, until a worker looked for I/O. It does so every 61 tasks, and runs up to three of a request's successors with each.
+4. A task that had been woken then waited behind 30 requests for each worker, and their successors, however slow they were.
 
 ## What was tried
 
-An independent review's sketch mended the spinning and the guard: 682 late calls where there had been 4,034. What is left is the rush itself.
+These are kept:
 
-In the test below the runtime's own timers were as late as its calls, since its workers took the long turns of the rush. Now the endpoint's own thread takes those while the partition is behind its timers, and the application leaves its calls as mail (`express/catch_up.rs`).
-The latest call of a run was 210 to 458 ms late before (6 runs), and 74 to 115 ms after (6 runs). The promise allows 100, so this stays open. [The audit's scene](audit-after-the-first-fixes.md) had 150 and 864 calls over 2 s in two runs before this change, and 1,448 and 3,424 in two after it.
-So an independent review ran that scene eight times, on one commit with the change on and with it switched off, in turn:
+1. Each turn publishes the stats and the suspects, and nobody waits for them (`express/figures.rs`).
+2. A turn opens 16 of the waiting packets, and a reader's goes on for 2 ms by the clock. The endpoint's own thread takes the rest (`express/unopened.rs`).
+3. A request's task that begins, and a task that goes to sleep on a call, first call the relay's wakers.
+4. A worker's unstarted requests are bounded by the time that they take, 0.5 ms, and are at least two (`serve/spawner.rs`).
 
-| Seed | Calls over 2 s, on | off | The latest in ms, on | off | Shorter timeouts overrun, on | off | The worst overrun in ms, on | off |
-|---|---|---|---|---|---|---|---|---|
-| 31 | 1,710 | 2,170 | 2,120 | 2,204 | 47 | 69 | 200 | 212 |
-| 32 | 2,154 | 196 | 2,188 | 2,043 | 75 | 33 | 243 | 140 |
-| 33 | 0 | 3,468 | | 2,143 | 0 | 212 | | 242 |
-| 34 | 1,993 | 2,617 | 2,159 | 2,131 | 183 | 474 | 219 | 216 |
-| All | 5,857 | 8,451 | 2,188 | 2,204 | 305 | 788 | 243 | 242 |
+The scene `heal` was played at its full rate, with that host alone on its two cores and the others on three more. Each row is one run on seed 52, with the notes above switched on:
 
-With it fewer calls were late on three seeds of four, and the worst were as late. Runs differ by more than the two sides do, so this shows no harm and proves no gain. The change stays.
+| | Calls over 100 ms late | The latest, in ms |
+|---|---|---|
+| Before | 2,911 | 301 |
+| With 1, twice | 290 and 1,324 | 135 and 162 |
+| With 4 and the first half of 3 as well | 211 | 117 |
+| With 2 as well | 0 | 77 |
 
-Releasing the waiting calls 256 a turn, with no spinning for a lock that has been asked for, gave 144 to 167 ms by itself (3 runs), and was not kept.
-Not tried: not sending the calls with too little time left to be answered.
+A first form of 2, in which a thread that came to call also opened packets for 2 ms, had 378 in one run (with no reading by the own thread for overdue timers) and none in another.
+Seeds 53 and 54 had none with the last form.
+The scenes `heal`, `busy`, `python` and `suspect`, unchanged, broke no rule on seeds 55 to 57. That was on five cores, where the audit halves its loads and hosts share cores. There `heal` had 67 late calls before, on seed 51. They have not been run on ten.
+
+These showed no gain, and are gone or were not kept:
+
+- Having the application leave its calls and packets to the endpoint's own thread while the partition is behind its timers. With the above, the latest call of `heal` was 72 and 88 ms late with it, and 77 and 63 without.
+- Having a runtime's reader skip a read while another thread is at it, with or without not spinning for a lock that has been asked for.
+
+**What is left.** The test below makes 25,000 calls a second, all on the runtime. Its latest call was 97 to 317 ms late before the second half of 3 (8 runs), and 80 to 125 after it (8 runs). It allows 100, and as much as a plain timer was late, which was 10 to 14.
+Its workers spent 40% of their time reading replies. Corking calls while the partition is behind, together with the skipped reads, gave 72 to 104 (5 runs), which is too near to tell.
+One welcome still releases all of its peer's waiting calls in one turn (`express/caller/dispatch.rs`). Turns of up to 78 ms remain, and are probably those.
 
 ## Test
 
-`crates/lanebreak/tests/healing.rs`. It depends on timing, so it only reports its result. It needs root and `nft`.
+What is mended:
+
+    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened
+    cargo test -p lanebreak --test api -- looks_for_io if_they_are_slow
+
+What is left is in `crates/lanebreak/tests/healing.rs`. It depends on timing, so it only reports its result. It needs root and `nft`.
 
     cargo test -p lanebreak --test healing
 
 ## Cost
 
-While a partition is behind, one thread does its work. If that thread stops just then, tasks hold back for up to 100 ms. One more reading of the clock for each call. Not measured.
-
-## Review
-
-An independent review found a lost waking. If the own thread stopped while it caught up, a call that a task had left to it stayed in the mail until its deadline, since nothing woke that task after the 100 ms. Now the watchdog does. `a_call_that_was_left_to_the_own_thread_is_sent_though_that_has_stopped` (`express/deadlines_tests.rs`) failed without that.
-It also made 13,156 calls to a live peer while 20,000 others timed out at once, 24 times, with a close, a drain or neither. None hung, the slowest took 63 ms, and none failed on an endpoint that stayed open.
-
-A second review saw that test fail without the watchdog's part. In 96 rounds it left calls to the stopped thread: from threads, tasks and `block_on`, on both kinds of runtime, one or 200 at once. Every short call was answered within 0.4 s.
-A long call times out while that thread is stopped, whether or not it was catching up.
+Each turn copies the counters. A request's task reads the clock twice more, and a task that sleeps on a call takes one more lock. Packets that a turn has no time for are copied.
+Handlers whose first poll takes over 17 us have fewer tasks waiting, and so a smaller share of a runtime that is full of other work. None of this was measured.
