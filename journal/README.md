@@ -153,6 +153,8 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 |---|---|---|
 | [The promises](the-promises.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
 | [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
+| [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
+| [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
@@ -186,39 +188,29 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | Entry | Found as |
 |---|---|
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
-| [One full interface holds up the long messages for all others](bug-one-full-interface-holds-up-the-others.md) | bulk-7 |
-| [Calls to many dead hosts of the same subnet make calls to a healthy one fail](bug-dead-neighbours-fail-calls-to-a-live-peer.md) | bulk-8 |
-| [Delay that is not the caller's own queue shuts its window for good](bug-ambient-delay-shuts-the-window.md) | known-3 |
-| [One overloaded port sheds the calls to other, idle hosts](bug-one-overloaded-port-sheds-other-calls.md) | known-5 |
+| [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | known-3 |
+| [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | pages-1 |
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | pages-3 |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | pages-4 |
-| [A handler starts long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
-| [If a closing server's one packet is lost, its caller's next call ends "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | W5 |
-| [Beside hundreds of other suspects, one that returns is refused for over a second](bug-hundreds-of-suspects-are-probed-slowly.md) | W14 |
-| [A transfer whose own path is broken waits ten minutes, and not 30 s, while other transfers crowd its server](bug-a-broken-path-is-taken-for-a-crowd.md) | an independent review |
 | [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
-| [A burst of thousands of long requests with a short timeout is refused in part](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) | an independent review |
-| [If the wall clock steps forward and back again while a server is paused, a handler can start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | an independent review |
-| [A transfer that smaller calls keep off its link for 30 s fails as `Stalled`](bug-a-flood-of-calls-stalls-a-transfer.md) | an independent review |
-| [A message got no byte for over 500 ms while other peers filled the memory](bug-a-message-got-no-byte-while-others-filled-the-memory.md) | an independent review |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | an independent review |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | an independent review |
-| [A pause of just under 0.9 s ends a new long call on a long path](bug-a-pause-ends-a-new-long-call-on-a-long-path.md) | an independent review |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | reading the code |
-| [An outsider that outruns a first hello and a first frame has responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |
-| [A file that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
+| [A stream that reached its timeout said that its peer had restarted](bug-a-stream-that-timed-out-blamed-a-restart.md) | an independent review |
+| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | reading the code |
+| [grpcio's asyncio server lost the tail of a finished upload, and took the rest for all of it](bug-grpcio-lost-the-tail-of-a-finished-upload.md) | an independent review |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
-| [Under LMCache, engines that compute different KV for one model's name share it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
-| [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
+| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
+| [In the simulator, calls end after 2 s on a host whose only core is full](bug-simulated-calls-end-late-behind-a-backlog.md) | an independent review |
+| [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
-| [Two wakers that block keep the other tasks of their endpoint from seeing their calls end](bug-wakers-that-block-hold-up-other-calls.md) | an independent review |
 
 ## Mended bugs
 
@@ -232,10 +224,14 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Thousands of messages from one sender wait over 500 ms for a byte](bug-thousands-of-messages-from-one-sender-stall.md) | bulk-4 |
 | [A message that waits for memory never gets it while shorter ones keep coming](bug-a-message-waits-for-memory-for-ever.md) | bulk-5 |
 | [Without offloads, a sender whose link is full sends its packets again and again](bug-half-sent-batches-are-sent-again.md) | bulk-6 |
+| [One full interface held up the long messages for all others](bug-one-full-interface-holds-up-the-others.md) | bulk-7 |
+| [Calls to many dead hosts of the same subnet made calls to a healthy one fail](bug-dead-neighbours-fail-calls-to-a-live-peer.md) | bulk-8 |
 | [An endpoint silently takes another program's port and datagrams](bug-an-endpoint-takes-another-programs-port.md) | bulk-9 |
 | [A server with many callers does not come back from a pause of half a second](bug-server-does-not-come-back-from-a-pause.md) | known-1, audit-1 |
 | [With no fault at all, calls are shed because they take 30 ms](bug-slow-calls-are-shed.md) | known-2, proto-4 |
+| [Delay that is not the caller's own queue shuts its window for good](bug-ambient-delay-shuts-the-window.md) | known-3 |
 | [Behind 750 ms of delay no call ever leaves](bug-no-call-leaves-behind-a-long-queue.md) | known-4 |
+| [One overloaded port sheds the calls to other, idle hosts](bug-one-overloaded-port-sheds-other-calls.md) | known-5 |
 | [A suspect that returns behind a cut path is refused for seconds](bug-returning-suspect-is-refused.md) | known-7, audit-4 |
 | [A message that only trickles keeps a healthy one from memory](bug-trickling-message-keeps-the-memory.md) | known-8 |
 | [Early ECN marks make one megabyte miss its deadline on an idle link](bug-early-marks-make-a-message-late.md) | known-9 |
@@ -246,6 +242,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Beyond 4,022 running calls a server ignored its caller](bug-a-server-ignored-calls-beyond-four-thousand.md) | proto-5, second-10 |
 | [Healthy servers with slow handlers were hedged far beyond the budget](bug-slow-servers-were-hedged-beyond-the-budget.md) | proto-6 |
 | [A member got the calls that were addressed to another server, and answered them](bug-a-member-got-another-servers-calls.md) | proto-7 |
+| [A handler started long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
 | [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |
 | [A response that arrived after a server's goodbye undid it](bug-a-late-response-undid-a-goodbye.md) | proto-10 |
 | [After a server was forked anew, a stalled push destroyed a later one, and a pull mixed two versions](bug-forked-servers-drew-the-same-tickets.md) | python-1 |
@@ -310,13 +307,24 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A stream died if the future that opened it was not polled for two seconds](bug-a-stream-died-while-its-opening-was-not-polled.md) | streams-12 |
 | [`proxy in` never exited on SIGTERM while a silent connection was open](bug-proxy-in-never-exited-beside-a-silent-connection.md) | streams-13 |
 | [With `handler_on`, a stream's handler started after its stream had timed out](bug-a-streams-handler-started-after-its-timeout.md) | streams-14 |
+| [If a closing server's one packet was lost, its caller's next call ended "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
 | [A file that was written through a memory map was delivered as a mix of two versions](bug-a-write-through-a-memory-map-went-unnoticed.md) | W16 |
 | [After each lull, a batch waited for a dead cache server again](bug-dead-cache-server-waited-for-again.md) | W17 |
+| [Beside hundreds of other suspects, one that returned was refused for over a second](bug-hundreds-of-suspects-are-probed-slowly.md) | W14 |
 | [A transfer whose own disk was slow did not notice that its peer had gone](bug-slow-disk-hid-a-silent-peer.md) | W16 |
+| [A transfer whose own path was broken waited ten minutes, and not 30 s, while other transfers crowded its server](bug-a-broken-path-is-taken-for-a-crowd.md) | an independent review |
 | [A burst of some thousands of long requests from one caller was refused in part](bug-a-burst-of-long-requests-was-refused.md) | an independent review |
+| [A burst of thousands of long requests with a short timeout is refused in part](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) | an independent review |
+| [A short upload that was cancelled at once reached grpcio as a whole, empty one](bug-a-cancelled-short-upload-reached-grpcio-as-an-empty-one.md) | an attack on the proxies |
+| [If the wall clock steps forward and back again while a server is paused, a handler could start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
 | [One damaged hello after an outage ended a call with "wrong key"](bug-a-damaged-hello-passed-for-a-wrong-key.md) | reading the code |
+| [A transfer that smaller calls kept off its link for 30 s failed as `Stalled`](bug-a-flood-of-calls-stalls-a-transfer.md) | an independent review |
 | [A server that froze behind `proxy out` was noticed only by the deadline](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) | an independent review |
 | [A long trailer failed a quick stream on a slow link](bug-a-long-trailer-failed-a-stream-on-a-slow-link.md) | an independent review |
+| [A message got no byte for over 500 ms while other peers filled the memory](bug-a-message-got-no-byte-while-others-filled-the-memory.md) | an independent review |
+| [A pause of just under 0.9 s ended a new long call on a long path](bug-a-pause-ends-a-new-long-call-on-a-long-path.md) | an independent review |
+| [A hedged call ended "unknown" after a pause, though its backup had answered with an error](bug-a-pause-lost-a-backups-error.md) | the audit's rule `failover.backup` |
+| [A transfer whose own host was paused said that its peer had fallen silent](bug-a-paused-transfer-took-its-peer-for-silent.md) | a test that failed by chance |
 | [A push failed because its peer had no object of that name](bug-a-push-failed-as-not-found.md) | an independent review |
 | [A push replaced a link to a folder with a file](bug-a-push-replaced-a-link-to-a-folder.md) | an independent review |
 | [A long request ran after its key had been removed](bug-a-request-ran-after-its-key-was-removed.md) | an independent review |
@@ -328,20 +336,25 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A fast stream ended if either endpoint had little memory](bug-a-stream-outgrew-a-small-endpoints-memory.md) | reading the code |
 | [A stream that ended in the middle of an item looked complete](bug-a-stream-that-ended-inside-an-item-looked-complete.md) | an independent review |
 | [A stream's handler was given a deadline that ignored the time already spent](bug-a-streams-handler-believed-in-time-already-spent.md) | an independent review |
+| [An outsider that outran a first hello and a first frame had responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |
 | [A member that announced and cancelled long requests stalled the bulk lane](bug-announced-messages-stalled-the-bulk-lane.md) | the test of a member with any habits, after other fixes |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
 | [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
 | [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |
+| [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
+| [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
 | [Passing requests on in the middle of a long item ended their stream](bug-passing-requests-on-took-back-promised-room.md) | an independent review |
 | [Given a set of keys, the Python cache stored each value under the wrong one](bug-python-cache-paired-a-set-of-keys-at-random.md) | an independent review |
 | [Ctrl-C was lost if it came just as a call failed](bug-python-ctrl-c-was-swallowed.md) | reading the code |
 | [A Python generator ran on the first of several requests, and its client was told of success](bug-python-generator-took-part-of-an-upload.md) | reading the code |
 | [An outsider that outran a first hello had responses sent to a third party](bug-responses-went-to-a-forged-address.md) | an independent review |
+| [SGLang engines with two types of FP8, or other weights under one served name, shared their pages](bug-sglang-shared-pages-between-two-types-of-fp8.md) | an independent review |
 | [Short calls are refused while a burst of the same caller's long requests fills its session](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md) | an independent review |
 | [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
 | [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |
 | [Without keys, a client could have a decoder load KV of its own making](bug-vllm-client-could-serve-its-own-kv.md) | reading the code |
 | [A non-causal model could take KV that was made for a shorter prompt](bug-vllm-non-causal-model-took-a-prefix.md) | reading the code |
 | [The threads of every rank used the first GPU](bug-vllm-threads-used-the-first-gpu.md) | reading the code |
+| [Two wakers that block keep the other tasks of their endpoint from seeing their calls end](bug-wakers-that-block-hold-up-other-calls.md) | an independent review |

@@ -76,3 +76,10 @@ A further independent review checked [the fix for `loss`](bug-loss-across-a-dist
 | `lab/audit/run --seed 33 loss` | 261,612 | held |
 
 Every call succeeded. In each run 15 promises held, P5 and P21 among them, none was broken, and 115 were not judged.
+
+## Every scene on 2ef0228
+
+    lab/audit/run --seed 41
+
+This run was made by an author of some of the fixes. Of 1,578,128 calls, it found **69 promises held, 3 broken, and 58 not judged**. In `heal`, 274 calls ended after 2 s, and 5 overran a shorter timeout (P2 and P11).
+In `calls`, one hedged call ended *unknown* though its backup was well (P35), which was [a new bug](bug-a-pause-lost-a-backups-error.md).

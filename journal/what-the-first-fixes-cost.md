@@ -33,7 +33,7 @@ A push of 1 GB from tmpfs takes 1.5 s for 1.0, since the file is read twice.
 
 ## Availability
 
-| What got worse | Entry |
+| What got worse | Entry, and its state then |
 |---|---|
 | The shrunk `relapse` fails 2,621 calls on twenty seeds, for 1,566 | [open](bug-a-shrunk-relapse-sheds-steps.md) |
 | Sixty receivers behind a slow uplink stall for 282 ms, for 52 | [open](bug-crowded-links-miss-their-aims.md) |
