@@ -1,29 +1,44 @@
 # An audit with more scenes
 
 The audit did not judge 58 of [the promises](the-promises.md), and most of the lost data and wrong answers lay there. An independent review, which wrote none of the library, added
-[fifteen scenes of whole programs](../lab/audit/README.md#whole-programs) with 49 rules. They judge 27 of the 58, and no earlier rule or scene changed.
+[fifteen scenes of whole programs](../lab/audit/README.md#whole-programs) with 50 rules. They judge 27 of the 58, and no earlier rule or scene changed.
 
-**On 416700f the scenes break 28 promises. On the mended code they broke P79 and P86**: grpcio's asyncio server took a cut upload for a whole one,
-in [a known way](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) and in [a new one](bug-grpcio-lost-the-tail-of-a-finished-upload.md).
+**On 416700f the scenes break 28 promises. On the mended code they found three new bugs** in five whole runs, of which two were clean:
 
-    lab/audit/programs/run --seed 11
+- grpcio's asyncio server [lost the tail of an upload](bug-grpcio-lost-the-tail-of-a-finished-upload.md), and took the rest for all of it (P79, P86).
+- [A quick restart failed a transfer](bug-a-quick-restart-was-taken-for-silence.md) (P63). That came with a fix.
+- [A stream that timed out blamed a restart](bug-a-stream-that-timed-out-blamed-a-restart.md), against the guide's table of errors.
+
+Until 60bccd9 they also met [the known cut upload](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) whenever `proxy out` was killed, and never after.
+
+    lab/audit/programs/run --seed 15
 
 ## Every run
 
-All were on four cores of a VM whose other cores were busy. Until the first whole run, three or four scenes shared those cores, and the harness was still changing.
+All were on four cores of a VM whose other cores were busy. Before seed 11, three or four scenes shared those cores, and the harness was still changing. From then on two runs did.
+**Up to seed 11 the old and the new code were built in one folder, so a build may have had crates of the other.** The first, of 2ef0228, did not. From seed 12 on each had its own.
 
 | Code | Seed | Scenes | Broken | Why |
 |---|---|---|---|---|
-| 2ef0228 | 1 | All but `keys` | `exchange.upload`, 10 times; `check.fork` | Five of each bug above. The other was the harness's, which misspelt `ForkError`. Three scenes first failed to start, also by its mistake |
+| 2ef0228 | 1 | All but `keys` | `exchange.upload`, 10 times; `check.fork` | Five of the lost tail, and five of the death of `proxy out`. The other was the harness's, which misspelt `ForkError`. Three scenes first failed to start, also by its mistake |
 | 416700f | 1 | All but `keys` | Something in every scene but `folder` and `slow` | Those two were then made harder. Two needless errors in `tampering` were the harness's, which removed a source too soon |
 | 2ef0228 | 2 | `folder`, `keys`, `forks`, `slow`, `proxies` | `exchange.upload`, 4 | The death of `proxy out` |
 | 416700f | 2 | `folder`, `keys`, `connector`, `slow` | Something in all but `slow` | Its requests were then doubled, to 8 MB |
-| 2ef0228 | 101 to 103 | `proxies`, with eight long pauses of the server as its only faults | `exchange.upload`, 14, 19 and 12 | The new bug, and a few at a deadline |
+| 2ef0228 | 101 to 103 | `proxies`, with eight long pauses of the server as its only faults | `exchange.upload`, 14, 19 and 12 | The lost tail, and a few at a deadline |
 | 2ef0228 | 3 | `blocked`, `slow`, `proxies` | `exchange.upload`, 3; in `slow`, three needless errors, and seven calls up to 139 ms after their timeout | The death of `proxy out`. See [below](#slow-on-shared-cores) |
 | 416700f | 3 | The same | Something in each | |
 | 2ef0228 | 4 | `slow`, alone | Nothing | |
-| 416700f | 11 | All | 28 promises | The next table |
+| 416700f | 11 | All | 28 promises | |
 | 1028a93 | 11 | All | `exchange.upload`, 11 | The death of `proxy out` |
+| 2d2a0e5 | 12 | None | | It did not build, which showed the mistake of the one folder |
+| 416700f | 12 | All | 28 promises | The next table |
+| 4fd5674 | 12 | All | `exchange.needless`, 1 | The stream that timed out. That error was not needless, but misnamed, so `exchange.reason` was added, which now reports it |
+| 88ded34 | 13 | All | `exchange.upload`, 2 | The lost tail |
+| 88ded34 | 14 | All | Nothing | |
+| b8ace23 | 15 | All | `exchange.upload`, 2; `object.needless`, 1 | The lost tail; the quick restart |
+| b8ace23 | 16 | All | Nothing | |
+| b8ace23 | 201, 202 | `cp` through 25 drains, in a scene that was not kept | `object.needless`, 10 and 11 | The quick restart |
+| 416700f | 203 | The same | Nothing | |
 
 ### `slow` on shared cores
 
@@ -33,24 +48,24 @@ In a trial on the same links, TCP with BBR moved those requests in 0.3 to 0.4 s 
 
 ## That the scenes find the old bugs
 
-On 416700f, with seed 11. They were matched to the bugs by their complaints, and not by undoing one fix at a time.
+On 416700f, with seed 12. They were matched to the bugs by their complaints, and not by undoing one fix at a time.
 
 | Scene | Complaints | Of |
 |---|---|---|
 | `copies` | 11 | [A server that died with its log](bug-server-died-with-its-log.md) |
-| `folder` | 5 | [An earlier push that replaced a later one](bug-an-earlier-push-inherited-a-later-ones-object.md) |
-| `tampering` | 52 | [A renamed folder](bug-a-push-landed-in-a-renamed-folder.md), [a linked draft](bug-a-planted-draft-was-written-in-place.md), [a device](bug-a-pull-replaced-a-device.md) |
+| `folder` | 4 | [An earlier push that replaced a later one](bug-an-earlier-push-inherited-a-later-ones-object.md) |
+| `tampering` | 46 | [A renamed folder](bug-a-push-landed-in-a-renamed-folder.md), [a linked draft](bug-a-planted-draft-was-written-in-place.md), [a device](bug-a-pull-replaced-a-device.md) |
 | `syncs` | 19 | [A failed write-back](bug-a-copy-was-confirmed-after-its-write-back-failed.md), [times in whole seconds](bug-whole-second-file-times-hid-a-new-version.md) |
 | `blocked` | 14 | [Transfers that never ended](bug-transfer-never-ended.md), [a dead draft](bug-idle-server-kept-a-dead-draft.md) |
-| `forks` | 10 | [The same tickets after a fork](bug-forked-servers-drew-the-same-tickets.md) |
-| `movers` | 10 | [A cancelled pull that replaced its file](bug-a-cancelled-transfer-replaced-its-file-afterwards.md) |
-| `caches` | 290 | The log again, and 920 MiB for a bound of 208 (with seed 1), from [metadata](bug-cache-pinned-metadata.md) or [the metrics' port](bug-metrics-port-exhausted-the-server.md) |
-| `connector` | 15 | [Another adapter's KV](bug-vllm-loaded-another-adapters-kv.md), [a port that killed a decoder](bug-vllm-client-killed-or-filled-a-decoder.md) |
-| `proxies` | 280 | [A dropped connection](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md), [a frozen server](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md), [a drain without end](bug-proxy-in-never-exited-beside-a-silent-connection.md), cut uploads |
-| `generators` | 51 | [A cut stream that looked complete](bug-python-cut-stream-looked-complete.md), [a stream to a plain handler](bug-a-stream-ran-a-plain-handler-twice.md), and hangs that were not traced |
+| `forks` | 9 | [The same tickets after a fork](bug-forked-servers-drew-the-same-tickets.md) |
+| `movers` | 2 | [A cancelled pull that replaced its file](bug-a-cancelled-transfer-replaced-its-file-afterwards.md) |
+| `caches` | 108 | The log again, and 1,177 MiB for a bound of 208, from [metadata](bug-cache-pinned-metadata.md) or [the metrics' port](bug-metrics-port-exhausted-the-server.md) |
+| `connector` | 9 | [Another adapter's KV](bug-vllm-loaded-another-adapters-kv.md), [a port that killed a decoder](bug-vllm-client-killed-or-filled-a-decoder.md) |
+| `proxies` | 172 | [A dropped connection](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md), [a frozen server](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md), [a drain without end](bug-proxy-in-never-exited-beside-a-silent-connection.md), cut uploads |
+| `generators` | 54 | [A cut stream that looked complete](bug-python-cut-stream-looked-complete.md), [a stream to a plain handler](bug-a-stream-ran-a-plain-handler-twice.md) |
 | `slow` | 8 | [A handler that was left no time](bug-a-long-request-leaves-its-handler-no-time.md) |
-| `pages` | 0 | With seed 1, on shared cores, 23 steps had pages refused. So this scene is the weakest: Python cannot make the rate at which [a backlog feeds itself](bug-a-backlog-of-pages-feeds-itself.md) |
-| `narrow` | 38 | [Streams that stopped for good](bug-streams-stopped-for-good-on-a-slow-link.md) |
+| `pages` | 0 | Nor with seed 11. With seed 1, on shared cores, 23 steps had pages refused. So this scene is the weakest: Python cannot make the rate at which [a backlog feeds itself](bug-a-backlog-of-pages-feeds-itself.md) |
+| `narrow` | 41 | [Streams that stopped for good](bug-streams-stopped-for-good-on-a-slow-link.md) |
 | `keys` | 1 | [A removed key after SIGHUP](bug-removed-key-accepted-after-sighup.md) |
 
 ## What is judged

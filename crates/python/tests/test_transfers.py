@@ -1,11 +1,15 @@
 """Transfers to and from memory and files, against Python and `lanebreak serve`."""
 
 import asyncio
+import shutil
 import signal
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
+from conftest import BINARY
 from support import can_resize, pattern
 
 import lanebreak
@@ -95,3 +99,31 @@ def test_a_pull_into_memory_can_outlast_its_servers_silence(client, tmp_path, st
     server.send_signal(signal.SIGSTOP)
     threading.Timer(2.5, server.send_signal, [signal.SIGCONT]).start()
     assert client.pull(server.address, "model", resume_for=30) == OBJECT
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="it needs strace")
+@pytest.mark.xfail(reason="bug-a-quick-restart-was-taken-for-silence")
+def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(start, tmp_path):
+    slowly = "strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=150000"
+    server, over = start(*slowly.split(), BINARY, "serve", tmp_path), threading.Event()
+
+    def push(name):
+        while not over.is_set():
+            with lanebreak.Endpoint() as client:
+                client.push(server.address, name, b"bytes")
+
+    with ThreadPoolExecutor(16) as threads:
+        try:
+            pushes = []
+            for number in range(16):
+                pushes.append(threads.submit(push, str(number)))
+                time.sleep(0.02)
+            for _ in range(4):
+                server.process.terminate()
+                server.process.wait(10)
+                server.process.stderr.close()
+                server.start()
+                time.sleep(0.3)
+        finally:
+            over.set()
+    assert [repr(push.exception()) for push in pushes if push.exception()] == []
