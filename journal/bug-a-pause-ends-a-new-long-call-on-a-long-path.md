@@ -27,3 +27,7 @@ cargo test -p lanebreak-stream --lib a_pause_as_the_hold
 ## Cost
 
 A long call, or a unary gRPC call, that takes 0.3 to 0.7 s and has no timeout under 1.9 s is three or four Lanebreak calls. It was one.
+
+## Review
+
+An independent review checked that the test lost only its mark, and ran it beside busy loops. It found nothing.

@@ -50,4 +50,15 @@ taskset -c 0 cargo test -p lanebreak-stream --test streams -- --nocapture opened
 ## Cost
 
 A `Ping` may name more streams, and is answered with those that are forgotten. An older server would renew only the first, so both ends must have this version. Among thousands of streams a ping may be 30 ms late.
-If a client restarts at its address and opens streams while an `Open` of its predecessor still waits at the server, that one's handler is kept for as much longer as it waited beyond its hold.
+An endpoint now counts its streams from a random number, where each was random.
+
+## Review
+
+An independent review found two holes in the fix, and mended them:
+
+- A late `Open` of a client that had died counted from news of its successor at the same address, so its handler outlived it by more than two seconds. The upper half of a stream's
+  number now tells them apart. Counting only from older streams was tried first, but on three cores 79 to 372 streams ended in 4 runs of 10. Without that rule none did in 6.
+  The tests are `an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_clients` and `the_streams_of_an_endpoint_are_of_one_run_and_its_successors_of_another`.
+- A hostile `Ping`, or answer to one, could name millions of streams, and each was looked up. Only 127 now count (`a_ping_or_its_answer_that_names_millions_of_streams_is_no_more_work_than_a_full_one`).
+
+It checked that the tests which changed with the fix differ only in the paths of fields.

@@ -2,7 +2,8 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ pub struct Endpoint {
 struct Inner {
     lanes: Arc<Lanes>,
     names: Names,
+    next_stream: OnceLock<AtomicU64>,
 }
 
 impl Drop for Inner {
@@ -59,7 +61,7 @@ impl Endpoint {
         routes: &Routes,
     ) -> Result<Self, BindError> {
         let lanes = Lanes::start(address, settings, keys, routes)?;
-        let inner = Inner { names: Names::new(lanes.clone()), lanes };
+        let inner = Inner { names: Names::new(lanes.clone()), lanes, next_stream: OnceLock::new() };
         Ok(Self {
             inner: Arc::new(inner),
             timeout: MAX_TIMEOUT,
@@ -239,6 +241,10 @@ impl Endpoint {
     #[cfg(feature = "metrics")]
     pub fn metrics(&self) -> crate::Metrics {
         crate::Metrics::start(self.inner.lanes.clone())
+    }
+
+    pub(crate) fn next_stream(&self) -> &OnceLock<AtomicU64> {
+        &self.inner.next_stream
     }
 
     pub(crate) fn lanes(&self) -> &Arc<Lanes> {

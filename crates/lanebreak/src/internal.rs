@@ -111,6 +111,9 @@ pub trait EndpointExt {
     /// The same for all the handles of this endpoint, and for no other while one of them is kept.
     fn identity(&self) -> usize;
 
+    /// One more than the last that any handle of this endpoint gave, or else `first()`.
+    fn stream_number(&self, first: fn() -> u64) -> u64;
+
     /// Lets the event loop on this thread read the replies to calls. Calls that are polled on this thread then count
     /// on it to do so.
     fn reply_reader(&self) -> io::Result<Reader>;
@@ -150,6 +153,10 @@ impl EndpointExt for Endpoint {
 
     fn identity(&self) -> usize {
         std::sync::Arc::as_ptr(self.lanes()).addr()
+    }
+
+    fn stream_number(&self, first: fn() -> u64) -> u64 {
+        self.next_stream().get_or_init(|| first().into()).fetch_add(1, std::sync::atomic::Ordering::Relaxed)
     }
 
     fn reply_reader(&self) -> io::Result<Reader> {

@@ -16,8 +16,8 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, TryGetError};
-use lanebreak::internal::TAGGED_HEARTBEAT_BYTES;
-use lanebreak::{CallError, Doubt, Failure, Fault, Payload, Refusal, Status};
+use lanebreak::internal::{EndpointExt, TAGGED_HEARTBEAT_BYTES};
+use lanebreak::{CallError, Doubt, Endpoint, Failure, Fault, Payload, Refusal, Status};
 
 const OPEN: u8 = 0;
 const PUSH: u8 = 1;
@@ -70,14 +70,19 @@ impl From<TryGetError> for Malformed {
     }
 }
 
-/// Chosen at random by the client, so that no process that follows either end can mistake it for its own.
+/// An endpoint counts its streams from a random number, so that no process that follows either end can mistake one for its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamId(pub u64);
 
 impl StreamId {
-    /// From the system, since a generator in this process would give the same numbers on both sides of a `fork`.
-    pub fn random() -> Self {
-        Self(getrandom::u64().expect("the system has a random generator"))
+    pub fn next(endpoint: &Endpoint) -> Self {
+        // From the system, since a generator in this process would give the same numbers on both sides of a `fork`.
+        Self(endpoint.stream_number(|| getrandom::u64().expect("the system has a random generator")))
+    }
+
+    /// What tells an endpoint from its predecessor at the same address. It changes once in four billion streams.
+    pub fn run(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
     }
 }
 
@@ -316,8 +321,9 @@ pub fn encode_streams(streams: impl Iterator<Item = StreamId>) -> Bytes {
     streams.flat_map(|stream| stream.0.to_be_bytes()).collect()
 }
 
+/// Any beyond what a `Ping` may name are ignored, so that no peer can make much work with one.
 pub fn decode_streams(bytes: &[u8]) -> impl Iterator<Item = StreamId> {
-    bytes.as_chunks().0.iter().map(|&stream| StreamId(u64::from_be_bytes(stream)))
+    bytes.as_chunks().0.iter().take(STREAMS_IN_A_PING).map(|&stream| StreamId(u64::from_be_bytes(stream)))
 }
 
 pub fn encode_room(room: bool) -> Bytes {

@@ -59,3 +59,20 @@ fn no_wrong_byte_makes_the_reader_panic() {
         let _ = Ask::decode(spoilt.into());
     }
 }
+
+#[test]
+fn the_streams_of_an_endpoint_are_of_one_run_and_its_successors_of_another() {
+    let numbers = || {
+        let endpoint = Endpoint::builder().keys(lanebreak::Key::generate()).bind("127.0.0.1:0").unwrap();
+        let [first, second] = [endpoint.urgent(), endpoint].map(|handle| StreamId::next(&handle));
+        assert_eq!(second.0, first.0.wrapping_add(1));
+        first
+    };
+    assert_ne!(numbers().run(), numbers().run());
+}
+
+#[test]
+fn a_ping_or_its_answer_that_names_millions_of_streams_is_no_more_work_than_a_full_one() {
+    let long = vec![PING; 16 << 20];
+    assert_eq!([pinged(&long).count(), decode_streams(&long).count()], [STREAMS_IN_A_PING; 2]);
+}

@@ -113,7 +113,7 @@ impl Client {
         };
         let (opened_at, unsent) = (Instant::now(), first.end.is_none().then_some(requests));
         let deadline = Deadline::after(self.timeout, opened_at);
-        let mut stream = Opened { client: self.clone(), id: StreamId::random(), ended: false };
+        let mut stream = Opened { client: self.clone(), id: StreamId::next(&self.endpoint), ended: false };
         let (call, closed) = (stream.open(first), stream.error(Failure::Unknown(Doubt::Closed)));
         // On a task, so that the stream is kept alive whether or not this future is polled.
         let opening = Task::spawn(async move {

@@ -41,8 +41,17 @@ pub struct Key {
     pub id: StreamId,
 }
 
+impl Key {
+    fn run(self) -> ClientRun {
+        (self.client, self.id.run())
+    }
+}
+
+/// A client that has restarted at its address is another.
+type ClientRun = (SocketAddr, u32);
+
 #[derive(Default)]
-pub struct Table(Mutex<HashMap<SocketAddr, ClientStreams>>);
+pub struct Table(Mutex<HashMap<ClientRun, ClientStreams>>);
 
 struct ClientStreams {
     /// The latest for any of them.
@@ -57,9 +66,9 @@ impl Table {
         let stream = Arc::new(stream);
         let mut clients = self.clients();
         let first = || ClientStreams { heard_at: stream.heard.when(), streams: HashMap::new() };
-        let client = clients.entry(key.client).or_insert_with(first);
+        let client = clients.entry(key.run()).or_insert_with(first);
         // An `Open` that has waited in an overload is old news of a client that its other streams show to live. One that was
-        // only held counts for itself, since the address may by now be that of its client's successor.
+        // only held counts for itself.
         stream.heard.renew(client.heard_at - HOLD);
         client.streams.insert(key.id, stream.clone());
         drop(clients);
@@ -81,7 +90,7 @@ impl Table {
     /// The stream that a client has just spoken of, in a call which shows that both ways worked at `heard_at`.
     pub fn find(&self, key: Key, heard_at: Instant) -> Result<Arc<Stream>, Refused> {
         let mut clients = self.clients();
-        let client = clients.get_mut(&key.client).ok_or(Refused::Forgotten)?;
+        let client = clients.get_mut(&key.run()).ok_or(Refused::Forgotten)?;
         let stream = client.streams.get(&key.id).cloned().ok_or(Refused::Forgotten)?;
         client.heard_at = client.heard_at.max(heard_at);
         stream.heard.renew(heard_at.max(stream.welcomed_at));
@@ -94,17 +103,17 @@ impl Table {
 
     fn remove(&self, key: Key) -> Option<Arc<Stream>> {
         let mut clients = self.clients();
-        let streams = &mut clients.get_mut(&key.client)?.streams;
+        let streams = &mut clients.get_mut(&key.run())?.streams;
         let removed = streams.remove(&key.id);
         if streams.is_empty() {
-            clients.remove(&key.client);
+            clients.remove(&key.run());
         } else if streams.len() < streams.capacity() / 8 {
             streams.shrink_to_fit();
         }
         removed
     }
 
-    fn clients(&self) -> MutexGuard<'_, HashMap<SocketAddr, ClientStreams>> {
+    fn clients(&self) -> MutexGuard<'_, HashMap<ClientRun, ClientStreams>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

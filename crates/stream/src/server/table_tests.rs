@@ -47,7 +47,7 @@ async fn the_hold_of_an_open_is_no_silence_once_its_client_has_called_again() {
     let key = Key { client: stream.client, id: StreamId(1) };
     tokio::time::sleep(HOLD / 10).await;
     table.keep(key, stream, Task::spawn(async {}), Deadline(None));
-    assert!(table.clients()[&key.client].streams[&key.id].heard.when() <= opened_at);
+    assert!(table.clients()[&key.run()].streams[&key.id].heard.when() <= opened_at);
     assert!(table.find(key, opened_at).unwrap().heard.when() >= opened_at + HOLD / 10);
 }
 
@@ -58,9 +58,10 @@ async fn an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_cli
         let (key, (mut stream, ..)) = (Key { client: client.parse().unwrap(), id: StreamId(id) }, stream());
         stream.heard = Heard::at(opened_at);
         table.keep(key, stream, Task::spawn(async {}), Deadline(None));
-        (key, table.clients()[&key.client].streams[&key.id].heard.when())
+        (key, table.clients()[&key.run()].streams[&key.id].heard.when())
     };
     table.find(keep("127.0.0.1:1", 1).0, opened_at + SILENCE).unwrap();
     assert_eq!(keep("127.0.0.1:1", 2).1, opened_at + SILENCE - HOLD);
     assert_eq!(keep("127.0.0.1:2", 3).1, opened_at);
+    assert_eq!(keep("127.0.0.1:1", 1 << 32).1, opened_at, "it counted from news of its client's successor");
 }
