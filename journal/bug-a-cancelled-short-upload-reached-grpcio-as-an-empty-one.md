@@ -25,3 +25,7 @@ To a server on the C core, such a request is queued with its head, and a reset w
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the fix and ran its test beside busy loops. It found nothing.

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Status: open
 
-It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of the server or of `proxy out`, a drain, the death of `proxy out`
+It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out`, a short one of the server, a drain, the death of `proxy out`
 between two messages, and a server without compression. What is left is under "What was tried".
 
 ## How it showed
@@ -23,7 +23,7 @@ gets nothing and is cancelled. `proxy out` ends a cut upload so, if it had not a
 the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order that the core does not document, which the tests pin.
 
 - **The proxy dies, or is paused past the deadline.** A second process has a copy of each such upload's socket, and writes the cut (`standby.rs`). Either may die alone.
-- **The server is paused past the deadline.** When it woke, its own timer beat the waiting cut in 3 tries of 10. The timer is now ten minutes late, and it did in none of 10.
+- **The server's own timer** would fail the read too. It is 1.2 s late, so that the cut comes first.
 - **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
 
 The tests hold with grpcio 1.85.0 and 1.86.1, and but for the last case with 1.62, 1.76 and 1.84.
@@ -36,22 +36,36 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 
 - `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
 - `proxy out` dies while it writes a message, where no cut can stand. Of uploads that were killed at full speed, with messages of 100 bytes, 100 KB and 3 MB, 1, 2 and 3 of 25
-  looked complete. With 5 ms between messages none of 25 did. The standby would need a copy of every message, and HTTP/2's windows, to finish it.
+  looked complete. With 5 ms between messages none of 25 did. The standby would need the rest of the message, and room in HTTP/2's windows, to finish it.
+  Not built: the proxy could put each message whole into a pipe and `splice` it to the socket, so that the standby finds exactly the rest there. That would serve only for
+  messages that fit the pipe and the window. Filling a message up instead would deliver false bytes, and keeping the socket open would keep the handler.
+- The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
+  but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
+  deadline for both. The 1.2 s are the same fault, in small.
 - Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
-  Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike.
+  Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike. A server of 1.86 with `grpc.per_message_decompression` off does the same.
+  Sending no cut would show a clean end to all their handlers, also those that parse, so this is the lesser harm.
 - grpcio 1.49, on which no ending that was tried works.
 - The server is frozen for over ten minutes, the message was too long to be held, or the upload has no standby, for want of descriptors or because that died.
 
 ## Test
 
-`crates/python/tests/test_proxies.py`: all. The expected failure is `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`.
+`crates/python/tests/test_proxies.py`: all. The expected failures are:
+
+- `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`
+- `test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_complete`
+- `test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete`
+- `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
+- `test_a_server_that_does_not_decompress_gives_its_handler_no_false_message`
+
+Run them with:
 
     scripts/test-python -k test_proxies
     cargo test -p lanebreak-grpc --lib a_cut_is_on_offer
 
 ## Cost
 
-For such uploads only: each message is passed on only when it is whole. The handler is told of ten minutes more than it has, and is still cancelled at the client's deadline.
+For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
 There is a second process, two more descriptors, and two more system calls for each write, whose time was not measured.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
@@ -67,3 +81,10 @@ messages of 40 MB, passed. Under pauses it found four ways in which a cut upload
 - A draining `proxy out` exited before such a cut was written. `Upstream::drain` waits for it.
 
 A second review checked that the tests which were moved to a server in a process of its own assert what they did, and added the test of the long pause.
+
+A third attacked the standby. After 90 uploads that finished, were cancelled or timed out, and after the server's death, neither process had a descriptor more. The standby left
+with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT`, and after `SIGKILL` under Python's command. It changed three things, and added the last four expected failures:
+
+- `SIGHUP` to a whole service, which reloads the proxy's keys, killed the standby, as `SIGINT` did. It now ignores both: `test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby` failed before.
+- The server's timer is 1.2 s late again. The test that it was ten minutes late became one that it is not.
+- The standby cut 0.4 s after the deadline, which closes the connection, so a pause of under 0.9 s could end calls that shared it. It now waits 0.9 s. That was found by reading, and has no test of its own.

@@ -11,7 +11,7 @@ use anyhow::Context;
 use lanebreak_grpc::proxy::{Inlet, Upstream, stand_by};
 use lanebreak_grpc::{Channel, METHOD, Server};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::SIGTERM;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -69,8 +69,10 @@ impl Arguments {
             Self::In(arguments) => arguments.run(&runtime)?,
             Self::Out(arguments) => arguments.run(&runtime)?,
             Self::Standby => {
-                // A service manager sends it to all that a dead proxy has left, just when there is work to do.
-                signal_hook::flag::register(SIGTERM, Arc::default())?;
+                // Those for the proxy may go to all of its service, as may one to what is left when it has died.
+                for signal in [SIGHUP, SIGINT, SIGTERM] {
+                    signal_hook::flag::register(signal, Arc::default())?;
+                }
                 runtime.block_on(stand_by())?;
             }
         }

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 from conftest import BINARY, own_address
@@ -49,7 +49,8 @@ async def serve(address, encodings, others):
             return grpc.unary_unary_rpc_method_handler(deny) if others == "denied" else None
 
     options = {
-        "compression_enabled_algorithms_bitset": ENCODINGS[encodings],
+        "compression_enabled_algorithms_bitset": ENCODINGS.get(encodings, ENCODINGS["all"]),
+        "per_message_decompression": encodings != "unread",
         "max_receive_message_length": -1,
     }
     server = grpc.aio.server(options=[(f"grpc.{name}", value) for name, value in options.items()])
@@ -62,6 +63,11 @@ async def serve(address, encodings, others):
     await server.start()
     report("listening")
     await server.wait_for_termination()
+
+
+def catches(process, signal):
+    mask = Path(f"/proc/{process}/status").read_text().partition("SigCgt:")[2].split()[0]
+    return int(mask, 16) >> (signal - 1) & 1
 
 
 class Rig:
@@ -156,6 +162,22 @@ def test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_loo
     assert asyncio.run(run()) == "cut"
 
 
+def test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby():
+    async def run():
+        async with proxied_server("all") as rig:
+            _call = await rig.begin_upload()
+            standby = rig.standby()
+            # The last that it sets up.
+            while not catches(standby, SIGTERM):
+                await asyncio.sleep(0.01)
+            for signal in [SIGHUP, SIGINT, SIGTERM]:
+                os.kill(standby, signal)
+            rig.far.kill()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
 def test_the_death_of_the_standby_ends_no_upload_and_the_next_has_another():
     async def run():
         async with proxied_server("all") as rig:
@@ -231,15 +253,60 @@ def test_an_upload_whose_deadline_passes_in_a_long_pause_does_not_look_complete(
     assert asyncio.run(run()) == "cut"
 
 
-def test_the_servers_own_timer_for_an_upload_outlasts_any_pause_that_is_waited_out():
+async def time_left(timeout):
+    async with proxied_server("all") as rig:
+        return float(await rig.channel.stream_unary("/Test/TimeLeft")(timeout=timeout))
+
+
+def test_the_handler_of_an_upload_is_told_of_little_more_time_than_it_has():
+    # grpcio rounds a timeout up.
+    assert asyncio.run(time_left(20)) < 21.5
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+def test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has():
+    assert asyncio.run(time_left(20)) < 20.3
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+def test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete():
     """A server that wakes with both its timer and a cut waiting takes either first, by chance."""
 
     async def run():
         async with proxied_server("all") as rig:
-            call = rig.channel.stream_unary("/Test/TimeLeft")(timeout=20)
-            return float(await call)
+            calls = [rig.channel.stream_unary("/Test/Upload")(timeout=0.7) for _ in range(10)]
+            for call in calls:
+                await call.write(MESSAGE)
+                await rig.seen()
+            await asyncio.sleep(0.1)
+            rig.server.send_signal(SIGSTOP)
+            await asyncio.sleep(calls[-1].time_remaining() + 1.4)
+            rig.server.send_signal(SIGCONT)
+            return [await rig.seen() for _ in calls]
 
-    assert asyncio.run(run()) > 600
+    assert set(asyncio.run(run())) == {"cut"}
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_complete():
+    async def run():
+        async with proxied_server("all") as rig:
+            call = await rig.begin_upload()
+            rig.server.send_signal(SIGSTOP)
+            await call.write(LONG_MESSAGE)
+            await asyncio.sleep(0.3)
+            rig.far.kill()
+            rig.far.wait()
+            rig.server.send_signal(SIGCONT)
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+def test_a_server_that_does_not_decompress_gives_its_handler_no_false_message():
+    """Before 1.85 it is the same with all compression off."""
+    assert asyncio.run(ending("cancel", "unread")) == "cut"
 
 
 @pytest.mark.parametrize("encodings", ["all", "gzip"])

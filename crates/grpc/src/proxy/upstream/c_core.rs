@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use tonic::{Code, Status};
 use tower::BoxError;
 
-use super::connection::{Connection, LINGER, Probing};
+use super::connection::{Connection, Probing};
 use super::socket::{Tap, and_reset, data_frame};
 use super::standby::Standby;
 use crate::proxy::data;
@@ -38,11 +38,12 @@ use crate::timeout;
 const SETTING: u16 = 0xfe03;
 /// A server that answers a probe, and takes nothing of an upload for this long before and after, has no read waiting.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
-/// A server that wakes with both its timer and a cut waiting may take either first. So its timer is later than any pause that
-/// is waited out. With none at all, a handler that asks for its time would be given `None`.
-const TIMER_LATE_BY: Duration = LINGER;
-/// A proxy that has not cut an upload by then is paused, and its standby does.
-const STANDBY_LATE_BY: Duration = Duration::from_millis(400);
+/// The client's timer, its cancellation and the cut all come before the server's own timer, even on a busy host, and even
+/// if the server or a proxy is paused for 0.9 s. It is no later, since a handler plans by it.
+const TIMER_LATE_BY: Duration = Duration::from_millis(1_200);
+/// A proxy that has not cut an upload by then is paused, and its standby does. That closes the connection, which other calls may
+/// share, so it waits out any pause that those must survive.
+const STANDBY_LATE_BY: Duration = Duration::from_millis(900);
 const ENCODING_KEY: &str = "grpc-encoding";
 /// Every core has them, unless they have been turned off.
 const ENCODINGS: [&str; 2] = ["deflate", "gzip"];
