@@ -1,7 +1,7 @@
 //! A transfer's dealings with its peer: which failures to wait out, and whether the peer is still there.
 //!
 //! A piece that times out proves nothing, since the link may only be busy. So whenever the peer has been
-//! quiet for a moment it is pinged, in the express lane, and only a ping that goes unanswered ends the
+//! quiet for a moment it is pinged, in the express lane, and only pings that go unanswered end the
 //! transfer as silent.
 //!
 //! Every loop that tries again has a limit, which only progress renews. [`crate::waiting`] has the rules.
@@ -28,7 +28,7 @@ use crate::handle::Controls;
 use crate::message::{
     Header, Inquiry, MAX_NAME_BYTES, METHOD, NameHash, OUTLOOK_METHOD, Offer, Ticket, Verb,
 };
-use crate::ping::{PING_AFTER, PING_TIMEOUT, Ping, check_ping};
+use crate::ping::{PING_TIMEOUT, Watch};
 use crate::stand_in::{Duty, StandIn};
 use crate::waiting::{Advice, MAX_WAIT, STALLED_AFTER, Waiting};
 
@@ -67,8 +67,7 @@ pub(crate) struct Link<'a> {
     waker: Waker,
     /// Only a transfer to or from a file has one.
     pub stand_in: Option<Arc<StandIn>>,
-    heard_at: Instant,
-    ping: Option<Ping>,
+    watch: Watch,
     /// Since when every call has been lost. It moves on by the time that is spent on refusals.
     lost_since: Option<Instant>,
     /// When the last call ended.
@@ -98,6 +97,7 @@ impl<'a> Link<'a> {
         let peer = endpoint.resolve(peer).map_err(TransferError::Call)?[0];
         let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
+            watch: Watch::new(&endpoint, peer),
             endpoint,
             peer,
             name,
@@ -105,8 +105,6 @@ impl<'a> Link<'a> {
             controls,
             waker,
             stand_in: None,
-            heard_at: Instant::now(),
-            ping: None,
             lost_since: None,
             finished_at: Instant::now(),
             waiting: None,
@@ -261,9 +259,9 @@ impl<'a> Link<'a> {
         work: impl FnOnce(&Self) -> T,
     ) -> Result<T, TransferError> {
         let Some(stand_in) = self.stand_in.clone() else { return Ok(work(self)) };
-        stand_in.take_over(Duty { peer: self.peer, heard_at: self.heard_at, ping: self.ping.take(), commit });
+        stand_in.take_over(Duty { watch: self.watch.clone(), commit });
         let output = work(self);
-        Duty { heard_at: self.heard_at, ping: self.ping, .. } = stand_in.hand_back()?;
+        stand_in.hand_back()?;
         Ok(output)
     }
 
@@ -296,14 +294,14 @@ impl<'a> Link<'a> {
             if let Poll::Ready(output) = poll(&mut Context::from_waker(&self.waker)) {
                 return Ok(output);
             }
-            let ping_at = self.ping.as_ref().map_or(self.heard_at + PING_AFTER, Ping::look_at);
+            let ping_at = self.watch.due_at();
             let at = wake_at.map_or(ping_at, |at| at.min(ping_at));
             thread::park_timeout(at.saturating_duration_since(Instant::now()));
         }
     }
 
-    fn check_ping(&mut self) -> Result<(), TransferError> {
-        check_ping((&self.endpoint, self.peer), &mut self.heard_at, &mut self.ping, &self.waker)
+    fn check_ping(&self) -> Result<(), TransferError> {
+        self.watch.check(&self.endpoint, &self.waker)
     }
 
     /// Only a result that `has_just_come` shows that the peer is still there. One that was ready when it was first
@@ -344,7 +342,7 @@ impl<'a> Link<'a> {
             },
         };
         if has_just_come {
-            (self.heard_at, self.ping) = (Instant::now(), None);
+            self.watch.on_answer();
         }
         (self.storeless_since, self.draining_since) = (None, None);
         Ok(reply)

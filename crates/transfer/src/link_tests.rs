@@ -3,6 +3,7 @@ use std::net::UdpSocket;
 use lanebreak::{Handler, Key};
 
 use super::*;
+use crate::ping::PING_AFTER;
 
 fn endpoint(key: &Key) -> Endpoint {
     Endpoint::builder().keys(key.clone()).bind("127.0.0.1:0").unwrap()
@@ -39,7 +40,7 @@ fn a_ping_whose_answer_waited_for_the_disk_does_not_put_off_the_next() {
     thread::sleep(PING_AFTER);
     server.close();
     assert!(link.finish(ready_answer()).is_ok());
-    assert!(link.ping.is_some());
+    assert!(link.watch.is_pinging());
 }
 
 #[test]

@@ -1,77 +1,174 @@
-//! Whether a quiet peer is still there. Only a ping that goes unanswered while this host runs shows that it is not.
+//! Whether a quiet peer is still there. Only a run of pings that all go unanswered while this host runs shows that it is not.
+//!
+//! One ping proves nothing. At a queue that overflows its tries may all be lost, and the retry budget may allow it only
+//! one. So they follow each other without waiting. An endpoint's transfers share them, and whatever any of them hears
+//! from the peer, so that a crowd does not fill that queue with its pings.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
+use lanebreak::internal::EndpointExt;
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Refusal};
 
-use crate::TransferError;
+use crate::{TransferError, lock};
 
-/// These two together, and a little for the thread to wake, are the two seconds in which silence is noticed.
+/// A quiet peer is pinged this often. These two together, and a little for each transfer to wake, are the two seconds in
+/// which silence is noticed.
 pub(crate) const PING_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
-/// A ping is looked at this often. The time between two looks counts as twice that at most.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// With less than this counted, we were paused for most of the ping's time, and its answer may have waited for us.
+/// The time between two looks at the pings counts as this much at most.
+const LONGEST_GAP: Duration = PING_AFTER.saturating_mul(2);
+/// With less than this counted, we were paused for most of a ping's time, and its answer may have waited for us.
 const LEAST_WATCHED: Duration = PING_TIMEOUT.checked_div(2).unwrap();
 
-pub(crate) struct Ping {
-    call: Call,
-    sent_at: Instant,
+/// An endpoint's identity, and its peer.
+type Route = (usize, SocketAddr);
+
+static CONTACTS: Mutex<BTreeMap<Route, Weak<Contact>>> = Mutex::new(BTreeMap::new());
+
+/// One transfer's watch on its peer. Whoever keeps it must keep the endpoint too.
+#[derive(Clone)]
+pub(crate) struct Watch {
+    contact: Arc<Contact>,
+    /// Earlier pings are not held against its peer.
+    began: Instant,
+}
+
+/// What the transfers of one endpoint know of one peer.
+struct Contact {
+    route: Route,
+    state: Mutex<State>,
+}
+
+struct State {
+    heard_at: Instant,
+    /// Those under way since then, each with when it was sent, in that order.
+    pings: Vec<(Instant, Call)>,
+    pinged_at: Instant,
     looked_at: Instant,
-    /// For how long we have run while this ping, and those that it repeats, went unanswered.
+    /// For how long we have run while they, and any that ran out before them, went unanswered.
     watched: Duration,
+    /// When the last ping that counts against the peer was sent, and how it failed.
+    failed: Option<(Instant, Failure)>,
 }
 
-impl Ping {
-    fn send((endpoint, peer): (&Endpoint, SocketAddr), watched: Duration) -> Self {
+impl Watch {
+    pub fn new(endpoint: &Endpoint, peer: SocketAddr) -> Self {
+        let (route, began) = ((endpoint.identity(), peer), Instant::now());
+        let mut contacts = lock(&CONTACTS);
+        let contact = contacts.get(&route).and_then(Weak::upgrade);
+        let contact = contact.unwrap_or_else(|| Arc::new(Contact { route, state: State::new(began).into() }));
+        contacts.insert(route, Arc::downgrade(&contact));
+        Self { contact, began }
+    }
+
+    /// Learns that the peer has just answered a call.
+    pub fn on_answer(&self) {
+        lock(&self.contact.state).on_heard(Instant::now());
+    }
+
+    /// When [`check`](Self::check) is next due.
+    pub fn due_at(&self) -> Instant {
+        lock(&self.contact.state).due_at()
+    }
+
+    /// Pings a peer that has been quiet for a moment, and fails once a ping and all after it have gone unanswered.
+    pub fn check(&self, endpoint: &Endpoint, waker: &Waker) -> Result<(), TransferError> {
+        let (peer, mut state) = (self.contact.route.1, lock(&self.contact.state));
         let now = Instant::now();
-        // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
-        let call = endpoint.with_timeout(PING_TIMEOUT).ping(peer, "").detached();
-        Self { call, sent_at: now, looked_at: now, watched }
+        state.look(now, waker);
+        match &state.failed {
+            Some((sent_at, failure)) if *sent_at > state.heard_at.max(self.began) => {
+                return Err(if is_silence(failure) {
+                    TransferError::Silent { peer }
+                } else {
+                    TransferError::Call(CallError { peer: Some(peer), failure: failure.clone() })
+                });
+            }
+            _ if now < state.due_at() => {}
+            _ => {
+                // One that is no longer needed runs on. Cancelled, it would count among the endpoint's failed calls.
+                state.pings.push((now, endpoint.with_timeout(PING_TIMEOUT).ping(peer, "").detached()));
+                state.pinged_at = now;
+            }
+        }
+        Ok(())
     }
 
-    /// When [`check_ping`] is next due.
-    pub fn look_at(&self) -> Instant {
-        self.looked_at + LOOK_EVERY
+    #[cfg(test)]
+    pub fn is_pinging(&self) -> bool {
+        !lock(&self.contact.state).pings.is_empty()
     }
 }
 
-/// Pings a peer that has been quiet for a moment, and fails once a ping has gone unanswered.
-pub(crate) fn check_ping(
-    (endpoint, peer): (&Endpoint, SocketAddr),
-    heard_at: &mut Instant,
-    ping: &mut Option<Ping>,
-    waker: &Waker,
-) -> Result<(), TransferError> {
-    if ping.is_none() && heard_at.elapsed() >= PING_AFTER {
-        *ping = Some(Ping::send((endpoint, peer), Duration::ZERO));
+impl Drop for Contact {
+    fn drop(&mut self) {
+        let mut contacts = lock(&CONTACTS);
+        // A new one may have taken its place already.
+        if contacts.get(&self.route).is_some_and(|contact| contact.strong_count() == 0) {
+            contacts.remove(&self.route);
+        }
     }
-    let Some(Ping { call, sent_at, looked_at, watched }) = ping else { return Ok(()) };
-    let polled = Pin::new(call).poll(&mut Context::from_waker(waker));
-    let now = Instant::now();
-    *watched += (now - std::mem::replace(looked_at, now)).min(2 * LOOK_EVERY);
-    let Poll::Ready(result) = polled else { return Ok(()) };
-    match result.map_err(|error| error.failure) {
-        Err(
-            Failure::Unknown(Doubt::TimedOut) | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired),
-        ) => {
-            let missed = (now - *sent_at).saturating_sub(*watched);
-            if *watched >= LEAST_WATCHED || missed < PING_TIMEOUT - LEAST_WATCHED {
-                return Err(TransferError::Silent { peer });
+}
+
+impl State {
+    fn new(now: Instant) -> Self {
+        let (pings, watched) = Default::default();
+        Self { heard_at: now, pings, pinged_at: now, looked_at: now, watched, failed: None }
+    }
+
+    fn due_at(&self) -> Instant {
+        self.heard_at.max(self.pinged_at) + PING_AFTER
+    }
+
+    fn on_heard(&mut self, at: Instant) {
+        (self.heard_at, self.watched) = (self.heard_at.max(at), Duration::ZERO);
+        self.pings.retain(|(sent_at, _)| *sent_at > at);
+    }
+
+    /// Takes the results of the pings that have ended.
+    fn look(&mut self, now: Instant, waker: &Waker) {
+        let gap = now - std::mem::replace(&mut self.looked_at, now);
+        if !self.pings.is_empty() {
+            self.watched += gap.min(LONGEST_GAP);
+        }
+        let mut answered = None;
+        self.pings.retain_mut(|(sent_at, call)| {
+            let Poll::Ready(result) = Pin::new(call).poll(&mut Context::from_waker(waker)) else {
+                return true;
+            };
+            let missed = (now - *sent_at).saturating_sub(self.watched);
+            let was_paused = self.watched < LEAST_WATCHED && missed >= PING_TIMEOUT - LEAST_WATCHED;
+            match result.map_err(|error| error.failure) {
+                Err(failure) if is_silence(&failure) && was_paused => {}
+                Err(failure) if is_silence(&failure) || is_mistaken(&failure) => {
+                    self.failed = Some((*sent_at, failure))
+                }
+                _ => answered = Some(*sent_at),
             }
-            *ping = Some(Ping::send((endpoint, peer), *watched));
+            false
+        });
+        // The answer may have waited while nobody looked. So it vouches only for the time of asking.
+        if let Some(sent_at) = answered {
+            self.on_heard(sent_at);
         }
-        Err(failure @ Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress)) => {
-            return Err(TransferError::Call(CallError { peer: Some(peer), failure }));
-        }
-        // The answer may have waited while this thread was at its disk. So it vouches only for the time of
-        // asking, and the next ping may be due already.
-        _ => (*heard_at, *ping) = (*sent_at, None),
     }
-    check_ping((endpoint, peer), heard_at, ping, waker)
+}
+
+fn is_silence(failure: &Failure) -> bool {
+    matches!(
+        failure,
+        Failure::Unknown(Doubt::TimedOut) | Failure::NotExecuted(Refusal::Unreachable | Refusal::Expired)
+    )
+}
+
+/// Whether we have the wrong key or address for the peer.
+fn is_mistaken(failure: &Failure) -> bool {
+    matches!(failure, Failure::NotExecuted(Refusal::KeyMismatch | Refusal::UnknownAddress))
 }
 
 #[cfg(test)]

@@ -1,24 +1,63 @@
 use std::net::UdpSocket;
+use std::thread::sleep;
 
 use lanebreak::Key;
 
 use super::*;
 
+fn endpoint() -> Endpoint {
+    Endpoint::builder().keys(Key::from([7; 32])).bind("127.0.0.1:0").unwrap()
+}
+
+/// A watch on a peer that never answers, with one ping under way.
+fn unanswered(endpoint: &Endpoint) -> (Watch, UdpSocket) {
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let watch = Watch::new(endpoint, silent.local_addr().unwrap());
+    sleep(PING_AFTER);
+    watch.check(endpoint, Waker::noop()).unwrap();
+    (watch, silent)
+}
+
+fn pings_of(watch: &Watch) -> Vec<Instant> {
+    lock(&watch.contact.state).pings.iter().map(|(sent_at, _)| *sent_at).collect()
+}
+
+/// Whether the watch fails when its oldest ping ends. It pings on, unless it does.
+fn fails_with_its_ping(watch: &Watch, endpoint: &Endpoint) -> bool {
+    let oldest = pings_of(watch)[0];
+    while pings_of(watch).first() == Some(&oldest) {
+        if let Err(error) = watch.check(endpoint, Waker::noop()) {
+            assert!(matches!(error, TransferError::Silent { .. }), "{error:?}");
+            return true;
+        }
+    }
+    assert!(watch.is_pinging());
+    false
+}
+
 #[test]
 fn a_ping_that_ran_out_while_we_were_paused_is_sent_again_until_we_have_watched_for_long_enough() {
-    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let endpoint = Endpoint::builder().keys(Key::generate()).bind("127.0.0.1:0").unwrap();
-    let peer = (&endpoint, silent.local_addr().unwrap());
-    let [first, repeated] = [Duration::ZERO, LEAST_WATCHED].map(|watched| Ping::send(peer, watched));
+    let endpoint = endpoint();
+    let [(first, _a), (repeated, _b)] = [(); 2].map(|()| unanswered(&endpoint));
+    lock(&repeated.contact.state).watched = LEAST_WATCHED;
     // Nothing looks at those two while they run out.
-    endpoint.with_timeout(PING_TIMEOUT + PING_AFTER).ping(peer.1, "").wait().unwrap_err();
-    let is_sent_again = |ping: Ping| {
-        let (sent_at, mut ping) = (ping.sent_at, Some(ping));
-        while ping.as_ref().is_some_and(|ping| ping.sent_at == sent_at) {
-            check_ping(peer, &mut Instant::now(), &mut ping, Waker::noop())?;
-        }
-        Ok(ping.is_some())
-    };
-    assert!(matches!(is_sent_again(first), Ok(true)));
-    assert!(matches!(is_sent_again(repeated), Err(TransferError::Silent { .. })));
+    endpoint.with_timeout(PING_TIMEOUT + PING_AFTER).ping(first.contact.route.1, "").wait().unwrap_err();
+    assert!(!fails_with_its_ping(&first, &endpoint));
+    assert!(fails_with_its_ping(&repeated, &endpoint));
+}
+
+#[test]
+fn transfers_share_their_pings_and_what_they_hear() {
+    let endpoint = endpoint();
+    let (watch, silent) = unanswered(&endpoint);
+    let others = [(); 50].map(|()| Watch::new(&endpoint, silent.local_addr().unwrap()));
+    sleep(PING_AFTER);
+    others.iter().for_each(|other| _ = other.check(&endpoint, Waker::noop()));
+    assert!(pings_of(&watch).windows(2).all(|pair| pair[1] >= pair[0] + PING_AFTER));
+    others[0].on_answer();
+    assert!(!watch.is_pinging());
+
+    let route = watch.contact.route;
+    drop((watch, others));
+    assert!(!lock(&CONTACTS).contains_key(&route));
 }

@@ -3,7 +3,6 @@
 //! If it has to, it gives the transfer's result. The transfer's thread then does nothing more once its disk lets it go,
 //! and gives no result of its own.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::Waker;
 use std::thread;
@@ -12,7 +11,7 @@ use std::time::{Duration, Instant};
 use lanebreak::Endpoint;
 
 use crate::commit::Decision;
-use crate::ping::{Ping, check_ping};
+use crate::ping::Watch;
 use crate::waiting::MAX_WAIT;
 use crate::{TransferError, lock};
 
@@ -45,9 +44,7 @@ struct State {
 
 /// What is known of the peer.
 pub(crate) struct Duty {
-    pub peer: SocketAddr,
-    pub heard_at: Instant,
-    pub ping: Option<Ping>,
+    pub watch: Watch,
     /// Set if the work is a commit on this host. That needs no peer, and is given up only if it can still be withdrawn.
     pub commit: Option<Arc<Decision>>,
 }
@@ -66,10 +63,10 @@ impl StandIn {
     }
 
     /// After an error the transfer must end.
-    pub fn hand_back(&self) -> Result<Duty, TransferError> {
+    pub fn hand_back(&self) -> Result<(), TransferError> {
         let mut state = lock(&self.state);
-        let duty = state.duty.take().ok_or(TransferError::Cancelled)?.0;
-        state.failure.take().map_or(Ok(duty), Err)
+        state.duty.take().ok_or(TransferError::Cancelled)?;
+        state.failure.take().map_or(Ok(()), Err)
     }
 
     /// It gives no result after this. Returns whether it has given one.
@@ -90,8 +87,7 @@ impl StandIn {
         let mut state = lock(&self.state);
         let State { duty: Some((duty, since)), failure, .. } = &mut *state else { return true };
         if failure.is_none() && duty.commit.is_none() {
-            let peer = (self.principal.endpoint(), duty.peer);
-            *failure = check_ping(peer, &mut duty.heard_at, &mut duty.ping, Waker::noop()).err();
+            *failure = duty.watch.check(self.principal.endpoint(), Waker::noop()).err();
         }
         let error = match since.elapsed() {
             held_up if held_up < HELD_UP_AFTER => None,
