@@ -28,3 +28,10 @@ No goodbye can be sure to arrive. If all three packets are lost, the close is a 
 ## Cost
 
 A new frame in wire version 2. A close sends three packets to each recent caller, where it sent one.
+
+## Review
+
+An independent review found no false "not executed". `no_call_that_a_goodbye_calls_not_executed_has_run` closes a server amid short, long and one-way calls that are lost, repeated and reordered, on 200 seeds.
+
+It found that a session which had been idle for 2 s got no goodbye, though a welcome had just made its caller trust it. It now does: `a_caller_that_has_only_just_checked_its_session_is_told_goodbye_too`.
+A session's [first call](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) still gets none.

@@ -1,8 +1,8 @@
-# An outsider that outran a first hello and a first frame had responses sent to a third party
+# An outsider that outruns a caller's hellos and first frame can have responses sent to a third party
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -13,20 +13,29 @@ The session's responses then go there. It is what remains of [responses that wen
 
 Until then, the server gets just what a router that rewrites addresses would send.
 
-## Fix
+## What was tried
 
-The MAC of a welcome to a new session now covers the address that its hello came from, so a welcome that is passed on from a forged address is of no use. The caller takes the true one, which an outsider cannot hold back (rule S8).
-A hello that has waited 100 ms gets a welcome as before, so a router that rewrites addresses still works.
+The case that showed it is mended. The MAC of a welcome to a new session now covers the address that its hello came from, so a welcome that is passed on from a forged address is of no use.
+The caller takes the true one, which an outsider cannot hold back (rule S8).
 
-So the outsider still succeeds if the real hellos go unanswered for that long. It also does against a caller that dials an alias, whose packets come from a relay in any case.
+A caller that has had no such welcome for 100 ms, or for a quarter of a call's timeout, asks for one that holds anywhere, so a router that rewrites addresses still works.
+So the outsider still succeeds if the real hellos go unanswered for that long. It also does against a caller that dials an alias, or whose kernel does not tell a packet's destination.
+
+Such a router and such an outsider send the same packets. To shut out the one is to shut out the other, unless the caller is told which it has.
 
 ## Test
 
-`crates/proto/src/tests/sessions.rs`: `an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_address_that_it_forged`, and one whose outsider copies every packet.
-The first used to copy the third packet sent, which was the first frame. It now waits for that frame, which comes later.
+What is left is an expected failure in `crates/proto/src/tests/sessions.rs`: `an_outsider_that_is_far_ahead_of_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged`.
+The mended cases are beside it: `an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_address_that_it_forged`, and one whose outsider copies every packet.
 
-    cargo test -p lanebreak-proto --lib outruns
+    cargo test -p lanebreak-proto --lib an_outsider_that
 
 ## Cost
 
-A change in wire version 2. A caller that dials an alias checks two MACs for a new session. One whose source address is rewritten, which the guide does not support, or that is bound to a wildcard where the kernel will not tell a packet's destination, waits 100 to 300 ms for each new session.
+A change in wire version 2. A caller that dials an alias checks two MACs for a new session. One whose source address is rewritten, which the guide does not support, waits for each new session:
+100 to 300 ms, or a little over a quarter of a shorter timeout.
+
+## Review
+
+An independent review opened this entry again, with the test of what is left, and found that [the fix failed calls with short timeouts](bug-a-rewritten-address-failed-calls-with-short-timeouts.md).
+It checked the changed test, which used to copy the third packet sent and now waits for the first frame. Its limit is the same, and it fails if no welcome is tied.

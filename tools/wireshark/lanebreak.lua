@@ -24,7 +24,8 @@ field("packet_bytes", 2, "uint16", "Largest packet")
 field("short_bytes", 2, "uint16", "Longest message without a grant")
 field("prefix_bytes", 2, "uint16", "Prefix of a longer one")
 field("cutoff", 2, "uint16", "Priority cutoff")
-field("waited_us", 4, "uint32", "Greeting for (us)")
+field("waited_us", 4, "uint32", "Greeting for (us)", base.DEC, nil, 0x7fffffff)
+field("untied", 4, "uint32", "Asks for an untied welcome", base.DEC, nil, 0x80000000)
 field("server_ip", 16, "ipv6", "Server's address")
 field("server_port", 2, "uint16", "Server's port")
 field("clock", 4, "uint32", "Server's clock (us)")
@@ -116,6 +117,9 @@ function lanebreak.dissector(packet, info, root)
             tree:add(fields[name], ranges[name], without_path(ranges[name]))
         else
             tree:add(fields[name], ranges[name])
+        end
+        if name == "waited_us" then
+            tree:add(fields.untied, ranges[name])
         end
         at = at + sizes[name]
     end

@@ -128,7 +128,7 @@ impl State {
     }
 
     pub fn receive(&mut self, now: Time, Arrival { from, to, at }: Arrival, packet: &[u8]) {
-        self.express.handle_stale_packet(now, now - at.min(now), from, to, packet);
+        self.express.handle_arrival(now, at, from, to, packet);
     }
 
     /// Ends a turn. Returns whether there is more to send.

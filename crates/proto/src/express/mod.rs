@@ -152,17 +152,30 @@ impl<T> Express<T> {
         to: SocketAddr,
         packet: &[u8],
     ) {
-        let shared = &mut self.shared;
+        self.handle_arrival(now, now - waited, from, to, packet);
+    }
+
+    /// Takes a UDP payload that reached the host at `arrived_at`. That may be after `now`, if the driver was held up in its
+    /// turn. A server's clock must not seem to have been read sooner than it was (rule D4).
+    pub fn handle_arrival(
+        &mut self,
+        now: Time,
+        arrived_at: Time,
+        from: SocketAddr,
+        to: SocketAddr,
+        packet: &[u8],
+    ) {
+        let (shared, waited) = (&mut self.shared, now - arrived_at);
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {
                 self.server.handle_frames(now, (from, to, waited), packet, &mut self.scratch, shared)
             }
             Some(kind::FROM_SERVER) => {
-                self.caller.handle_frames((now, waited), packet, &mut self.scratch, shared)
+                self.caller.handle_frames((now, arrived_at), packet, &mut self.scratch, shared)
             }
             Some(kind::HELLO) => self.server.handle_hello(now, (from, to), packet, shared),
-            Some(kind::WELCOME) => self.caller.handle_welcome((now, waited), to.ip(), packet, shared),
+            Some(kind::WELCOME) => self.caller.handle_welcome((now, arrived_at), to.ip(), packet, shared),
             Some(kind::REJECT | kind::MISDIRECTED) => self.caller.handle_reject(now, packet, shared),
             Some(kind::RESET) => self.caller.handle_reset(now, packet, shared),
             _ => Err(Dropped::Malformed),

@@ -84,6 +84,30 @@ fn a_request_does_not_start_late_if_its_wait_in_the_socket_is_not_known() {
     }
 }
 
+/// The caller's thread takes the time, loses its core, and then finds a packet that another thread has read meanwhile.
+#[test]
+fn a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read_the_clock() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    let held = network.call(0, 1, HOLD, payload(10));
+    network.run(MS);
+    let turn_began = network.now;
+    network.hosts[0].frozen = true;
+    network.run(300 * MS);
+    network.sent.clear();
+    let (now, id) = (network.now, network.executed[1].1.id);
+    network.hosts[1].express.answer(now, id, Answer::Response(payload(10).into()));
+    network.run(MS);
+    let Packet { from, to, bytes, .. } = network.sent[0].clone();
+    network.hosts[0].express.handle_arrival(turn_began, network.now, from, to, &bytes);
+    network.hosts[0].frozen = false;
+    assert!(network.finish(held).is_ok());
+    delay(&mut network, 200 * MS, Duration::ZERO);
+    call_within(&mut network, 100 * MS, 10);
+    network.run(1_000 * MS);
+    assert_eq!(network.executed.len(), 2);
+}
+
 #[test]
 fn a_call_that_has_just_the_time_for_a_long_path_succeeds() {
     for (there, back) in [(300, 300), (590, 10), (10, 590)] {

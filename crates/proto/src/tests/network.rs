@@ -41,6 +41,8 @@ pub struct Host {
     pub cannot_send: bool,
     /// How far its clock is ahead of the network's.
     pub ahead: Duration,
+    /// If not, every packet seems to have come to the wildcard.
+    pub knows_its_address: bool,
     port_idle_at: Time,
 }
 
@@ -116,6 +118,7 @@ impl Network {
             frozen: false,
             cannot_send: false,
             ahead: Duration::ZERO,
+            knows_its_address: true,
             port_idle_at: Time(0),
         }
     }
@@ -222,6 +225,7 @@ impl Network {
                 let from = path.source(from).unwrap();
                 match self.hosts.get_mut(host_at(to)).filter(|host| !host.frozen) {
                     Some(host) if to.port() == 7400 => {
+                        let to = if host.knows_its_address { to } else { ([0; 4], to.port()).into() };
                         host.express.handle_packet(self.now + host.ahead, from, to, &bytes)
                     }
                     Some(host) => host.bulk.handle_packet(self.now + host.ahead, &bytes, false),

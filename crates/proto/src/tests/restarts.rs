@@ -105,6 +105,80 @@ fn a_call_that_crosses_a_goodbye_is_not_executed_and_the_one_before_it_is_unknow
     }
 }
 
+/// Rule S3. The session has been idle, and a welcome has just made its caller trust it again.
+#[test]
+fn a_caller_that_has_only_just_checked_its_session_is_told_goodbye_too() {
+    for gap in [Duration::ZERO, 100 * MS] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.run(5_000 * MS);
+        let check = network.call(0, 1, ECHO, payload(10));
+        network.run_until(network.now + MS, |network| {
+            network.hosts[0].express.counters().sessions_confirmed == 1
+        });
+        close(&mut network);
+        network.run(gap);
+        let next = network.call(0, 1, ECHO, payload(10));
+        network.run(100 * MS);
+        network.restart(1);
+        assert_eq!(network.finish(check), Err(Failure::NotExecuted(Refusal::Unreachable)));
+        assert!(!network.finish(next).is_err_and(|failure| failure.outcome() != Outcome::NotExecuted));
+    }
+}
+
+/// Rules S3 and K7.
+#[test]
+fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
+    expect_failure("bug-a-first-call-that-crosses-a-goodbye-ends-unknown", "Unknown", || {
+        let mut network = Network::new(2);
+        let first = network.call(0, 1, ECHO, payload(10));
+        network.run_until(network.now + MS, |network| network.hosts[0].express.sessions() == 1);
+        close(&mut network);
+        assert_eq!(network.finish(first).unwrap_err().outcome(), Outcome::NotExecuted);
+    });
+}
+
+/// Rules S3 and O5. Calls of every kind are lost, repeated and reordered around a close.
+#[test]
+fn no_call_that_a_goodbye_calls_not_executed_has_run() {
+    for seed in 0..200 {
+        let (mut network, mut random) = (Network::new(2), fastrand::Rng::with_seed(seed));
+        network.echo(0, 1, 1);
+        let mut fates = random.fork();
+        network.script = Box::new(move |_| {
+            (0..[0, 1, 1, 1, 2][fates.usize(..5)]).map(|_| fates.u32(..3_000) * US).collect()
+        });
+        let (closes_at, mut calls) = (random.usize(..30), Vec::new());
+        for nth in 0..30 {
+            if nth == closes_at {
+                network.hosts[1].express.close(network.now);
+                network.run(Duration::ZERO);
+                // It goes on reading, but its refusals never leave.
+                network.hosts[1].cannot_send = true;
+            }
+            // Its length tells it from the others.
+            let length = [10, 5_000, 30_000][random.usize(..3)] + nth;
+            let call = NewCall {
+                one_way: random.bool(),
+                timeout: [2 * MS, MAX_TIMEOUT][random.usize(..2)],
+                ..network.new_call(1, [ECHO, HOLD][random.usize(..2)], payload(length))
+            };
+            calls.push((network.start(0, call).0, length));
+            network.run(random.u32(..500) * US);
+        }
+        network.run(10 * MS);
+        if random.bool() {
+            network.restart(1);
+        }
+        network.run(2_000 * MS);
+        for (call, length) in calls {
+            let runs = network.executed.iter().filter(|(_, request)| request.body.len() == length).count();
+            let is_denied = network.finish(call).is_err_and(|it| it.outcome() == Outcome::NotExecuted);
+            assert!(runs <= usize::from(!is_denied), "seed {seed}: {length} bytes ran {runs} times");
+        }
+    }
+}
+
 /// Rule S3. The request is held until the goodbye has left, and the refusal is lost.
 #[test]
 fn a_server_that_has_said_goodbye_runs_no_call_that_it_had_not_heard_of() {

@@ -190,8 +190,22 @@ fn an_outsider_that_outruns_the_first_frame_too_has_no_response_sent_to_the_addr
 /// Rule S8. The outsider copies all that the caller sends, and passes on all that comes back.
 #[test]
 fn an_outsider_that_outruns_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged() {
+    outrun_every_packet(20 * MS);
+}
+
+/// Rule S8.
+#[test]
+fn an_outsider_that_is_far_ahead_of_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged() {
+    lanebreak_test_support::expect_failure(
+        "bug-an-outsider-passes-for-a-router",
+        "went to the forged address",
+        || outrun_every_packet(400 * MS),
+    );
+}
+
+fn outrun_every_packet(lead: Duration) {
     let (mut network, mut seen) = (Network::new(2), 0);
-    network.script = Box::new(|packet| vec![20 * MS * u32::from(packet.from == address(0))]);
+    network.script = Box::new(move |packet| vec![lead * u32::from(packet.from == address(0))]);
     let call = network.call(0, 1, ECHO, payload(8_000));
     while !network.has_ended(call) {
         network.run(10 * US);
@@ -220,9 +234,8 @@ fn an_outsider_that_outruns_every_packet_has_only_welcomes_sent_to_the_address_t
     );
 }
 
-/// Rule S8.
-#[test]
-fn a_caller_behind_a_router_that_rewrites_its_address_waits_only_for_a_new_session() {
+/// Host 0's packets seem to come from host 2.
+fn behind_a_router() -> Network {
     let mut network = Network::new(3);
     network.script = Box::new(|packet| {
         match packet.to == address(2) {
@@ -231,6 +244,40 @@ fn a_caller_behind_a_router_that_rewrites_its_address_waits_only_for_a_new_sessi
         }
         on_time()
     });
+    network
+}
+
+/// Rule S8.
+#[test]
+fn a_router_that_rewrites_a_callers_address_costs_no_call_with_a_short_timeout() {
+    for timeout in [3, 5, 10, 20, 50, 100, 150, 250, 400, 1_900] {
+        let mut network = behind_a_router();
+        for session in ["first", "next"] {
+            let call = NewCall { timeout: timeout * MS, ..network.new_call(1, ECHO, payload(10)) };
+            let (call, _) = network.start(0, call);
+            assert_eq!(network.finish(call), Ok(payload(10)), "{timeout} ms, in the {session} session");
+            network.restart(1);
+            network.run(1_000 * MS);
+        }
+    }
+}
+
+/// Rule S8. It is bound to a wildcard, and its kernel does not tell a packet's destination.
+#[test]
+fn a_caller_that_does_not_know_its_own_address_waits_for_one_retry_and_then_no_more() {
+    let mut network = Network::new(3);
+    network.hosts[0].knows_its_address = false;
+    for (server, most) in [(1, 3 * MS), (2, MS)] {
+        let began = network.now;
+        network.echo(0, server, 10);
+        assert!(network.now - began < most, "{:?}", network.now - began);
+    }
+}
+
+/// Rule S8.
+#[test]
+fn a_caller_behind_a_router_that_rewrites_its_address_waits_only_for_a_new_session() {
+    let mut network = behind_a_router();
     for most in [300 * MS, MS] {
         let began = network.now;
         network.echo(0, 1, 10);

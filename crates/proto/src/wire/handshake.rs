@@ -2,11 +2,13 @@
 //!
 //! No answer is longer than the packet that provokes it (rule K7).
 
+use std::time::Duration;
+
 use zerocopy::network_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::frame::Reading;
-use super::{Parameters, kind};
+use super::{Parameters, from_micros, kind, to_micros};
 use crate::crypto::TRAILER_BYTES;
 use crate::units::ServerAddress;
 
@@ -35,9 +37,26 @@ pub(crate) struct Hello {
     /// Zero for none.
     pub previous: U64,
     pub parameters: Parameters,
-    /// How long the caller has been sending hellos.
+    /// How long the caller has been sending hellos, with [`UNTIED`] in its top bit.
     pub waited_us: U32,
     pub server: ServerAddress,
+}
+
+/// Asks for a welcome that holds at any address (rule S8).
+const UNTIED: u32 = 1 << 31;
+
+impl Hello {
+    pub fn pack_waited(waited: Duration, wants_untied: bool) -> U32 {
+        (to_micros(waited).get().min(!UNTIED) | if wants_untied { UNTIED } else { 0 }).into()
+    }
+
+    pub fn waited(&self) -> Duration {
+        from_micros((self.waited_us.get() & !UNTIED).into())
+    }
+
+    pub fn wants_untied(&self) -> bool {
+        self.waited_us.get() & UNTIED != 0
+    }
 }
 
 /// Names the session to use: the previous one if it is live, else a new one. A [`Reading`] follows it, as an extension. Signed.

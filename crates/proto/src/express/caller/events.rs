@@ -4,8 +4,6 @@
 //! A call's timer is only ever brought forward. When it fires, the time that it should have is worked out anew,
 //! so a timeout that has grown meanwhile applies to the calls that are already out.
 
-use std::time::Duration;
-
 use super::budget::Earning;
 use super::peers::Overdue;
 use super::{CallHandle, Caller, Stage, Timer};
@@ -18,10 +16,10 @@ use crate::wire::frame::{Frame, Says};
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 impl<T> Caller<T> {
-    /// Takes a packet from a server, which has `waited` in the socket.
+    /// Takes a packet from a server, and the time at which it reached our host.
     pub fn handle_frames(
         &mut self,
-        (now, waited): (Time, Duration),
+        (now, arrived_at): (Time, Time),
         packet: &[u8],
         scratch: &mut [u8],
         shared: &mut Shared<T>,
@@ -35,7 +33,7 @@ impl<T> Caller<T> {
         self.paths.on_packet(path);
         let mut read_frames = || {
             while let Some((frame, data)) = Frame::read(&mut body)? {
-                self.handle_frame((now, waited), (id, path), frame, data, shared)?;
+                self.handle_frame((now, arrived_at), (id, path), frame, data, shared)?;
             }
             Ok(())
         };
@@ -46,7 +44,7 @@ impl<T> Caller<T> {
 
     fn handle_frame(
         &mut self,
-        (now, waited): (Time, Duration),
+        (now, arrived_at): (Time, Time),
         (id, path): (SessionId, Path),
         Frame { seq, says }: Frame,
         data: &[u8],
@@ -54,13 +52,14 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Says::Clock(reading) = says {
-            session.clock.on_reading(now - waited, reading);
+            session.clock.on_reading(arrived_at, reading);
             return Ok(());
         }
         if says == Says::Closed {
             session.on_closed(seq);
             return Ok(());
         }
+        let waited = now - arrived_at;
         if let Some(echo) = says.echo() {
             session.queue.on_echo(now - waited, echo);
             shared.outbox.on_answer(now, says, &mut session.channel);

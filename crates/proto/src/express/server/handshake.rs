@@ -18,7 +18,7 @@ use crate::route::Route;
 use crate::units::{SessionId, Time};
 use crate::wire::frame::Reading;
 use crate::wire::handshake::{Hello, Preamble, Reject, Welcome};
-use crate::wire::{Dropped, Sealed, VERSION, from_micros, kind};
+use crate::wire::{Dropped, Sealed, VERSION, kind};
 
 /// A session that has been silent for this long is no longer validated. It will soon be forgotten, and a
 /// call that was sent to it just then would end in doubt.
@@ -26,7 +26,6 @@ const VALID_FOR: Duration = Duration::from_secs(50);
 /// A hello that names a live session, but comes from another address, may be an attacker's copy. A welcome to
 /// a new session would make the real caller give up the old one's calls. So such a hello is ignored until its
 /// caller has been sending hellos for this long, which happens only if the caller really has moved.
-/// For as long, a welcome to a new session is tied to its address. After that, a router is taken to be rewriting it.
 const MOVED_AFTER: Duration = Duration::from_millis(100);
 /// How many hellos are remembered. When the oldest makes way, its session goes too unless it is confirmed.
 const MAX_HELLOS: usize = 16_384;
@@ -47,9 +46,7 @@ impl Server {
         let (from, path) = origin(from, packet);
         let hello = hello_for_us((from, to), path, packet, shared)?;
         let named = self.sessions.get(&SessionId(hello.previous.get()));
-        if named.is_some_and(|session| session.channel.peer != from)
-            && from_micros(hello.waited_us) < MOVED_AFTER
-        {
+        if named.is_some_and(|session| session.channel.peer != from) && hello.waited() < MOVED_AFTER {
             return Err(Dropped::Replayed);
         }
         let is_valid = |id: &SessionId| {
@@ -69,9 +66,9 @@ impl Server {
             Some(id) => id,
             None => self.open_session(now, (from, to), hello, shared)?,
         };
+        self.sessions.entry(id).and_modify(|session| session.is_awaited = true);
         // A hello to an alias has come through a relay, from an address that its caller does not know.
-        let is_tied =
-            previous.is_none() && hello.server == to.into() && from_micros(hello.waited_us) < MOVED_AFTER;
+        let is_tied = previous.is_none() && hello.server == to.into() && !hello.wants_untied();
         self.welcome(now, (id, is_tied), hello, path, shared)
     }
 

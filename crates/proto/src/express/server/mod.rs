@@ -109,7 +109,7 @@ impl Server {
             // A caller sends its first frame as soon as it has our welcome, so this times a round trip.
             session.channel.on_round_trip(now - session.heard_at);
         }
-        session.heard_at = now;
+        (session.heard_at, session.is_awaited) = (now, false);
         self.timers.advance(id, &mut session.due, now + SWEEP_EVERY);
         let mut turn = Turn { now, shared, common: &mut self.common };
         while let Some((mut frame, data)) = Frame::read(&mut body)? {
@@ -206,10 +206,9 @@ impl Server {
     pub fn close<T>(&mut self, now: Time, shared: &mut Shared<T>) {
         // This is what makes "never" true.
         self.drain();
-        let in_use = self
-            .sessions
-            .values()
-            .filter(|session| session.is_confirmed && now < session.heard_at + CALL_LIFETIME);
+        let in_use = self.sessions.values().filter(|session| {
+            session.is_confirmed && (session.is_awaited || now < session.heard_at + CALL_LIFETIME)
+        });
         for session in in_use.clone() {
             shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
         }
