@@ -36,3 +36,14 @@ Having the server track the least `arrival - stamp` was not built. It cannot tel
 - Clocks are now compared by their rates. A server whose clock is slower by 100 parts in a million can start a handler about 0.3 ms late, and one whose clock has stood still, later by that time, until it is next heard.
 - `Request::deadline` is still the later one.
 - The table of simulated scenarios moved as any change of a packet's length moves it. The worst: the short calls' P99 went from 181 to 199 us in `shuffle` and from 38 to 41 ms in `saturate`, the peak port from 6 to 50 KB in the two `uplink-path` scenarios, and `steps-kill` has 267 errors for 266.
+
+## Review
+
+An independent review read the change for loops, wraps and hostile readings, and found none. It mended two ways in which a held request could still start late:
+
+- A stream's handler starts on a task of its own, which looked only at the later deadline. It now looks at the stated one: `a_handler_does_not_start_late_if_its_open_was_held_on_its_way`, in `crates/stream/src/server/liveness_tests.rs`.
+- A caller's thread that was held up in its turn dated a reading by the turn's start, and so stated deadlines too late for up to a second. A reading is now dated by its packet's arrival:
+  `a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read_the_clock`.
+
+The library's own check had no test. It now has `a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_start_late`, in `crates/lanebreak/tests/api/deadlines.rs`.
+One more cost was seen by reading: a welcome that was held up leaves the calls that waited for it that much less time in which to start.

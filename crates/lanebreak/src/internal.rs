@@ -4,6 +4,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 pub use lanebreak_proto::{Path, Tally, Tuning};
 
@@ -26,7 +27,7 @@ impl BuilderExt for Builder {
     }
 }
 
-/// What a service that bounds its memory must know of a request.
+/// What a service that is built on calls must know of a request.
 pub trait RequestExt {
     /// The size of the buffer that any slice of the body keeps alive: that of the whole message, with any metadata,
     /// rounded up to a power of two. Whoever keeps a slice must charge for this, or copy the slice.
@@ -34,9 +35,16 @@ pub trait RequestExt {
 
     /// As [`EndpointExt::tally`], of the caller. Only a [heartbeat](HandlerExt::with_heartbeats) has it.
     fn tally(&self) -> Option<Tally>;
+
+    /// Until this its caller surely waits. Whoever starts the application's handler later must look again (rule D2).
+    fn start_by(&self) -> Instant;
 }
 
 impl RequestExt for Request {
+    fn start_by(&self) -> Instant {
+        self.start_by
+    }
+
     fn pinned_bytes(&self) -> usize {
         /// The express lane has no smaller buffer.
         const MIN_BUFFER_BYTES: usize = 256;

@@ -65,7 +65,7 @@ impl Deadline {
     }
 
     /// At the server. The `Open` was given as much of the `timeout` as a call can have, and its deadline counts the time
-    /// that it has spent on its way.
+    /// that it has waited here. Its `start_by` also counts the time on its way.
     pub fn of_stream(timeout: Option<Duration>, open_deadline: Instant) -> Self {
         Self::after(timeout.map(|timeout| timeout.saturating_sub(lanebreak::MAX_TIMEOUT)), open_deadline)
     }

@@ -1,11 +1,13 @@
-//! What the tests of every crate share: the marks of open bugs, and ways to run one test apart from the others.
+//! What the tests of every crate share: the marks of open bugs, ways to run one test apart from the others, and a slow relay.
 //!
 //! An open bug is named as its file in `journal/` is, without `.md`. Its test asserts the right behaviour, so that
 //! whoever mends the bug only takes the mark away.
 
 use std::io::{Read, Seek, Write};
+use std::net::{SocketAddr, UdpSocket};
 use std::panic::{self, AssertUnwindSafe};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{env, io, thread};
 
 /// Set in a process that was started for one test.
@@ -148,6 +150,25 @@ fn run_again(wrapper: &[&str], case: Option<&str>) -> Result<(), String> {
     } else {
         Err(format!("{output}\nthe test's own process ended with {status}"))
     }
+}
+
+/// A request of this many bytes fits in one packet, and no other packet of a call is as long.
+pub const HELD_BYTES: usize = 600;
+
+/// Carries one caller's express lane to `server`, as far as a request of [`HELD_BYTES`]. That comes `late`, and nothing after it.
+pub fn hold_a_request(relay: UdpSocket, server: SocketAddr, late: Duration) {
+    relay.set_read_timeout(Some(Duration::from_secs(3))).expect("the timeout is not zero");
+    thread::spawn(move || {
+        let (mut packet, mut caller) = ([0; 2_000], server);
+        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+            if length >= HELD_BYTES {
+                thread::sleep(late);
+                return drop(relay.send_to(&packet[..length], server));
+            }
+            caller = if from == server { caller } else { from };
+            _ = relay.send_to(&packet[..length], if from == server { caller } else { server });
+        }
+    });
 }
 
 #[cfg(test)]

@@ -55,7 +55,6 @@ impl Drop for Place {
 pub struct Job {
     pub(super) request: Request,
     pub(super) responder: Responder,
-    pub(super) start_by: Instant,
     pub(super) one_way: bool,
     /// It is answered at once and keeps nothing, so it needs no room.
     pub(super) is_heartbeat: bool,
@@ -66,14 +65,14 @@ pub struct Job {
 impl Job {
     /// What to run the handler with, unless it is too late to (rule D2) or its caller has no memory left.
     pub fn start(self) -> Option<(Request, Responder)> {
-        let Self { request, mut responder, start_by, one_way, is_heartbeat, place } = self;
+        let Self { request, mut responder, one_way, is_heartbeat, place } = self;
         drop(place);
         if !responder.cancellation.claim() {
             // It has been refused already.
             responder.unanswered = None;
             return None;
         }
-        let expired = Instant::now() >= start_by;
+        let expired = Instant::now() >= request.start_by;
         if expired || responder.is_cancelled() {
             responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
             return None;
@@ -92,7 +91,7 @@ impl Job {
     /// Tells the caller of a job that was cancelled while it waited that it was not executed.
     #[cfg(feature = "tokio")]
     pub(super) fn cancel(mut self) {
-        let expired = Instant::now() >= self.start_by;
+        let expired = Instant::now() >= self.request.start_by;
         self.responder.answer(Answer::Verdict(if expired { Verdict::Expired } else { Verdict::Cancelled }));
     }
 

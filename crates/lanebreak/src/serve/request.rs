@@ -50,6 +50,7 @@ pub struct Request {
     pub(super) body: Bytes,
     pub(super) metadata: Option<Box<Bytes>>,
     pub(super) deadline: Instant,
+    pub(crate) start_by: Instant,
     pub(super) cancellation: Arc<Cancellation>,
     /// Only a heartbeat has it, with the time of its arrival.
     pub(crate) ledger: Option<(Arc<Ledger>, Time)>,

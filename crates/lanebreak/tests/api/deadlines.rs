@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use lanebreak::{Call, MAX_TIMEOUT, Outcome};
+use lanebreak_test_support::{HELD_BYTES, hold_a_request};
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinHandle;
 
@@ -296,6 +297,24 @@ fn a_request_that_runs_out_of_time_waiting_for_a_worker_is_not_executed() {
     drop(release);
     client.call(server.address(), "quick", "").wait().unwrap();
     assert_eq!((error.outcome(), started.load(SeqCst)), (Outcome::NotExecuted, before), "{error}");
+}
+
+/// The request arrives in time, and is taken up after its caller's deadline, but before one that is counted from its arrival.
+#[test]
+fn a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_start_late() {
+    let (runtime, started) = (one_thread(), Arc::new(AtomicUsize::new(0)));
+    let (relay, counted) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), started.clone());
+    let (alias, entered) = (relay.local_addr().unwrap(), runtime.enter());
+    let count =
+        Handler::tokio(move |_| std::future::ready((counted.fetch_add(1, SeqCst), Ok(Bytes::new())).1));
+    let server = bind(builder().alias(alias).handle("count", count));
+    drop(entered);
+    hold_a_request(relay, server.address(), Duration::from_millis(300));
+    let client = bind(builder()).with_timeout(Duration::from_millis(500));
+    client.call(alias, "count", payload(HELD_BYTES)).wait().unwrap_err();
+    thread::sleep(Duration::from_millis(50));
+    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(50)).await });
+    assert_eq!(started.load(SeqCst), 0);
 }
 
 /// What the promise allows beyond a call's timeout.

@@ -5,6 +5,7 @@ use std::future::pending;
 use futures_util::future::{join_all, select_all};
 use lanebreak::Endpoint;
 use lanebreak::internal::EndpointExt;
+use lanebreak_test_support::{HELD_BYTES, hold_a_request};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
 
@@ -111,6 +112,39 @@ async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for
     sleep_until(came_at + Duration::from_secs(2)).await;
     sleep(Duration::from_millis(1)).await;
     assert_eq!(server.open_streams(), 0);
+}
+
+/// The `Open` starts in time. The stream's handler would start after its client's deadline, but before one that is counted
+/// from the `Open`'s arrival.
+#[tokio::test]
+async fn a_handler_does_not_start_late_if_its_open_was_held_on_its_way() {
+    let (begins, mut begun) = mpsc::unbounded_channel();
+    let server = Arc::new(Server::new(move |_: Exchange| {
+        let begins = begins.clone();
+        async move {
+            let _ = begins.send(());
+            Ok(())
+        }
+    }));
+    let (go, may_go) = tokio::sync::watch::channel(false);
+    let late = Handler::tokio(move |call| {
+        let (server, mut may_go) = (server.clone(), may_go.clone());
+        async move {
+            let _ = may_go.wait_for(|&may_go| may_go).await;
+            server.answer(call).await
+        }
+    });
+    let relay = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let alias = relay.local_addr().unwrap();
+    let builder = Endpoint::builder().keys(lanebreak::Key::generate()).alias(alias);
+    let endpoint = builder.handle("talk", late.for_streams()).bind("127.0.0.1:0").unwrap();
+    hold_a_request(relay, endpoint.address(), Duration::from_millis(300));
+    let client = Client::new(&endpoint, alias, "talk").with_timeout(Duration::from_millis(500));
+    client.call(vec![0; HELD_BYTES]).await.unwrap_err();
+    sleep(Duration::from_millis(150)).await;
+    go.send_replace(true);
+    sleep(Duration::from_millis(50)).await;
+    assert!(begun.try_recv().is_err(), "the handler began");
 }
 
 /// The last answer before the cut is 0.6 s late, as after a short pause of the client. No `Close` can follow a cut, since a

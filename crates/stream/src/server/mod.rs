@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak::internal::HandlerExt;
+use lanebreak::internal::{HandlerExt, RequestExt};
 use lanebreak::{Failure, Handler, HandlerError, Method, Refusal, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -175,8 +175,9 @@ impl Server {
             requests: Receiver::new(requests),
             responses: Sender::of_handler(responses.clone(), last_write),
         });
+        let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =
-            Run { handler, responses: responses.clone(), last, deadline, place }.spawn();
+            Run { handler, responses: responses.clone(), last, start_by, place }.spawn();
 
         // A client with more to send needs its answer first.
         if whole {

@@ -24,7 +24,8 @@ pub struct Run {
     pub responses: Pipe,
     /// What the handler's sender wrote with its trailer.
     pub last: oneshot::Receiver<Chunk>,
-    pub deadline: Deadline,
+    /// Until this its client surely waits.
+    pub start_by: Deadline,
     /// A handler counts as a stream in progress for as long as it runs.
     pub place: Arc<OwnedSemaphorePermit>,
 }
@@ -36,7 +37,7 @@ impl Run {
         let (no_responses, has_responses) = oneshot::channel::<()>();
         let task = Task::spawn(async move {
             // The runtime may be late.
-            if self.deadline.time_left().is_zero() || self.responses.is_closed() {
+            if self.start_by.time_left().is_zero() || self.responses.is_closed() {
                 return;
             }
             let (responses, mut running) = (self.responses.clone(), pin!(self.complete()));
