@@ -26,7 +26,7 @@ def becomes_readable(descriptor, seconds):
     """Not by `select`, which refuses a descriptor over 1023: on many cores, a cache's client has hundreds."""
     watch = select.poll()
     watch.register(descriptor, select.POLLIN)
-    return bool(watch.poll(seconds * 1000))
+    return any(events & select.POLLIN for _, events in watch.poll(seconds * 1000))
 
 
 def counted(client, peer, name):
