@@ -28,3 +28,7 @@ It replaces `a_step_of_the_wall_clock_forward_and_back_shortens_no_wait`, which 
 ## Cost
 
 None of its own.
+
+## Review
+
+An independent review checked the replaced test. The old one demanded that a wait be known, as a means to this end. The new one demands the end itself, for that wait and for two others, one only 1 ms past the deadline.

@@ -31,3 +31,8 @@ allows 200 only one probe each in 400 ms, and adds that every suspect is probed.
 
 With over 40 suspects there are more probes: 2.5 packets of 88 bytes a second for each, from each calling partition. For 10,000 that is 25,000 a second, until 30 s after the last call to them. What that takes of a core was not measured.
 In the table of simulated scenarios, `chaos` has 732 errors for 730, and the peak port of `steps-no-backups` is 217 KB for 141.
+
+## Review
+
+An independent review checked the replaced test. To serve any of 200 suspects within a second takes 2,000 probes in 10 s, so the old limit of 1,040 asserted the bug. The new 5,000 is exactly the 400 ms that the guide already stated.
+The test that bounds the probes to one dead peer, however many calls fail, is unchanged.
