@@ -41,6 +41,22 @@ impl Sub for Time {
     }
 }
 
+/// A [`Duration`] in half the room, for what is kept of every peer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Span(u64);
+
+impl Span {
+    pub fn get(self) -> Duration {
+        Duration::from_nanos(self.0)
+    }
+}
+
+impl From<Duration> for Span {
+    fn from(span: Duration) -> Self {
+        Self(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX))
+    }
+}
+
 /// Evenly spaced moments. Timers that are rounded to the same grid fire together, and those of others do not.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grid {

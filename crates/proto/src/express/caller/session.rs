@@ -18,7 +18,7 @@ use crate::express::outbox::Outbox;
 use crate::ranges::Ranges;
 use crate::rtt::drift_over;
 use crate::timers::Timers;
-use crate::units::{Seq, Time};
+use crate::units::{Seq, Span, Time};
 use crate::wire::frame::{Echo, Says};
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
@@ -35,9 +35,9 @@ pub(super) struct Session {
     /// When the frame left that it was timed by.
     timed_at: Time,
     /// When a round trip was last sampled for jitter, and how long it was.
-    sampled: (Time, Duration),
+    sampled: (Time, Span),
     /// How long the latest call that lost nothing took, with its handler.
-    pub response_time: Duration,
+    pub response_time: Span,
     /// That call was with its handler when it was probed, and the next is expected to be.
     pub has_slow_handlers: bool,
     pub probation: Probation,
@@ -65,8 +65,8 @@ impl Session {
             channel,
             rtt: round_trip,
             timed_at: hello_sent_at,
-            sampled: (now, round_trip),
-            response_time: Duration::ZERO,
+            sampled: (now, round_trip.into()),
+            response_time: Duration::ZERO.into(),
             has_slow_handlers: false,
             probation: Probation::default(),
             baseline: Baseline::default(),
@@ -139,8 +139,8 @@ impl Session {
     pub fn signal(&mut self, now: Time, lost_at: Option<Time>, is_starved: bool) -> Signal {
         let (rtt, least_rtt) = (self.rtt, self.channel.least_round_trip());
         // Frames that were under way together met the same delays, and say nothing of jitter.
-        let earlier =
-            (self.timed_at >= self.sampled.0).then(|| std::mem::replace(&mut self.sampled, (now, rtt)).1);
+        let earlier = (self.timed_at >= self.sampled.0)
+            .then(|| std::mem::replace(&mut self.sampled, (now, rtt.into())).1.get());
         self.baseline.on_answer(lost_at.is_some());
         Signal {
             rtt,

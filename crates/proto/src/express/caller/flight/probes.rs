@@ -31,7 +31,7 @@ impl Flight {
         if self.is_overdue {
             return Time::NEVER;
         }
-        let timeout = rto.timeout_for(session.response_time).min(self.ceiling);
+        let timeout = rto.timeout_for(session.response_time.get()).min(self.ceiling);
         let timeout_at = rto.due(timeout, self.active_at, self.probes).max(self.put_off_to);
         if !self.is_parked() {
             return timeout_at;

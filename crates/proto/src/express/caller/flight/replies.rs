@@ -56,7 +56,7 @@ impl Flight {
             rto.sample(rtt);
         }
         if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
-            session.response_time = now - waited - self.started_at;
+            session.response_time = (now - waited - self.started_at).into();
             session.has_slow_handlers = matches!(self.reply, Reply::Working);
         }
         earning
