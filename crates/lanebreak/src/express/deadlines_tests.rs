@@ -198,6 +198,24 @@ fn a_thread_that_calls_opens_few_of_the_packets_that_have_gathered_behind_a_stop
 }
 
 #[test]
+fn a_reader_comes_back_for_the_packets_that_it_had_no_time_for_though_the_own_thread_has_stopped() {
+    const PACKETS: u64 = 60;
+    let (client, (socket, _)) = (endpoint(), silent_peer());
+    let (_stopped, caller) = (stop_own_thread(&client), client.lanes().caller());
+    caller.hold_lock(|| {
+        for _ in 0..PACKETS {
+            socket.send_to(&[0; 40], client.address()).unwrap();
+            while caller.read().0 == 0 {}
+        }
+        // These use up the next turn's time.
+        (0..300_000).for_each(|_| caller.post(crate::express::Command::RepeatSuspects));
+    });
+    // As a runtime's task or an event loop does, before it waits for another packet.
+    while !caller.attend() {}
+    assert_eq!(client.stats().counters.dropped_malformed, PACKETS);
+}
+
+#[test]
 fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped() {
     struct Tell(mpsc::Sender<()>);
     impl Wake for Tell {

@@ -1,8 +1,8 @@
 //! Packets that have been read by somebody who had no lock, or no time, to open them.
 //!
 //! One read can bring 1,400 packets, and thousands more gather while the lock's holder has no core. What must stay true:
-//! no turn opens them all. Any turn opens a [few](FEW_PACKETS), and a reader's goes on for [`TURN_TIME`]. The endpoint's
-//! own thread is called for what is left.
+//! no turn opens them all. Any turn opens a [few](FEW_PACKETS), and a reader's goes on for [`TURN_TIME`]. The reader
+//! comes back for what is left, and the endpoint's own thread is called too.
 
 use std::time::Duration;
 
