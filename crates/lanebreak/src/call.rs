@@ -132,8 +132,7 @@ impl<T> Call<T> {
         #[cfg(feature = "tokio")]
         if !polls_again && !self.slot.has_ended() {
             let relay = self.relay();
-            // Calls that have ended come before those that this worker may go on to start.
-            relay.iter().for_each(|relay| relay.flush());
+            relay.iter().for_each(|relay| relay.before_sleep());
             self.slot.wake_by(relay);
         }
         if self.slot.has_ended() || self.slot.watch(context.waker()) {

@@ -117,6 +117,12 @@ impl Relay {
         pending.wakers.push_back(waker);
     }
 
+    /// A task is about to sleep on a call. Calls that have ended come before those that its worker may go on to start.
+    pub fn before_sleep(&self) {
+        self.spawner.expect_call_to_end();
+        self.flush();
+    }
+
     /// Calls the wakers.
     pub fn flush(&self) {
         self.flush_if_due(Time::NEVER, &|| ());

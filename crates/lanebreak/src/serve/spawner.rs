@@ -5,9 +5,9 @@
 //! next two. What must stay true: a request waits here only while some task has not begun, and each of those goes on
 //! with the queue, or drops it with its runtime.
 //!
-//! The end of a call comes before any request. So the unstarted tasks are bounded by the time that they will take, and
-//! each task that begins first calls the wakers that lie in the runtime's [relays](Relay). A worker may run 240 such tasks
-//! before it looks for I/O, which is how a relay is heard otherwise.
+//! The end of a call comes before any request. So while tasks wait for calls, the unstarted tasks are bounded by the time
+//! that they will take, and each task that begins first calls the wakers that lie in the runtime's [relays](Relay).
+//! A worker may run 240 such tasks before it looks for I/O, which is how a relay is heard otherwise.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 use super::task::Pending;
+use crate::MAX_TIMEOUT;
 use crate::express::Relay;
 
 /// A request gets its task at once while a worker has fewer unstarted. Each may go to the global queue, which a busy
@@ -28,8 +29,10 @@ const AT_ONCE_PER_WORKER: usize = 2;
 /// Half as many tasks as a worker runs between two looks at its timers.
 const MAX_UNSTARTED_PER_WORKER: usize = 30;
 /// How long a worker's unstarted tasks may take. Tokio runs up to three of its successors with each, so a task that is
-/// woken waits four times as long.
+/// woken waits four times as long. Requests then get little of a runtime that is full of other work.
 const MAX_UNSTARTED_TIME: Duration = Duration::from_micros(500);
+/// So that bound holds only for this long after a task has gone to sleep on a call, whose end may be late.
+const CALL_TIME: Duration = MAX_TIMEOUT.saturating_mul(2);
 /// The time of a first poll is averaged over so many, since on a busy core one in dozens loses a time slice.
 const AVERAGED_POLLS: u64 = 64;
 
@@ -38,6 +41,9 @@ pub(crate) struct Spawner {
     workers: usize,
     /// A moving average of how long a task's first poll takes, by the clock.
     poll_ns: AtomicU64,
+    /// Until when a task may be waiting for a call, counted from `made`.
+    calls_until_ms: AtomicU64,
+    made: Instant,
     state: Mutex<State>,
 }
 
@@ -62,10 +68,16 @@ impl Spawner {
         let known = all.iter().filter_map(Weak::upgrade).find(|spawner| spawner.runtime.id() == runtime.id());
         known.unwrap_or_else(|| {
             let workers = runtime.metrics().num_workers();
-            let spawner = Arc::new(Self { runtime, workers, poll_ns: 0.into(), state: Mutex::default() });
+            let ((poll_ns, calls_until_ms, state), made) = (Default::default(), Instant::now());
+            let spawner = Arc::new(Self { runtime, workers, poll_ns, calls_until_ms, made, state });
             all.push(Arc::downgrade(&spawner));
             spawner
         })
+    }
+
+    /// One of the runtime's tasks goes to sleep on a call.
+    pub fn expect_call_to_end(&self) {
+        self.calls_until_ms.store((self.made.elapsed() + CALL_TIME).as_millis() as u64, Relaxed);
     }
 
     /// Has the next task that begins flush `relay`.
@@ -104,6 +116,9 @@ impl Spawner {
     }
 
     fn max_unstarted(&self) -> usize {
+        if self.made.elapsed() >= Duration::from_millis(self.calls_until_ms.load(Relaxed)) {
+            return MAX_UNSTARTED_PER_WORKER * self.workers;
+        }
         let fit = MAX_UNSTARTED_TIME.as_nanos() as u64 / self.poll_ns.load(Relaxed).max(1);
         (fit as usize).clamp(AT_ONCE_PER_WORKER, MAX_UNSTARTED_PER_WORKER) * self.workers
     }

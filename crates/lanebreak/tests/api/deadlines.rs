@@ -60,22 +60,41 @@ fn serve_slowly(runtime: &Runtime, served: Arc<AtomicUsize>, midway: impl Fn() +
         }
         std::future::ready(Ok(Bytes::new()))
     });
-    let server = bind(builder().handle("slow", slow));
+    let server = bind(echo_builder().handle("slow", slow));
     drop(entered);
     let burst = client.step([(server.address(), "slow", ""); BURST]);
     eventually("the burst has arrived", || server.stats().counters.requests_dispatched == BURST as u64);
+    // Requests go to their handlers in order, so after this one all of the burst waits for the runtime.
+    let _ = client.call(server.address(), "echo", "").wait();
     runtime.block_on(burst);
 }
 
 #[test]
 fn a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow() {
-    let (runtime, served, (tell, told)) = (one_thread(), Arc::<AtomicUsize>::default(), mpsc::channel());
-    serve_slowly(&runtime, served.clone(), move || {
-        let (before, served, tell) = (served.load(SeqCst), served.clone(), tell.clone());
-        tokio::spawn(async move { tell.send(served.load(SeqCst) - before) });
+    let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
+    runtime.spawn(async move {
+        loop {
+            client.call(dead, "echo", "").await.unwrap_err();
+        }
     });
-    // There is no count if the host stood still until the requests had run out of time.
-    told.try_iter().for_each(|ahead| assert!(ahead < 10, "{ahead} requests went first"));
+    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
+    slow_requests_ahead(&runtime).inspect(|&ahead| assert!(ahead < 10, "{ahead} requests went first"));
+}
+
+#[test]
+fn slow_requests_keep_their_share_of_a_runtime_on_which_no_task_waits_for_a_call() {
+    slow_requests_ahead(&one_thread()).inspect(|&ahead| assert!(ahead >= 10, "only {ahead} had tasks"));
+}
+
+/// How many of a burst of slow requests go before a task that is spawned among them. There is no count if the host stood
+/// still for so long that they may have run out of time.
+fn slow_requests_ahead(runtime: &Runtime) -> Option<usize> {
+    let (served, (tell, told), began) = (Arc::<AtomicUsize>::default(), mpsc::channel(), Instant::now());
+    serve_slowly(runtime, served.clone(), move || {
+        let (before, served, tell) = (served.load(SeqCst), served.clone(), tell.clone());
+        tokio::spawn(async move { tell.send((served.load(SeqCst) - before, began.elapsed())) });
+    });
+    told.try_recv().ok().filter(|&(_, took)| took < MAX_TIMEOUT / 2).map(|(ahead, _)| ahead)
 }
 
 /// On a host that stands still for so long, a task is woken by way of its runtime's backlog after all.
