@@ -24,10 +24,10 @@ In the 250 ms after the healing, each of its two workers gets a sixth of a core.
 
 These are kept:
 
-1. Each turn publishes the stats and the suspects, and nobody waits for them (`express/figures.rs`).
-2. A turn opens 16 of the waiting packets, and a reader's goes on for 2 ms by the clock. The endpoint's own thread takes the rest (`express/unopened.rs`).
+1. Each turn publishes the stats and the suspects, and neither it nor those who ask wait for the other (`express/figures.rs`).
+2. A turn opens 16 of the waiting packets, and a reader's goes on for 2 ms by the clock. The reader comes back for the rest, and the endpoint's own thread takes them too (`express/unopened.rs`).
 3. A request's task that begins, and a task that goes to sleep on a call, first call the relay's wakers.
-4. A worker's unstarted requests are bounded by the time that they take, 0.5 ms, and are at least two (`serve/spawner.rs`).
+4. While a runtime's tasks wait for calls, a worker's unstarted requests are bounded by the time that they take, 0.5 ms, and are at least two (`serve/spawner.rs`).
 
 The scene `heal` was played at its full rate, with that host alone on its two cores and the others on three more. Each row is one run on seed 52, with the notes above switched on:
 
@@ -55,8 +55,8 @@ One welcome still releases all of its peer's waiting calls in one turn (`express
 
 What is mended:
 
-    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened
-    cargo test -p lanebreak --test api -- looks_for_io if_they_are_slow
+    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened comes_back_for figures
+    cargo test -p lanebreak --test api -- looks_for_io if_they_are_slow keep_their_share
 
 What is left is in `crates/lanebreak/tests/healing.rs`. It depends on timing, so it only reports its result. It needs root and `nft`.
 
@@ -65,4 +65,25 @@ What is left is in `crates/lanebreak/tests/healing.rs`. It depends on timing, so
 ## Cost
 
 Each turn copies the counters. A request's task reads the clock twice more, and a task that sleeps on a call takes one more lock. Packets that a turn has no time for are copied.
-Handlers whose first poll takes over 17 us have fewer tasks waiting, and so a smaller share of a runtime that is full of other work. None of this was measured.
+None of that was measured.
+
+For 3.8 s after one of a runtime's tasks has slept on a call, handlers whose first poll takes over 17 us have fewer tasks waiting. So they get a smaller share of a runtime that is full of other work.
+With a handler of 300 us on one thread, beside tasks that compute for 100 us and yield, this many calls succeeded with that bound and without it (one run each):
+
+| Runtime | Other tasks | Calls a second | With | Without |
+|---|---|---|---|---|
+| current thread | 20 | 1,500 | all | all |
+| current thread | 100 | 1,000 | 1,014 of 3,000 | all |
+| one worker | 100 | 1,000 | all | all |
+| one worker | 400 | 500 | 719 of 1,500 | all |
+
+## Review
+
+An independent review found three holes, each shown by a test that failed, and mended them. The runs of the audit above were made before that. The test of what is left then had one call 116 ms late, in one run.
+
+- The bound of 4 held on every runtime, so a server that made no calls lost the loads in the table for nothing. It now holds only while tasks wait for calls. That is known from the relay, so a runtime without an I/O driver never has it.
+- A turn took a lock to publish the stats. A thread that stopped while it read them thus held up the next that called, past any deadline. They now lie in a triple buffer.
+- A reader that had run out of time still said that it had read everything. If the own thread was held up, replies that had been read then lay unopened until another packet came.
+
+It compared `calls_go_on_though_the_own_thread_has_stopped_and_timers_are_overdue` with the two tests that it replaced, and the two tests of a stopped turn with their first forms, and found them as strict.
+The tests of stopped turns and of slow requests passed 40 and 72 times on crowded cores.

@@ -28,3 +28,8 @@ The destructor of a long message, of a lent buffer or of a waker still holds up 
 ## Cost
 
 An endpoint whose watchdog has once had to wake somebody keeps a second one, asleep.
+
+## Review
+
+An independent review gave 100 to 3,000 calls wakers that slept for 1 ms to 1.5 s, and closed the endpoint among some of them. Every waker was called. There were at most 257 watchdogs, two afterwards, and none after a close.
+It read the hand-over for lost wake-ups and found none. A failure to start a thread was only read, not tried.
