@@ -102,7 +102,6 @@ def test_a_pull_into_memory_can_outlast_its_servers_silence(client, tmp_path, st
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="it needs strace")
-@pytest.mark.xfail(reason="bug-a-quick-restart-was-taken-for-silence")
 def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(start, tmp_path):
     slowly = "strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=150000"
     server, over = start(*slowly.split(), BINARY, "serve", tmp_path), threading.Event()
@@ -114,16 +113,20 @@ def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(
 
     with ThreadPoolExecutor(16) as threads:
         try:
-            pushes = []
+            pushes, longest_away = [], 0
             for number in range(16):
                 pushes.append(threads.submit(push, str(number)))
                 time.sleep(0.02)
             for _ in range(4):
+                went = time.monotonic()
                 server.process.terminate()
                 server.process.wait(10)
                 server.process.stderr.close()
                 server.start()
+                longest_away = max(longest_away, time.monotonic() - went)
                 time.sleep(0.3)
         finally:
             over.set()
+    if longest_away > 1.5:
+        pytest.skip(f"only a server that is back within 1.5 s is no error, and it took {longest_away:.1f} s")
     assert [repr(push.exception()) for push in pushes if push.exception()] == []

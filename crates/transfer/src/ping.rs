@@ -20,6 +20,8 @@ use crate::{TransferError, lock};
 /// which silence is noticed.
 pub(crate) const PING_AFTER: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(1_600);
+/// A call that cannot leave ends a little before its deadline.
+const RUNS_OUT_AFTER: Duration = PING_TIMEOUT.saturating_sub(PING_AFTER);
 /// The time between two looks at the pings counts as this much at most.
 const LONGEST_GAP: Duration = PING_AFTER.saturating_mul(2);
 /// With less than this counted, we were paused for most of a ping's time, and its answer may have waited for us.
@@ -80,7 +82,7 @@ impl Watch {
     pub fn check(&self, endpoint: &Endpoint, waker: &Waker) -> Result<(), TransferError> {
         let (peer, mut state) = (self.contact.route.1, lock(&self.contact.state));
         let now = Instant::now();
-        state.look(now, waker);
+        state.look(now, waker, || endpoint.suspects().contains(&peer));
         match &state.failed {
             Some((sent_at, failure)) if *sent_at > state.heard_at.max(self.began) => {
                 return Err(if is_silence(failure) {
@@ -131,30 +133,40 @@ impl State {
     }
 
     /// Takes the results of the pings that have ended.
-    fn look(&mut self, now: Instant, waker: &Waker) {
+    fn look(&mut self, now: Instant, waker: &Waker, is_suspect: impl Fn() -> bool) {
         let gap = now - std::mem::replace(&mut self.looked_at, now);
-        if !self.pings.is_empty() {
+        if self.pinged_at > self.heard_at {
             self.watched += gap.min(LONGEST_GAP);
         }
-        let mut answered = None;
+        let mut ended = Vec::new();
         self.pings.retain_mut(|(sent_at, call)| {
             let Poll::Ready(result) = Pin::new(call).poll(&mut Context::from_waker(waker)) else {
                 return true;
             };
-            let missed = (now - *sent_at).saturating_sub(self.watched);
-            let was_paused = self.watched < LEAST_WATCHED && missed >= PING_TIMEOUT - LEAST_WATCHED;
-            match result.map_err(|error| error.failure) {
-                Err(failure) if is_silence(&failure) && was_paused => {}
-                Err(failure) if is_silence(&failure) || is_mistaken(&failure) => {
-                    self.failed = Some((*sent_at, failure))
-                }
-                _ => answered = Some(*sent_at),
-            }
+            ended.push((*sent_at, result.err().map(|error| error.failure)));
             false
         });
-        // The answer may have waited while nobody looked. So it vouches only for the time of asking.
-        if let Some(sent_at) = answered {
-            self.on_heard(sent_at);
+        for (sent_at, failure) in ended {
+            match failure {
+                Some(failure) if is_silence(&failure) => {
+                    if self.proves_silence(now - sent_at, &is_suspect) {
+                        self.failed = Some((sent_at, failure));
+                    }
+                }
+                Some(failure) if is_mistaken(&failure) => self.failed = Some((sent_at, failure)),
+                // The answer may have waited while nobody looked. So it vouches only for the time of asking.
+                _ => self.on_heard(sent_at),
+            }
+        }
+    }
+
+    /// Of a ping that has ended unanswered at this `age`. One ends early if its peer says goodbye, and may be back at once,
+    /// or if its peer is a suspect and the endpoint fails fast.
+    fn proves_silence(&self, age: Duration, is_suspect: impl Fn() -> bool) -> bool {
+        if age >= RUNS_OUT_AFTER {
+            self.watched >= LEAST_WATCHED
+        } else {
+            self.watched >= PING_TIMEOUT || is_suspect()
         }
     }
 }

@@ -61,3 +61,13 @@ fn transfers_share_their_pings_and_what_they_hear() {
     drop((watch, others));
     assert!(!lock(&CONTACTS).contains_key(&route));
 }
+
+#[test]
+fn a_ping_that_a_goodbye_ends_early_leaves_the_peer_its_time_to_come_back() {
+    let mut state = State::new(Instant::now());
+    state.watched = LEAST_WATCHED;
+    assert!(!state.proves_silence(LEAST_WATCHED, || false));
+    assert!(state.proves_silence(Duration::ZERO, || true) && state.proves_silence(PING_TIMEOUT, || false));
+    state.watched = PING_TIMEOUT;
+    assert!(state.proves_silence(Duration::ZERO, || false));
+}
