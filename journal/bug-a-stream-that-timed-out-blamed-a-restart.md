@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,17 +11,19 @@ and `except TimeoutError` does not catch this. Of 800 streams on loopback whose 
 
 ## Cause
 
-Read in the code, and not traced. The server forgets a stream at its deadline (`keep` in `crates/stream/src/server/table.rs`). The client's own timer fires at the next tick of its runtime,
-so a `Pull` can be answered "forgotten" first. `pull_all` (`crates/stream/src/client/driver.rs`) blames the deadline only for an error that comes in a chunk.
+The server forgets a stream at its deadline (`keep` in `crates/stream/src/server/table.rs`). The client's own timer fires at the next tick of its runtime,
+so a `Pull` can be answered "forgotten" first. `pull_all` (`crates/stream/src/client/driver.rs`) blamed the deadline only for an error that comes in a chunk.
 
-## What was tried
+## Fix
 
-Nothing yet. Each of those errors came after the client's deadline, so `Driver::spawn` could call any such failure a timeout.
+Once the deadline has passed, it is the reason for any failure that ends the driver.
 
 ## Test
 
-`crates/python/tests/test_streams.py`: `test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out`. It is a race, and showed in 11 runs of 20, so its mark is not strict.
+`crates/stream/src/client/driver_tests.rs`: `a_call_that_fails_between_the_deadline_and_its_timer_is_a_timeout`.
+`crates/python/tests/test_streams.py`: `test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out`, which failed in 11 runs of 20.
 
+    cargo test -p lanebreak-stream --lib between_the_deadline
     scripts/test-python -k reaches_its_timeout
 
 ## Cost

@@ -68,7 +68,6 @@ def test_a_long_call_outlives_two_seconds_or_ends_at_its_timeout(client, either_
     eventually(lambda: is_released(client, either_peer))
 
 
-@pytest.mark.xfail(reason="bug-a-stream-that-timed-out-blamed-a-restart")
 def test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out():
     async def generate(request):
         while True:
@@ -78,6 +77,7 @@ def test_a_stream_that_reaches_its_timeout_while_items_flow_has_timed_out():
     async def endings(address):
         # The timers of each endpoint tick in a phase of their own.
         async with lanebreak.AsyncEndpoint() as client:
+            await client.connect(address)
             for number in range(30):
                 with pytest.raises(TimeoutError):
                     async for _ in client.stream(address, "generate", timeout=0.01 + number * 0.00073):

@@ -56,8 +56,13 @@ impl Driver {
                 failure = self.ping_when_idle() => failure,
                 () = self.contact.heard.not_for(SILENCE) => Failure::Unknown(Doubt::TimedOut),
             };
-            responses.add([], Some(Err(self.stream.error(failure))));
+            responses.add([], Some(Err(self.stream.error(self.reason_for(failure)))));
         });
+    }
+
+    /// Once the deadline has passed it is the reason, whichever end noticed first: the server forgets the stream then.
+    fn reason_for(&self, failure: Failure) -> Failure {
+        if self.deadline.time_left().is_zero() { Failure::Unknown(Doubt::TimedOut) } else { failure }
     }
 
     async fn push_all(&self, unsent: Option<&Pipe>) -> Result<(), Failure> {
@@ -96,7 +101,7 @@ impl Driver {
             let Some(part) = self.carry(pull, &mut pace).await? else { continue };
             let chunk = self.stream.with_peer(incoming.add(&part)?);
             if chunk.end.as_ref().is_some_and(Result::is_err) && self.deadline.time_left().is_zero() {
-                // The deadline is the reason, whichever end noticed first.
+                // As in `reason_for`.
                 responses.add(chunk.pieces, None);
                 return Err(Failure::Unknown(Doubt::TimedOut));
             }

@@ -65,3 +65,21 @@ async fn the_hold_of_a_pull_that_brought_nothing_is_no_lag() {
     assert!(lag.recv().await.unwrap() <= took - HOLD);
     assert!(lag.recv().await.unwrap() >= HOLD, "a ping is never held");
 }
+
+/// The timer rounds up to a millisecond, and a call on a closed endpoint fails at once.
+#[tokio::test]
+async fn a_call_that_fails_between_the_deadline_and_its_timer_is_a_timeout() {
+    let endpoint = Endpoint::builder().keys(Key::generate()).bind("127.0.0.1:0").unwrap();
+    endpoint.close();
+    for _ in 0..20 {
+        let stream = Opened {
+            client: Client::new(&endpoint, endpoint.address(), "talk"),
+            id: StreamId(1),
+            ended: true,
+        };
+        let (now, responses) = (Instant::now(), Pipe::default());
+        Driver::new(stream, now, Deadline(Some(now))).spawn(None, responses.clone());
+        responses.readable().await;
+        assert_eq!(responses.take(1).end.unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
+    }
+}
