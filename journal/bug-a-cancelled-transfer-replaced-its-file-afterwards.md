@@ -66,3 +66,6 @@ A third review found two more ways to lose a parent's cancellation after the ren
 - Two tasks awaited the transfer's task and both were cancelled, but only the first heard of it: `cancelled_through_two_parents_at_once`.
 
 It also saw the three scenes of the second review fail with their fix undone.
+
+A fourth review cancelled 718 pulls at random moments, from the loop and from a signal's handler, through chains of up to three tasks and up to three parents at once.
+Every parent heard, each result was true of its file, and no file came later.

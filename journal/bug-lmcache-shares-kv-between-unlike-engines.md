@@ -20,7 +20,7 @@ The server itself is not told of rotary settings or adapters. Only the engine's 
 - In LMCache's server, `lanebreak.lmcache` shares a key of LMCache's form only if it has that digest, or if the operator has given a `tag`. It keeps any other under a random name of its own, and logs why.
 
 With LMCache's stock connector, the engines and adapters of **one** LMCache server still share its keys, as they do in that server's own memory with no cache behind it.
-No store can mend that: the server makes the same calls for both. Weights that differ under one name and revision are not told apart either.
+No store can mend that: the server makes the same calls for both. [Other weights under one name](bug-engines-shared-kv-across-weights.md) are a bug of their own.
 
 ## Test
 
@@ -33,3 +33,9 @@ a request for an adapter loaded only that adapter's KV. No GPU, embeddings, draf
 
 With LMCache's stock connector and no `tag`, servers no longer share, and one that restarts finds nothing. The keys have changed, so the cache starts cold once.
 The new connector overrides a private method of LMCache 0.5.7's. Its workers send their scheduler the model's name, and `MultiConnector` passes on only the first such message, so it must come last there.
+
+## Review
+
+An independent review ran `scripts/check-vllm-lmcache`, and read LMCache's keys and each use of its salt. Real engines still gave wrong tokens [after new weights](bug-engines-shared-kv-across-weights.md).
+And with stand-ins, a client could give an adapter's salt as its own `cache_salt`, and so store the plain model's KV for that adapter. A salt that looks like one of ours is now hashed again:
+`test_a_client_cannot_choose_the_salt_of_an_adapter` failed before. It ran no embeddings, draft model, pipeline or `MultiConnector` either.

@@ -24,3 +24,7 @@ It is of settings, so it does not see what one of them means on other hardware. 
 ## Cost
 
 Engines that load the same weights from different paths, or in different ways, no longer share. The keys have changed, so the cache starts cold once.
+
+## Review
+
+An independent review, with stand-ins only, found that [other weights at the same path](bug-engines-shared-kv-across-weights.md) still shared pages.

@@ -4,11 +4,12 @@
 """
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
 
-from check_vllm import FOLDER, PORTS, Engine, new_prompt, prepare, ready, running, wait_until
+from check_vllm import FOLDER, PORTS, Engine, make_model, new_prompt, prepare, ready, running, wait_until
 
 import lanebreak
 
@@ -40,6 +41,7 @@ def engine(connector, *options, ranks=1):
 
 def main(connector=CONNECTOR):
     prepare()
+    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
     start("cache", sys.executable, "-m", "lanebreak", "cache", "--listen", CACHE, "--memory", "1GiB")
     rope = ["--hf-overrides", json.dumps({"rope_parameters": {"rope_type": "default", "rope_theta": 500}})]
     first, alike, rotated, alone = ready(
@@ -55,6 +57,18 @@ def main(connector=CONNECTOR):
     print("ok: an engine with other rotary embeddings loads nothing, and its tokens are right")
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
     print("ok: one that differs only in its seed loads the prompt, and its tokens are the same")
+
+    for finished in [alike, rotated, alone]:
+        finished.kill()
+    make_model(seed=1)
+    retrained, alone = ready(engine(connector), Engine())
+    assert retrained.tokens(prompt) == alone.tokens(prompt) != output, "it gave the old weights' tokens"
+    print("ok: one with new weights at the same path gives their tokens")
+
+    first.ask("collective_rpc", {"method": "reload_weights"})
+    first.ask("reset_prefix_cache?reset_external=true", {"": ""})
+    assert first.tokens(prompt) == alone.tokens(prompt), "it gave the old weights' tokens"
+    print("ok: so does one that reloads them and has its caches reset")
 
 
 if __name__ == "__main__":

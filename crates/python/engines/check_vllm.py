@@ -37,12 +37,12 @@ HOSTILE = {
 running = ExitStack()
 
 
-def make_model():
+def make_model(seed=0):
     import torch
     from transformers import LlamaConfig, LlamaForCausalLM, logging
 
     logging.disable_progress_bar()
-    torch.manual_seed(0)
+    torch.manual_seed(seed)
     # Wide weights make attention sharp, so that every token depends on the KV.
     config = LlamaConfig(
         vocab_size=WORDS,

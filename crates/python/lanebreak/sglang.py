@@ -20,6 +20,7 @@ from sglang.srt.runtime_context import get_context  # type: ignore[import-not-fo
 from ._buffers import Buffer
 from ._cache import Cache
 from ._settings import Settings
+from ._weights import weights_digest
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
@@ -129,4 +130,5 @@ def _settings_digest() -> str:
     if not get_context().is_config_namespace_published("model"):
         return ""
     model = get_context().config_bag("model")
-    return hashlib.sha256(repr([getattr(model, name) for name in _DECIDING_THE_KV]).encode()).hexdigest()[:16]
+    facts = [weights_digest(model.model_path), *(getattr(model, name) for name in _DECIDING_THE_KV)]
+    return hashlib.sha256(repr(facts).encode()).hexdigest()[:16]

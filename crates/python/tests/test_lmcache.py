@@ -26,6 +26,10 @@ class LMCacheMPConnector:
         tracker = SimpleNamespace(cache_salt=request.cache_salt or "")
         return self.request_trackers.setdefault(request.request_id, tracker)
 
+    def reset_cache(self):
+        """It empties the LMCache server's own memory, and no store behind that."""
+        return True
+
 
 @pytest.fixture
 def engine(monkeypatch):
@@ -42,6 +46,10 @@ def engine(monkeypatch):
 
     yield engine
     sys.modules.pop("lanebreak.vllm._lmcache", None)
+
+
+def salt_of(scheduler, **request):
+    return scheduler._get_or_create_request_tracker(Unset(request_id=object(), **request)).cache_salt
 
 
 def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
@@ -79,6 +87,35 @@ def test_requests_share_only_with_the_same_adapter_and_salt_and_never_with_embed
     salts = [salt(**request) for request in requests]
     assert salts[:2] == ["", "own"] and salts == [salt(**request) for request in requests]
     assert len({*salts, salt(prompt_embeds=[1]), salt(prompt_embeds=[2])}) == len(salts) + 2
+
+
+def test_a_client_cannot_choose_the_salt_of_an_adapter(engine):
+    of_the_adapter = salt_of(engine(), lora_request=Unset(lora_name="a", lora_path="x"))
+    assert salt_of(engine(), cache_salt=of_the_adapter) != of_the_adapter
+
+
+def test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded(engine, tmp_path):
+    def salt(scheduler, **adapter):
+        return salt_of(scheduler, lora_request=Unset(lora_name="a", lora_path=str(tmp_path), **adapter))
+
+    scheduler, weights = engine(), tmp_path / "adapter_model.safetensors"
+    weights.write_bytes(b"old")
+    old = salt(scheduler, lora_int_id=1)
+    weights.write_bytes(b"new")
+    assert salt(scheduler, lora_int_id=1) == old
+    new = salt(engine(), lora_int_id=1)
+    assert old != new == salt(scheduler, lora_int_id=2) == salt(scheduler, lora_int_id=1, load_inplace=True)
+
+
+def test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past(engine):
+    """That is how vLLM says that it may have new weights."""
+    first, second = engine(), engine()
+    salts = [salt_of(first)]
+    for scheduler in [first, first, second]:
+        assert scheduler.reset_cache() is True
+        salts.append(salt_of(scheduler))
+        assert salt_of(scheduler) == salts[-1] != salt_of(scheduler, cache_salt="own")
+    assert len(set(salts)) == len(salts)
 
 
 @pytest.mark.parametrize(

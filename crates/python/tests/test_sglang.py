@@ -119,6 +119,15 @@ def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):
     assert storage(pool, model={"download_dir": "another"}).exists("a")
 
 
+def test_engines_with_other_weights_at_one_path_share_no_page(storage, tmp_path):
+    pool, model = Pool(1), {"model_path": str(tmp_path)}
+    (tmp_path / "model.safetensors").write_bytes(b"old")
+    assert storage(pool, model=model).batch_set_v1(["a"], tokens(0)) == [True]
+    assert storage(pool, model=model).exists("a")
+    (tmp_path / "model.safetensors").write_bytes(b"new")
+    assert not storage(pool, model=model).exists("a")
+
+
 def test_clearing_forgets_every_page_or_raises_and_a_dead_server_gives_misses(storage, server):
     backend, value = storage(Pool(1)), numpy.arange(9)
     assert backend.set("a", value) and (backend.get("a", numpy.zeros_like(value)) == value).all()

@@ -65,6 +65,43 @@ def test_engines_agree_despite_what_does_not_decide_the_kv(load):
     assert differences(layout(load), other) == ""
 
 
+def test_engines_differ_in_the_commit_that_one_revision_stood_for(load):
+    class ResolvedRevision(str):
+        """As `huggingface_hub` gives it."""
+
+    old, new = ResolvedRevision("main"), ResolvedRevision("main")
+    old.resolved, new.resolved = "0ld", "n3w"
+    assert "revision" in differences(layout(load, revision=old), layout(load, revision=new))
+
+
+@pytest.mark.parametrize(
+    "changed",
+    [
+        pytest.param(slice(3_000_000, 3_040_000), id="a tensor"),
+        pytest.param(
+            slice(3_010_000, 3_010_002),
+            id="a weight",
+            marks=pytest.mark.xfail(
+                reason="bug-engines-share-kv-across-a-small-change-of-weights",
+                strict=True,
+                raises=AssertionError,
+            ),
+        ),
+    ],
+)
+def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, changed):
+    def with_weights():
+        (tmp_path / "model.safetensors").write_bytes(weights)
+        return layout(load, model=str(tmp_path))
+
+    weights = numpy.zeros(8_000_000, numpy.uint8)
+    before = with_weights()
+    (tmp_path / "README.md").touch()
+    assert differences(before, with_weights()) == ""
+    weights[changed] = 1
+    assert "weights" in differences(before, with_weights())
+
+
 def test_every_thread_selects_the_gpu_of_its_rank_before_it_uses_cuda(load):
     """CUDA starts each thread on the first GPU, and takes memory there as soon as the thread uses it."""
     tensors, thread, used = load("_tensors"), threading.local(), []

@@ -7,6 +7,7 @@ import hashlib
 from collections.abc import Mapping, Set
 from typing import Any, TypeAlias
 
+from .._weights import weights_digest
 from ..errors import SetupError
 
 Layout: TypeAlias = Mapping[str, str]
@@ -61,9 +62,12 @@ def check_engine(config: Any, kv_cache_config: Any) -> None:
 
 
 def model_facts(config: Any) -> Layout:
-    """The settings that decide which KV a prompt has, apart from the weights."""
+    """The weights and settings that decide which KV a prompt has."""
     model = config.model_config
     facts = {name: getattr(model, name) for name in _OF_THE_MODEL}
+    # A branch on a hub moves, and a path may be given other weights.
+    facts["revision"] = getattr(model.revision, "resolved", model.revision)
+    facts["the digest of the weights"] = weights_digest(model.model)
     # As the model was built from it, so with any `hf_overrides`.
     facts |= {f"the model's {name}": value for name, value in model.hf_config.to_dict().items()}
     facts.pop("the model's transformers_version", None)

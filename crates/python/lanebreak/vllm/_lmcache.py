@@ -1,18 +1,20 @@
 """LMCache's connector for vLLM, with keys that hold all that decides their KV.
 
-LMCache's own keys hold the model's name, the rank, the tokens and a salt. This adds the engine's settings to the name,
-and a request's adapter and embeddings to the salt. Should it ever fail to, `lanebreak.lmcache` shares nothing.
+LMCache's own keys hold the model's name, the rank, the tokens and a salt. This adds the engine's settings and weights
+to the name, and a request's adapter and embeddings to the salt. `lanebreak.lmcache` shares no key that lacks the first.
 """
 
 import hashlib
 import secrets
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 import vllm
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
+from .._weights import weights_digest
 from ..lmcache import with_settings
 from ._layout import model_facts
 
@@ -22,6 +24,9 @@ mamba_cache_dtype mamba_ssm_cache_dtype mamba_cache_mode""".split()
 _OF_PARALLELISM = """tensor_parallel_size pipeline_parallel_size decode_context_parallel_size
 prefill_context_parallel_size""".split()
 _OF_DRAFTS = ["method", "model", "revision", "quantization"]
+# Begins each salt that is made here, so that a client cannot give one of those as its own.
+_SALT_MARK = "lanebreak-"
+_REMEMBERED_ADAPTERS = 65_536
 
 
 @dataclass
@@ -36,6 +41,14 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter = self.scheduler_adapter if role == KVConnectorRole.SCHEDULER else self.worker_adapter
         self._adapter.model_name = with_settings(self._adapter.model_name, _facts(vllm_config))
+        self._era = ""
+        # By the number that vLLM gives an adapter as it loads it, since its files may change afterwards.
+        self._loaded_weights = lru_cache(_REMEMBERED_ADAPTERS)(lambda _number, path: weights_digest(path))
+
+    def reset_cache(self) -> Any:
+        """The engine may have new weights, and LMCache clears only its own memory. So it shares no more."""
+        self._era = secrets.token_hex(16)
+        return super().reset_cache()
 
     def get_handshake_metadata(self) -> ModelName:
         """Some models change their configuration as they are built, which a scheduler in another process misses."""
@@ -50,8 +63,23 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         known = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:
-            tracker.cache_salt = _salt(request)
+            tracker.cache_salt = self._salt(request)
         return tracker
+
+    def _salt(self, request: Any) -> str:
+        if request.prompt_embeds is not None:
+            # Its tokens only stand in for the embeddings, so it shares with nobody.
+            return secrets.token_hex(16)
+        own: str = request.cache_salt or ""
+        adapter = request.lora_request and self._identity(request.lora_request)
+        if adapter or self._era or own.startswith(_SALT_MARK):
+            return _SALT_MARK + hashlib.sha256(repr([own, adapter, self._era]).encode()).hexdigest()
+        return own
+
+    def _identity(self, adapter: Any) -> list[str]:
+        number, path = adapter.lora_int_id, adapter.lora_path
+        weights = weights_digest(path) if adapter.load_inplace else self._loaded_weights(number, path)
+        return [adapter.lora_name, path, weights]
 
 
 def _facts(config: Any) -> dict[str, object]:
@@ -67,14 +95,5 @@ def _facts(config: Any) -> dict[str, object]:
         facts |= {name: getattr(part, name) for name in names}
     if (drafts := config.speculative_config) and drafts.uses_draft_kv_cache():
         facts |= {f"the draft's {name}": getattr(drafts, name) for name in _OF_DRAFTS}
+        facts["the draft's weights"] = weights_digest(drafts.model)
     return facts
-
-
-def _salt(request: Any) -> str:
-    if request.prompt_embeds is not None:
-        # Its tokens only stand in for the embeddings, so it shares with nobody.
-        return secrets.token_hex(16)
-    if adapter := request.lora_request:
-        named = [request.cache_salt or "", adapter.lora_name, adapter.lora_path]
-        return hashlib.sha256(repr(named).encode()).hexdigest()
-    return request.cache_salt or ""

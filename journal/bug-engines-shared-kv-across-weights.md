@@ -1,0 +1,31 @@
+# An engine with new weights loaded the KV of the old ones
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+Under LMCache, with vLLM 0.32.0 on CPU: the model's folder was given new weights, and an engine was started on it. It loaded 1,792 tokens of the old weights' KV, and gave wrong tokens.
+So did a running engine that reloaded its weights, though `reset_prefix_cache?reset_external=true` had answered that it succeeded.
+Stand-ins showed the like for SGLang, between a prefill and a decode engine, for an adapter that was trained again, and for a branch of a hub that had moved.
+
+## Cause
+
+Weights were known by their path and the revision that was asked for, and the cache outlives both. LMCache's reset empties only its own server's memory.
+
+## Fix
+
+An engine's facts now have the commit that vLLM resolved, and a digest of 256 samples of each file of weights (`_weights.py`). Under LMCache an adapter's salt has such a digest too,
+and after a reset every salt has a random part. [What samples cannot tell apart is open](bug-engines-share-kv-across-a-small-change-of-weights.md).
+
+## Test
+
+In `crates/python/tests`: `test_engines_differ_in_the_weights_that_one_path_held`, `test_engines_differ_in_the_commit_that_one_revision_stood_for`, `test_engines_with_other_weights_at_one_path_share_no_page`,
+`test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded` and `test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past`: `scripts/test-python -k "weights or stood_for or was_reset"`.
+`scripts/check-vllm-lmcache` has the first two cases with real engines.
+
+## Cost
+
+Each process of an engine reads 1 MiB of each file as it starts, and a scheduler does so for each new adapter. Not measured. Engines whose folders hold different sets of such files no longer share.
+Under LMCache, an engine that has been reset, paused or put to sleep shares with no other until it restarts. The keys have changed.
