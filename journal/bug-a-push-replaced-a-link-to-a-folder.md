@@ -15,7 +15,7 @@ The link was followed from a handle to its own folder, which it could not leave.
 
 ## Fix
 
-It is followed wherever it leads.
+It is followed from the served folder, within which it may go up, or begin with that folder's own path.
 
 ## Test
 
@@ -28,5 +28,8 @@ None known.
 ## Review
 
 An independent review saw the test fail without the fix, and pushed to ten kinds of link. Chains of links were refused, but **an absolute link to a folder, or one by way of a folder further out, was still replaced**.
-A link is now followed as the host's own programs would follow it, only to see whether it leads to a folder. So a peer can learn that much of a link that leads outside.
 `a_push_does_not_replace_an_absolute_link_to_a_folder` failed before.
+
+That was first mended by following a link wherever it led. A second review found that a peer then learned whether a path outside was a folder, though no name may reach there:
+`a_push_learns_nothing_of_what_a_link_leads_to_outside_the_served_folder` failed. Now only a link that begins with the served folder's real path is also followed, and only within it.
+A link that leads out is replaced like a file, whatever it leads to. So is one that comes back by another spelling, or by way of a second absolute link.

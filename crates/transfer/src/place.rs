@@ -4,6 +4,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -98,9 +99,18 @@ impl Place {
         }
     }
 
-    /// As this host's own programs would follow it, so also by an absolute path. Nothing there is read or written.
+    /// A link in a served folder is followed only within that, since a peer sees the result.
     fn leads_to_a_folder(&self, folder: &Dir) -> bool {
-        rustix::fs::openat(folder, &self.name, ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty()).is_ok()
+        let Base::Served(root) = &self.base else {
+            let flags = ONLY_TO_LOOK | OFlags::DIRECTORY;
+            return rustix::fs::openat(folder, &self.name, flags, Mode::empty()).is_ok();
+        };
+        let by_an_absolute_path = || {
+            let served = std::fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok()?;
+            let target = folder.read_link_contents(&self.name).ok()?;
+            Some(Path::new(".").join(target.strip_prefix(served).ok()?))
+        };
+        root.is_dir(self.path.join(&self.name)) || by_an_absolute_path().is_some_and(|path| root.is_dir(path))
     }
 
     /// Whether a link leads to a file or to nothing, and not by way of a descriptor, as `/dev/stdout` does.

@@ -147,10 +147,27 @@ fn a_push_does_not_replace_an_absolute_link_to_a_folder() {
     let (there, client) = (TempDir::new().unwrap(), bind(builder()));
     let (server, latest) = (serve(folder(&there)), there.path().join("latest"));
     client.push(server.address(), "steps/100/weights", "saved").wait().unwrap();
-    symlink(there.path().join("steps/100"), &latest).unwrap();
+    symlink(there.path().join("steps/100").canonicalize().unwrap(), &latest).unwrap();
     let result = client.push(server.address(), "latest", "with the slash forgotten").wait();
     assert!(matches!(result, Err(TransferError::Refused { .. })), "{result:?}");
     assert_eq!(fs::read(latest.join("weights")).unwrap(), b"saved");
+}
+
+#[test]
+fn a_push_learns_nothing_of_what_a_link_leads_to_outside_the_served_folder() {
+    let (outer, client) = (TempDir::new().unwrap(), bind(builder()));
+    let at = |name: &str| outer.path().join(name);
+    ["served", "folder"].into_iter().for_each(|name| fs::create_dir(at(name)).unwrap());
+    fs::write(at("file"), "secret").unwrap();
+    let server = serve(Folder::open(at("served")).unwrap());
+    for name in ["file", "nothing", "folder"] {
+        for target in [at(name), format!("../{name}").into(), at("served/..").join(name)] {
+            symlink(&target, at("served/link")).unwrap();
+            let result = client.push(server.address(), "link", "new").wait();
+            assert!(result.is_ok(), "{target:?}: {result:?}");
+            fs::remove_file(at("served/link")).unwrap();
+        }
+    }
 }
 
 #[test]
