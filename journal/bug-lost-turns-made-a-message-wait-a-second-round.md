@@ -38,3 +38,5 @@ A lossy backlog makes more sends. The wire is unchanged.
 An independent review of the first four repeats saw `a_message_whose_turns_are_lost_does_not_wait_a_second_round` fail without them, with waits of 600 to 870 ms. On ten more seeds the longest was 446 ms, but with 6% of loss four had 526 to 724 ms.
 `the_turns_of_a_dead_sender_do_not_hold_up_those_of_the_living` also passed with turns repeated whether or not the flow is heard, so it did not guard that condition.
 With the ten repeats it ran 40 loads, with 3 to 10% of loss and those four among them. The longest wait was 412 ms, and no call failed.
+
+A second review added `the_turns_of_a_dead_sender_are_not_repeated`, in `crates/proto/src/tests/long_messages.rs`, which fails without that condition. With larger backlogs it found [a bug of its own](bug-a-dead-senders-turns-held-up-the-living.md).

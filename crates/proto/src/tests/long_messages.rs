@@ -264,6 +264,19 @@ fn a_message_keeps_moving_while_other_peers_fill_the_memory() {
     assert!(network.longest_stall < 500 * MS, "it stalled for {:?}", network.longest_stall);
 }
 
+/// Rule G6. Repeats go before all other turns, so they are only for a sender that is heard.
+#[test]
+fn the_turns_of_a_dead_sender_are_not_repeated() {
+    let mut network = Network::new(2);
+    network.port_rate = Rate::from_gbps(0.1);
+    network.call(1, 0, SINK, payload(10_000_000));
+    network.run(20 * MS);
+    network.hosts[1].frozen = true;
+    network.run(490 * MS);
+    let turns = network.hosts[0].bulk.counters().fairness_grants_sent;
+    assert!((8..=10).contains(&turns), "{turns} turns in ten rounds");
+}
+
 /// Rule G7.
 #[test]
 fn a_receiver_that_was_paused_does_not_take_the_pause_for_a_round_trip() {

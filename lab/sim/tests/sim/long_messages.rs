@@ -168,3 +168,17 @@ fn the_turns_of_a_dead_sender_do_not_hold_up_those_of_the_living() {
     let stall_ms = run(&workload, 1).counters.longest_stall_ms.unwrap();
     assert!(stall_ms < 500.0, "a wait of {stall_ms:.0} ms");
 }
+
+/// Rule G6. The living have one message in every `part`, and need under 0.8 s of the link.
+#[test]
+fn a_sender_that_dies_with_most_of_a_standing_backlog_holds_up_nobody() {
+    judge(&[(5_000, 2, 200), (5_000, 2, 300), (6_000, 3, 100), (8_000, 4, 200)], |&(count, part, at_ms)| {
+        let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+        let sender = |row: u32| if row.is_multiple_of(part) { 1 + row / part % 4 } else { 5 };
+        workload.trace.extend((0..count).map(|row| call(0, sender(row), 35_000, false)));
+        workload.faults.push(Fault::outage(at_ms * MS, Action::Kill, 5, 3 * SECOND));
+        let history = run(&workload, 1);
+        let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
+        (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
+    });
+}

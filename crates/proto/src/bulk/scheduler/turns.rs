@@ -7,6 +7,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Scheduler;
+use super::flow::Flow;
 use super::pacer::MAX_IN_HOSTS;
 use crate::bulk::fairness::{
     FAIRNESS_AFTER, FAIRNESS_BURST, GRANTS_BYTES, LONGEST_ROUND, RUN_CHUNKS, fairness_gap, presumed_rate,
@@ -194,7 +195,9 @@ impl Scheduler {
         // If the flow's others come, this one's turns were lost. A dead sender's must not go before those of the living.
         let is_unlucky = flow.heard_at > message.unanswered_since && message.unanswered_turns < MAX_REPEATS;
         let late_after = if self.may_be_shut_out { STANDING_ROUND } else { 2 * FAIRNESS_AFTER };
-        if !is_probe && now > message.progress_at + late_after && (!message.is_absent() || is_unlucky) {
+        flow.unanswered_turns += usize::from(!is_probe);
+        let may_answer = is_unlucky || !message.is_absent() && !flow.ignores_turns();
+        if !is_probe && now > message.progress_at + late_after && may_answer {
             let is_repeat = message.unanswered_turns > 0 && is_unlucky;
             let wait =
                 if is_repeat { flow.rtt.upper().clamp(REPEAT_AFTER, FAIRNESS_AFTER) } else { FAIRNESS_AFTER };
@@ -235,7 +238,9 @@ impl Scheduler {
         } else if self.may_be_shut_out {
             // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
             (Duration::clamp(spread_over(3 * FAIRNESS_AFTER), gap, 6 * gap), FAIRNESS_BURST)
-        } else if has_waited(OVERDUE_AFTER) {
+        } else if has_waited(OVERDUE_AFTER) || self.flows.get(&message.flow).is_some_and(Flow::ignores_turns)
+        {
+            // The turns of a flow that is gone take none of the link, and the others' wait behind them.
             with_catch_up(shortest_gap(presumed, bytes))
         } else if self.turns.is_backlog_standing(now) {
             with_catch_up(spread_over(STANDING_ROUND).min(lasting_gap(measured, bytes)).max(gap))
