@@ -37,3 +37,5 @@ An independent review found that the fix refused a healthy message after its *re
 
 A second review saw that test fail without its fix, and paused either end in 176 patterns. **Several pauses of the receiver, each under 300 ms, still cost a healthy message its buffer.** Now a plan that is 47 ms late starts the measure afresh too:
 `a_message_does_not_lose_its_buffer_for_several_short_pauses_of_its_receiver` failed before. No pattern that pauses the receiver fails now. A *sender* that is paused for about half a second, at once or in parts, can lose its buffer to a waiting message, as rule A5 says.
+
+A third review saw that test fail without its fix, and read the fix. A receiver whose plans are that late every half second takes no trickling message's buffer.
