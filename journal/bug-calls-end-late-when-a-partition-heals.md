@@ -87,3 +87,6 @@ An independent review found three holes, each shown by a test that failed, and m
 
 It compared `calls_go_on_though_the_own_thread_has_stopped_and_timers_are_overdue` with the two tests that it replaced, and the two tests of a stopped turn with their first forms, and found them as strict.
 The tests of stopped turns and of slow requests passed 40 and 72 times on crowded cores.
+
+On a machine that was busy with other work, the test of what is left was run ten times each way, in alternation. Its latest call was 66 to 96 ms late with the reader coming back, and 66 to 132 without.
+Other runs with it had up to 222, so the bug stays open. In two runs, releasing the 6,600 to 15,700 calls that waited for one welcome took 0.5 to 17 ms by the clock. So that alone does not explain turns of 78 ms, and it was left as it is.
