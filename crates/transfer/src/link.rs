@@ -198,6 +198,7 @@ impl<'a> Link<'a> {
             call.as_mut().poll(context)
         })?;
         let was_refused_late = result.as_ref().is_err_and(is_shed) && began.elapsed() > LATE_REFUSAL;
+        let may_have_run = !matches!(result, Err(CallError { failure: Failure::NotExecuted(_), .. }));
         let reply = self.judge(result, polls > 1);
         let now = Instant::now();
         let spent = now - std::mem::replace(&mut self.finished_at, now);
@@ -219,6 +220,7 @@ impl<'a> Link<'a> {
             Ok(Reply::Later(_) | Reply::Lost) => _ = self.lost_since.get_or_insert(now),
         }
         let waiting = self.waiting.get_or_insert_with(|| Waiting::new(now, self.is_push));
+        waiting.may_have_delivered = self.is_push && may_have_run;
         if self.lost_since.is_some() {
             waiting.on_loss(now);
         }

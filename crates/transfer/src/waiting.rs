@@ -7,6 +7,7 @@
 //! |---|---|
 //! | fail in any way, and the store is stuck or its path is [broken](Delivery) | [`STALLED_AFTER`] |
 //! | run out of time, and are never announced, or nobody else gets anything through | [`STALLED_AFTER`] |
+//! | reach the store, and run out of time there | [`STALLED_AFTER`], or [`MAX_CROWDED_OUT`] while others recover |
 //! | run out of time while others get through, and its path is lossy or unused | [`MAX_CROWDED_OUT`] |
 //! | run out of time while others get through, and its path is sound or untried | never |
 //! | are refused at once | [`MAX_WAIT`] in which the peer has served nobody, or has been committing its name |
@@ -34,6 +35,8 @@ const BROKEN_FOR: Duration = STALLED_AFTER.saturating_sub(MAX_TIMEOUT);
 pub(crate) struct Waiting {
     began: Instant,
     is_push: bool,
+    /// Whether its latest piece may have reached the peer's store, and failed there.
+    pub may_have_delivered: bool,
     counts: Option<Counts>,
     span: Option<Span>,
     /// Until when it is taken to wait for its first turns behind others.
@@ -68,6 +71,7 @@ impl Waiting {
         Self {
             began: now,
             is_push,
+            may_have_delivered: false,
             counts: None,
             span: None,
             untried_until: None,
@@ -127,10 +131,12 @@ impl Waiting {
     fn judge_path(&mut self, others_recover: bool, tallies: Tallies, now: Instant) -> Option<Advice> {
         let anew = Span { began: now, first: tallies, last: tallies };
         let span = self.span.filter(|span| tallies.since(&span.last).is_some()).unwrap_or(anew);
-        let others_move = others_recover
-            || tallies.sender.finished > span.last.sender.finished
+        let any_finish = tallies.sender.finished > span.last.sender.finished
             || tallies.receiver.finished > span.last.receiver.finished;
         let may_wait = now < self.began + MAX_CROWDED_OUT;
+        // Pieces that arrive in vain finish too, and a busy link does not explain those.
+        let others_move =
+            if self.may_have_delivered { others_recover && may_wait } else { others_recover || any_finish };
         let delivery = tallies.since(&span.first)?.delivery();
         self.span = Some(if delivery == Delivery::Unused { anew } else { Span { last: tallies, ..span } });
         match delivery {

@@ -7,7 +7,7 @@ use std::thread::sleep;
 
 use lanebreak::{Handler, Responder};
 use lanebreak_test_support::{side_by_side, skip};
-use lanebreak_transfer::Transfer;
+use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
 use crate::*;
@@ -29,6 +29,7 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
         it_ends_if_the_servers_disk_hangs,
         it_ends_if_the_disk_hangs_with_all_of_its_peers_requests,
         it_ends_if_the_disk_hangs_with_all_of_its_peers_memory,
+        it_ends_if_the_servers_disk_takes_too_long_with_every_piece,
         it_waits_for_a_long_commit,
         it_waits_for_a_store_that_has_no_room,
         it_waits_its_turn_at_a_store_that_is_slow_with_anothers_request,
@@ -152,6 +153,44 @@ fn it_ends_if_the_disk_hangs_with_all_of_its_peers_memory() {
     );
 }
 
+/// A store, or its draft, that writes no piece within a call's time.
+struct Sluggish<T>(T);
+
+impl Store for Sluggish<MemoryStore> {
+    fn source(&self, name: &str) -> std::io::Result<Source> {
+        self.0.source(name)
+    }
+
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
+        Ok(Box::new(Sluggish(self.0.draft(name, length)?)))
+    }
+}
+
+impl Draft for Sluggish<Box<dyn Draft>> {
+    fn held(&self) -> u64 {
+        self.0.held()
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> std::io::Result<()> {
+        self.0.read_at(offset, into)
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> std::io::Result<()> {
+        sleep(lanebreak::MAX_TIMEOUT + Duration::from_millis(100));
+        self.0.write_at(offset, piece)
+    }
+
+    fn commit(self: Box<Self>) -> std::io::Result<()> {
+        self.0.commit()
+    }
+}
+
+/// Its own pieces arrive whole, over and over, and are no crowd.
+fn it_ends_if_the_servers_disk_takes_too_long_with_every_piece() {
+    let (server, client) = (serve(Sluggish(store())), bind(builder()));
+    all_stall(vec![client.push(server.address(), "new", object(MB, 2))], vec![]);
+}
+
 fn it_waits_for_a_long_commit() {
     // An empty object has no piece, so the gate holds only its commit.
     let (gate, client) = (Gate::shut(), bind(builder()));
@@ -184,7 +223,7 @@ impl<S: Store> Store for SlowWithOne<S> {
         if name == "slow" { self.0.source(name) } else { self.1.source(name) }
     }
 
-    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn lanebreak_transfer::Draft>> {
+    fn draft(&self, name: &str, length: u64) -> std::io::Result<Box<dyn Draft>> {
         self.1.draft(name, length)
     }
 }

@@ -1,0 +1,29 @@
+# A push to a store that was too slow for every piece did not end
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+A server's store took 2.1 s over each write, which is longer than a call may take. A push to it had moved nothing after 50 s, and was still running.
+
+## Cause
+
+It came with [the tallies](bug-a-flood-of-calls-stalls-a-transfer.md). A transfer waits without limit while its path is sound and either end finishes long messages. Its own pieces
+arrived whole, again and again, and counted as those.
+
+## Fix
+
+Finished messages excuse a push's piece only if that is known not to have run, so that a busy link can explain it. Otherwise the earlier rule holds: 30 s, or ten minutes
+while other transfers recover from lost calls (`transfer/src/waiting.rs`).
+
+## Test
+
+`it_ends_if_the_servers_disk_takes_too_long_with_every_piece`, a case in `crates/transfer/tests/transfers/patience.rs`, which needs root, `nft` and `tc`.
+
+    cargo test -p lanebreak-transfer --test transfers waits_out_load
+
+## Cost
+
+None known.
