@@ -36,3 +36,9 @@ An outlook is 64 bytes longer; either end may lack them, and then the old rule h
 long message and each send of grants takes one more lock; not measured. In a crowd so great that four messages get no turn in 30 s, the error comes when they have.
 A path that passes a few full chunks, but never a whole piece, is still waited on for ten minutes while either end finishes other long messages. Before, it
 was only while other transfers recovered from losses.
+
+## Review
+
+An independent review ran both cases a dozen times on crowded cores. In the eight runs that it timed alone, each ended after 32 to 35 s. In crowds that lost half of their packets, no
+stall that it logged came from the four-message rule. It checked the changed tests: no limit has moved. By reading, a peer that has the key and claims to finish messages,
+but grants nothing, is waited on without limit, as is one that claims to serve others.

@@ -31,3 +31,7 @@ for a broken path. They are cases of `a_transfer_tells_a_crowd_from_a_broken_pat
 ## Cost
 
 That of the tallies. Such a transfer waits for as long as the flood lasts.
+
+## Review
+
+An independent review found that [a push took its own pieces for a crowd](bug-a-push-took-its-own-pieces-for-a-crowd.md). It checked that the flood case, whose body moved into a helper, is as strict as before.

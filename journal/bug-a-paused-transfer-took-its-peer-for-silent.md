@@ -27,3 +27,7 @@ sent again. What was counted carries over, so a host that is always late still c
 ## Cost
 
 A host that is paused for over 0.8 s of a ping notices a dead peer 1.6 s later. A transfer wakes ten times a second while a ping goes unanswered.
+
+## Review
+
+An independent review found that the test still failed, for [another cause](bug-one-lost-ping-ended-a-transfer.md). That fix keeps this rule, but pings now go out every 100 ms in any case.

@@ -49,3 +49,4 @@ costs a sync, which may flush the disk's cache; not measured.
 ## Review
 
 An independent review saw the test on disk fail without the write-back. Another process flipped both ends of a mapped file on ext4 during 80 pushes and pulls: 39 failed as changed, and no mix arrived.
+A second review tried to refute the argument for tmpfs. A read lease fails alike whether or not the map is being written to. Neither a private map nor pages spliced into a pipe keep the old bytes, so neither is a snapshot.

@@ -28,3 +28,8 @@ No try is put off, so a peer that returns is noticed as soon as before.
 
 While a socket is full, the list of neighbours is read every 50 ms, and each peer's route every second, by a thread that sends; not measured. Up to seven more sockets. It does not help where a sandbox
 refuses netlink.
+
+## Review
+
+An independent review saw the test fail with netlink refused, and otherwise pass 9 runs of 9, six beside busy loops. Only its mark had changed. No test fills a socket through dead gateways:
+only the look-up of a gateway is tested. Tables of thousands of neighbours were not tried.

@@ -29,3 +29,8 @@ Each long message takes one more lock, and each peer a netlink request every 10 
 and up to seven sockets for its other paths. Interfaces beyond the sixteenth share one. All share one, as before, where a sandbox refuses netlink or
 `SO_REUSEPORT`. A rate that is given by `link_gbps` still holds for all of them together.
 What *arrives* by a full interface is [another bug](bug-slow-senders-keep-a-fast-one-out.md).
+
+## Review
+
+An independent review moved long messages both ways over two interfaces of one server, by IPv4 and IPv6: with netlink refused, with no descriptor left, and while a rule of policy
+routing was added. None failed, and closing left no socket. With netlink refused the test fails, as it did before the fix. Otherwise it passed 11 runs of 11, six beside busy loops. Only its mark had changed.
