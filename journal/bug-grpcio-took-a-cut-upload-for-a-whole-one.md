@@ -5,7 +5,7 @@ Found as: an independent review
 Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out`, a short one of the server, a drain, the death of `proxy out`
-between two messages, and a server without compression. What is left is under "What was tried".
+between two messages or in a short one, and a server without compression. What is left is under "What was tried".
 
 ## How it showed
 
@@ -23,6 +23,8 @@ gets nothing and is cancelled. `proxy out` ends a cut upload so, if it had not a
 the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order that the core does not document, which the tests pin.
 
 - **The proxy dies, or is paused past the deadline.** A second process has a copy of each such upload's socket, and writes the cut (`standby.rs`). Either may die alone.
+- **It does so in a write.** A write from one place for a cut to the next goes through a pipe, by `splice`, so the standby finds exactly the rest there (`stage.rs`).
+  With messages of 100 bytes at full speed, 11 of 45 kills and 3 of 15 long pauses had looked complete. Now none of 90 and none of 30 did.
 - **The server's own timer** would fail the read too. It is 1.2 s late, so that the cut comes first.
 - **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
 
@@ -35,10 +37,9 @@ and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOA
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
 - `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
-- `proxy out` dies while it writes a message, where no cut can stand. Of uploads that were killed at full speed, with messages of 100 bytes, 100 KB and 3 MB, 1, 2 and 3 of 25
-  looked complete. With 5 ms between messages none of 25 did. The standby would need the rest of the message, and room in HTTP/2's windows, to finish it.
-  Not built: the proxy could put each message whole into a pipe and `splice` it to the socket, so that the standby finds exactly the rest there. That would serve only for
-  messages that fit the pipe and the window. Filling a message up instead would deliver false bytes, and keeping the socket open would keep the handler.
+- `proxy out` dies, or is paused until 1.2 s past the deadline, within a message that takes more than one write, or one of over 64 KiB. Of uploads that were killed at full speed, 1 of 45 looked
+  complete with messages of 20 KB, and 2 and 3 of 25 with 100 KB and 3 MB. Not built: staging all the frames of a message together, which would serve for those that fit a pipe and HTTP/2's window.
+  Filling a message up instead would deliver false bytes, and keeping the socket open would keep the handler.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
   but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
   deadline for both. The 1.2 s are the same fault, in small.
@@ -61,12 +62,13 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 Run them with:
 
     scripts/test-python -k test_proxies
-    cargo test -p lanebreak-grpc --lib a_cut_is_on_offer
+    cargo test -p lanebreak-grpc --lib -- a_cut_is_on_offer standby::
 
 ## Cost
 
 For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
-There is a second process, two more descriptors, and two more system calls for each write, whose time was not measured.
+There is a second process, three more descriptors, and up to four more system calls and a copy for each write, whose time was not measured.
+A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
 
@@ -82,8 +84,8 @@ messages of 40 MB, passed. Under pauses it found four ways in which a cut upload
 
 A second review checked that the tests which were moved to a server in a process of its own assert what they did, and added the test of the long pause.
 
-A third attacked the standby. After 90 uploads that finished, were cancelled or timed out, and after the server's death, neither process had a descriptor more. The standby left
-with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT`, and after `SIGKILL` under Python's command. It changed three things, and added the last four expected failures:
+A third attacked the standby. With the pipe, 69 uploads of mixed lengths that finished or were killed, some in a pause of the server, gave no handler a false byte. After 90 uploads that finished, were cancelled or timed out, and after the server's death, neither process had a descriptor more. The standby left
+with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT`, and after `SIGKILL` under Python's command. It added the pipe, changed three things, and added the last four expected failures:
 
 - `SIGHUP` to a whole service, which reloads the proxy's keys, killed the standby, as `SIGINT` did. It now ignores both: `test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby` failed before.
 - The server's timer is 1.2 s late again. The test that it was ten minutes late became one that it is not.

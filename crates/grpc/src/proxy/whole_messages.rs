@@ -140,7 +140,7 @@ impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for WholeMessages<B> {
 }
 
 /// Follows gRPC's length-prefixed messages through bytes that are cut anywhere.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Boundaries {
     prefix_seen: usize,
     /// The message's length as far as its prefix has been seen, and after that how much of it is to come.

@@ -8,6 +8,7 @@ mod connection;
 mod peeked;
 mod pool;
 mod socket;
+mod stage;
 mod standby;
 mod written;
 

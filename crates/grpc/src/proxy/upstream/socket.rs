@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
 
 use h2::Reason;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 
@@ -108,7 +108,18 @@ struct Tcp {
 
 impl Tcp {
     fn poll_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        self.written.write(slices, || Pin::new(&mut self.socket).poll_write_vectored(context, slices))
+        let Self { socket, written } = self;
+        let staged = written.stage(slices);
+        written.write(slices, || {
+            let Some(staged) = &staged else { return Pin::new(socket).poll_write_vectored(context, slices) };
+            loop {
+                ready!(socket.poll_write_ready(context))?;
+                match socket.try_io(Interest::WRITABLE, || staged.write_to(&*socket)) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    written => return Poll::Ready(written),
+                }
+            }
+        })
     }
 }
 

@@ -4,14 +4,15 @@
 //!
 //! For each upload the standby has a copy of the socket, and shares a token with the proxy, which is the right to write.
 //! The proxy offers it whenever a cut could be written next, and withdraws it before it writes anything.
-//! So the two never mix their bytes, and a cut never lands within a message.
+//! So the two never mix their bytes, and a cut never lands within a message. Without the token, the standby
+//! can only take over a write that is [staged](super::stage), and cut after that.
 
-use std::io::{self, IoSlice, IoSliceMut, PipeWriter};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, eventfd};
@@ -28,16 +29,17 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::connection::LINGER;
+use super::stage::{self, Stage};
 use crate::proxy::lock;
 
 /// A message to the standby is when a cut is due, and then its bytes.
 const MAX_MESSAGE_BYTES: usize = 128;
-/// With it go the socket, the token and a pipe.
+/// With it go the socket, the token and the stage.
 const RIGHTS_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(3))] = [MaybeUninit::uninit(); _];
 /// For uploads that the standby has yet to hear of, as while it starts. One that finds no room goes without it.
 const CHANNEL_BYTES: usize = 4 << 20;
 /// Those of a [`Handover`].
-pub const HANDOVER_DESCRIPTORS: u32 = 2;
+pub const HANDOVER_DESCRIPTORS: u32 = 3;
 
 /// The proxy's way to its standby, which is started when an upload first needs it, and again if it has died.
 #[derive(Debug)]
@@ -57,7 +59,7 @@ impl Standby {
         Self(Mutex::new(Process { command, running: None }))
     }
 
-    /// The standby writes `cut` to `socket` once the result is dropped or it is `due`, if the token is on offer then.
+    /// The standby writes `cut` to `socket` once the result is dropped or it is `due`, if the token is on offer then or a write is staged.
     pub fn hand_over(
         &self,
         socket: BorrowedFd,
@@ -65,18 +67,18 @@ impl Standby {
         due: Option<Instant>,
         descriptors: OwnedSemaphorePermit,
     ) -> io::Result<Handover> {
-        let (token, (hang_up, held)) =
-            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, io::pipe()?);
+        let (token, stage) =
+            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, Arc::new(Stage::new()?));
         let due =
             due.map_or(Duration::MAX, |due| host_time() + due.saturating_duration_since(Instant::now()));
         let due = u64::try_from(due.as_nanos()).unwrap_or(u64::MAX).to_be_bytes();
-        let (passed, mut space) = ([socket, token.as_fd(), hang_up.as_fd()], RIGHTS_SPACE);
+        let (passed, mut space) = ([socket, token.as_fd(), stage.reader()], RIGHTS_SPACE);
         let mut rights = SendAncillaryBuffer::new(&mut space);
         rights.push(SendAncillaryMessage::ScmRights(&passed));
         let (message, flags) =
             ([IoSlice::new(&due), IoSlice::new(cut)], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         rustix::net::sendmsg(lock(&self.0).channel()?, &message, &mut rights, flags)?;
-        Ok(Handover { token, is_on_offer: false, _held: held, _descriptors: descriptors })
+        Ok(Handover { token, is_on_offer: false, stage, _descriptors: descriptors })
     }
 }
 
@@ -107,8 +109,8 @@ impl Process {
 pub struct Handover {
     token: OwnedFd,
     pub is_on_offer: bool,
-    /// Nothing is written to it. Its closing is what the standby waits for.
-    _held: PipeWriter,
+    /// Its closing is what the standby waits for.
+    pub stage: Arc<Stage>,
     _descriptors: OwnedSemaphorePermit,
 }
 
@@ -117,9 +119,9 @@ impl Handover {
         self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &1_u64.to_ne_bytes()).is_ok();
     }
 
-    /// Fails, now and ever after, if the standby has taken the token.
+    /// Fails, now and ever after, if the standby has taken the token or a staged write.
     pub fn withdraw(&mut self) -> io::Result<()> {
-        if self.is_on_offer && !take(&self.token) {
+        if self.stage.is_taken() || self.is_on_offer && !take(&self.token) {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "the call's deadline passed"));
         }
         self.is_on_offer = false;
@@ -163,16 +165,18 @@ pub async fn stand_by() -> io::Result<()> {
     }
 }
 
-async fn watch([socket, token, hang_up]: [OwnedFd; 3], cut: Vec<u8>, due: Duration) -> io::Result<()> {
-    let hang_up = pipe::Receiver::from_owned_fd(hang_up)?;
-    let _ = timeout(due.saturating_sub(host_time()), hang_up.readable()).await;
-    if !take(&token) {
-        // The upload is over, or the proxy is within a message. It may yet die after that message.
-        hang_up.readable().await?;
-        if !take(&token) {
-            return Ok(());
-        }
+async fn watch([socket, token, stage]: [OwnedFd; 3], cut: Vec<u8>, due: Duration) -> io::Result<()> {
+    // A pipe's reader is "writable" only once it has hung up, so no staged write wakes this.
+    let stage = pipe::Sender::from_owned_fd_unchecked(stage)?;
+    let take_over = || if take(&token) { Some(Vec::new()) } else { stage::take_rest(&stage) };
+    let _ = timeout(due.saturating_sub(host_time()), stage.writable()).await;
+    let mut rest = take_over();
+    if rest.is_none() {
+        // The upload is over, or the proxy is within a long message. It may yet die after that message.
+        stage.writable().await?;
+        rest = take_over();
     }
+    let Some(cut) = rest.map(|rest| [rest, cut].concat()) else { return Ok(()) };
     timeout(LINGER, deliver(&cut, TcpStream::from_std(socket.into())?)).await?
 }
 
@@ -185,3 +189,7 @@ async fn deliver(cut: &[u8], mut socket: TcpStream) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+#[path = "standby_tests.rs"]
+mod tests;

@@ -36,9 +36,11 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
         written.hand_over(UPLOAD, standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap());
         while at < bytes.len() {
             let (taken, (first, rest)) = (step.min(bytes.len() - at), bytes[at..].split_at(1));
+            let is_staged = written.stage(&[IoSlice::new(&bytes[at..at + taken])]).is_some();
+            assert_eq!(is_staged, places.contains(&at) && places.contains(&(at + taken)));
             assert!(written.write(&[first, rest].map(IoSlice::new), || Poll::Ready(Ok(taken))).is_ready());
             at += taken;
-            let is_on_offer = written.upload.as_ref().is_some_and(|upload| upload.handover.is_on_offer);
+            let is_on_offer = written.handover.as_ref().is_some_and(|handover| handover.is_on_offer);
             assert_eq!(is_on_offer, places.contains(&at), "after {at} bytes, in writes of {step}");
         }
         assert!(!written.is_handed_over());

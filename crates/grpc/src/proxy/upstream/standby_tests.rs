@@ -1,0 +1,64 @@
+use std::io::Read;
+use std::mem::{ManuallyDrop, forget};
+use std::net::TcpListener;
+
+use rustix::pipe::SpliceFlags;
+
+use super::*;
+
+/// What the server gets if the proxy dies without the token on offer, having done `dying` with a write.
+async fn written_after(dying: fn(&Arc<Stage>, &std::net::TcpStream)) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut server, _) = listener.accept().unwrap();
+    let reading = tokio::task::spawn_blocking(move || {
+        let mut text = String::new();
+        server.read_to_string(&mut text).map(|_| text).unwrap()
+    });
+    socket.set_nonblocking(true).unwrap();
+    let stage = Arc::new(Stage::new().unwrap());
+    dying(&stage, &socket);
+
+    // A death closes the pipe and discards nothing, which dropping cannot show. So what is left moves to another.
+    let (left, writer) = io::pipe().unwrap();
+    let _ = rustix::pipe::splice(stage.reader(), None, writer, None, 1 << 10, SpliceFlags::NONBLOCK);
+    let token = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap();
+    watch([socket.into(), token, left.into()], b"cut".into(), Duration::from_secs(60)).await.unwrap();
+    reading.await.unwrap()
+}
+
+fn put(stage: &Arc<Stage>) -> stage::Staged {
+    stage.put(&[b"a mes", b"sage "].map(|part| IoSlice::new(part))).unwrap()
+}
+
+#[tokio::test]
+async fn a_write_in_which_the_proxy_dies_is_finished_once_and_then_cut() {
+    assert_eq!(written_after(|stage, _| forget(put(stage))).await, "a message cut");
+    let part = |stage: &Arc<Stage>, socket: &_| {
+        forget(put(stage));
+        rustix::pipe::splice(stage.reader(), None, socket, None, 3, SpliceFlags::NONBLOCK).unwrap();
+    };
+    assert_eq!(written_after(part).await, "a message cut");
+    let all = |stage: &Arc<Stage>, socket: &_| {
+        ManuallyDrop::new(put(stage)).write_to(socket).unwrap();
+    };
+    assert_eq!(written_after(all).await, "a message cut");
+}
+
+#[tokio::test]
+async fn no_cut_follows_a_write_whose_rest_is_not_known() {
+    assert_eq!(written_after(|stage, _| drop(put(stage))).await, "");
+}
+
+#[test]
+fn a_proxy_that_wakes_in_a_write_that_was_taken_over_writes_nothing_more() {
+    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let descriptors = Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
+    let mut handover = standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap();
+    let staged = put(&handover.stage);
+    assert_eq!(stage::take_rest(handover.stage.reader()).unwrap(), b"a message ");
+    assert_eq!(staged.write_to(&socket).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    handover.offer();
+    drop(staged);
+    assert!(handover.withdraw().is_err());
+}
