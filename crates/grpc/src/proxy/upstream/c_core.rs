@@ -92,7 +92,8 @@ async fn find_encoding(connection: &Connection, server: &Uri) -> Result<Option<&
                 .header(ENCODING_KEY, encoding);
         let (response, mut stream) = connection.start(request.body(())?)?;
         // Without a message, the asyncio server never answers a unary call, even to deny it. No handler sees this one.
-        stream.send_data(false_message([0; RANDOM_BYTES]).into(), true)?;
+        // The server may have refused the head already, and then the response says so.
+        let _ = stream.send_data(false_message([0; RANDOM_BYTES]).into(), true);
         match tokio::time::timeout(REFUSED_WITHIN, connection.probing.or_give_up(response)).await {
             Ok(Err(_)) if connection.probing.is_given_up() => return Err("it does not answer".into()),
             // Older cores answer the false message with a reset.
