@@ -22,7 +22,9 @@ def through_connector(connector, operation, *arguments):
     """As LMCache's adapter does."""
     getattr(connector, f"submit_batch_{operation}")(*arguments)
     while not (completed := connector.drain_completions()):
-        select.select([connector.event_fd()], [], [], 10)
+        watch = select.poll()
+        watch.register(connector.event_fd(), select.POLLIN)
+        watch.poll(10_000)
     return completed[0][3]
 
 
