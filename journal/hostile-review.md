@@ -64,3 +64,13 @@ The 36 calls were one step that ended "outcome unknown: the peer restarted". A n
 did that every time in a test, so an endpoint now [tells its callers when it closes](saying-goodbye.md). The soak did not record its ports.
 
 `traitor` found one bug, a panic, in its first minutes. Each fuzzer then had an hour summed over several commits, and another at 8172061, and only the `stranger` input above failed.
+
+## The fuzzers on wire version 2
+
+Each ran for ten minutes, side by side on three cores that builds and tests also used, from the kept inputs. The code had the clocks, goodbyes and untied welcomes of version 2. None found anything.
+
+| Target | Inputs | Edges covered |
+|---|---|---|
+| `parser` | 119,638,998 | 248 |
+| `outsider` | 52,475 | 3,781 |
+| `insider` | 122,504 | 5,237 |
