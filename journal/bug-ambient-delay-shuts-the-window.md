@@ -40,3 +40,15 @@ When such delay begins, calls still wait for several round trips: the slowest ta
 
 A true overload is now and then taken for ambient, and then queues for longer. Twenty callers that offer twice what a port of 160 ms carries leave 110 calls unknown on four seeds, and stall for up to 1.8 s; before, two seeds had none, and 0.4 s.
 In `recovery overload-deep-5 --scale 0.1`, 50% of the link goes to whole steps, for 58%, and 3,128 calls end unknown, for 2,187. `overload-port-250` stalls for 504 ms, for 453. These are of seed 1.
+That is [an open bug](bug-an-overload-leaves-more-calls-unknown.md).
+
+## Review
+
+An independent review simulated 24 loads with ambient delay and 30 overloads, some amid jitter or behind 80 ms. It found two holes, and mended them:
+
+- **Jitter that rose just after a finding took it back**, for 4 s. From 50 to 150 ms, on idle links, that shed 28,894 of 240,000 calls on twelve seeds. A queue that we raise has no falls from one answer to the next, so a sample with such falls no longer refutes. The test is `jitter_that_rises_sheds_no_call`.
+- **An overload amid jitter left the window shut** after it was over. The short target lasted until the share of losses had fallen, which takes some hundreds of answers, and a window of one gets a dozen a second. Now only a loss prolongs it (`overflow.rs`). The test is `an_overload_amid_jitter_leaves_no_window_shut`.
+  Service is [still slow to return](bug-a-long-path-sheds-calls-after-an-overload.md).
+
+With the window open again sooner, twenty callers behind 80 ms took their queue for ambient more often. So a trial also ends when a peer comes off probation without jitter: 230 calls end unknown on twelve seeds in a first form of that rule, for 1,684 without.
+The tests whose marks came off have their old loads and limits.

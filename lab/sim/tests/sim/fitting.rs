@@ -132,6 +132,53 @@ fn a_long_path_or_jitter_with_loss_sheds_no_call() {
     ]);
 }
 
+/// Rule R6. The rise comes just after a cut was undone, and is not its doing.
+#[test]
+fn jitter_that_rises_sheds_no_call() {
+    let load = Load::new("rising-jitter", rack(4), Steps::new(0..5_000, 4_000, 0..1, 1..4).of(4))
+        .with(Action::Jitter, 0..1, 500..1_200, 50_000.0)
+        .with(Action::Jitter, 0..1, 1_201..9_000, 150_000.0);
+    assert_each_on(1..5, &[load], |load, workload, history| errors(workload, history, load.is_owed));
+}
+
+/// All other hosts call host 0, whose port holds 160 ms. They fill a third of it until `end_ms`, but for an overload from 2 to 7 s.
+fn passing_overload(name: &'static str, topology: Topology, calls_per_s: u64, end_ms: u64) -> Load {
+    let callers = 1..topology.hosts();
+    let steps =
+        |span_ms, rate| Steps { request_bytes: 2_048, ..Steps::new(span_ms, rate, callers.clone(), 0..1) };
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..topology };
+    let mut load = Load::new(name, topology, steps(0..end_ms, 1_000));
+    load.steps.push(steps(2_000..7_000, calls_per_s - 1_000));
+    load
+}
+
+/// Rule R6. The overflow brings the short target, which jitter never meets. So few answers come to show that the losses are over.
+#[test]
+fn an_overload_amid_jitter_leaves_no_window_shut() {
+    let load = passing_overload("overload-amid-jitter", rack(6), 8_000, 14_000);
+    let load = Load { is_owed: |row| row.start_ns > 12 * SECOND, ..load };
+    assert_no_errors(&[load.with(Action::Jitter, 0..1, 500..15_000, 50_000.0)]);
+}
+
+#[test]
+fn two_seconds_after_an_overload_on_a_long_path_no_call_is_shed() {
+    expect_failure("bug-a-long-path-sheds-calls-after-an-overload", "calls failed", || {
+        let load = passing_overload("overload-behind-80-ms", distant(6, 80), 8_000, 11_000);
+        assert_no_errors(&[Load { is_owed: |row| row.start_ns > 9 * SECOND, ..load }]);
+    });
+}
+
+/// The limit is what all of those seeds had together, before a cut could be undone.
+#[test]
+fn twenty_callers_that_overload_a_port_leave_no_more_calls_unknown_than_they_once_did() {
+    expect_failure("bug-an-overload-leaves-more-calls-unknown", "ended unknown", || {
+        assert_each(&[passing_overload("twenty-callers", rack(21), 6_000, 11_000)], |_, _, history| {
+            let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+            (unknown > 5).then(|| format!("{unknown} calls ended unknown"))
+        });
+    });
+}
+
 /// A round trip takes up to 0.7 s, on idle links.
 #[test]
 fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {

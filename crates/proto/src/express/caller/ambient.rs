@@ -5,7 +5,8 @@
 //! lies above that delay from then on.
 //!
 //! Other callers that keep a queue look the same, and would outbid each other. So there is no such finding once the delay has
-//! been seen to halve, and none for a while after one that made the delay rise.
+//! been seen to halve or to go, and none for a while after one that made the delay rise. But a queue moves smoothly, so what
+//! jitter does is no such sign.
 
 use std::time::Duration;
 
@@ -20,6 +21,10 @@ const FLOOR_PARTS: f32 = 12.0;
 const SAMPLE_ANSWERS: u32 = 4;
 /// So many samples in a row under half of the peak show that the cut has worked. One may be jitter.
 const LOW_SAMPLES: u32 = 2;
+/// A sample is jitter if the falls from each answer to the next add up to one part in this many of it. A growing queue has none.
+const JITTER_PARTS: u32 = 4;
+/// So many samples in a row without jitter show that there is none. One may be a single packet.
+const SMOOTH_SAMPLES: u32 = 2;
 /// A finding needs so many answers in the fullest round, and thin rounds for this long. Amid heavy loss a wrong one costs more.
 const EVIDENCE: (u32, Duration) = (8, Duration::from_millis(100));
 const EVIDENCE_AMID_LOSS: (u32, Duration) = (32, Duration::from_millis(300));
@@ -49,11 +54,14 @@ pub(super) struct Standing {
 struct Answers {
     count: u32,
     total_rtt: Duration,
+    total_fall: Duration,
 }
 
 impl Answers {
-    fn add(&mut self, count: u32, total_rtt: Duration) {
-        (self.count, self.total_rtt) = (self.count + count, self.total_rtt + total_rtt);
+    fn add(&mut self, more: Self) {
+        self.count += more.count;
+        self.total_rtt += more.total_rtt;
+        self.total_fall += more.total_fall;
     }
 }
 
@@ -61,11 +69,12 @@ impl Answers {
 #[derive(Default)]
 struct Trial {
     most_answers: u32,
-    /// The longest sample, and what that was at the latest finding.
+    /// The longest sample, and what that was at the latest finding or has been since by jitter.
     peak: Duration,
     found_peak: Option<Duration>,
     sample: Answers,
     low_samples: u32,
+    smooth_samples: u32,
     /// The delay has turned out to depend on what is sent.
     is_over: bool,
     thin_since: Option<Time>,
@@ -81,6 +90,7 @@ pub(super) struct Ambient {
     /// A round lasts until a try that left during it is answered, as in BBR.
     round: Answers,
     round_began: Time,
+    last_rtt: Duration,
     trial: Trial,
     refuted_until: Time,
 }
@@ -105,6 +115,11 @@ impl Ambient {
         self.delay = Duration::ZERO;
     }
 
+    /// A peer has come off probation, so the delay has gone. Without jitter or a finding to explain that, it was a queue.
+    pub fn on_peer_clear(&mut self) {
+        self.trial.is_over |= self.delay.is_zero() && self.trial.smooth_samples >= SMOOTH_SAMPLES;
+    }
+
     /// Takes an answer that speaks for the bottleneck. If it shows that the cuts were in vain, returns the window before them.
     pub fn on_answer(&mut self, now: Time, rtt: Duration, shows_loss: bool, window: Standing) -> Option<f32> {
         self.baseline.on_answer(shows_loss);
@@ -119,7 +134,8 @@ impl Ambient {
             self.round_began = now;
             sample = self.trial.end_round(now, std::mem::take(&mut self.round), window);
         }
-        self.round.add(1, rtt);
+        let total_fall = std::mem::replace(&mut self.last_rtt, rtt).saturating_sub(rtt);
+        self.round.add(Answers { count: 1, total_rtt: rtt, total_fall });
         self.judge(now, sample?, window)
     }
 
@@ -161,13 +177,17 @@ impl Trial {
             return None;
         }
         self.thin_since = self.thin_since.filter(|_| is_thin);
-        self.sample.add(round.count, round.total_rtt);
+        self.sample.add(round);
         if self.sample.count < SAMPLE_ANSWERS {
             return None;
         }
-        let Answers { count, total_rtt } = std::mem::take(&mut self.sample);
+        let Answers { count, total_rtt, total_fall } = std::mem::take(&mut self.sample);
         let sample = total_rtt / count;
         self.peak = self.peak.max(sample);
+        self.smooth_samples = self.smooth_samples.saturating_add(1);
+        if total_fall * JITTER_PARTS > sample {
+            (self.smooth_samples, self.found_peak) = (0, self.found_peak.map(|peak| peak.max(sample)));
+        }
         self.low_samples = if 2 * sample < self.peak { self.low_samples + 1 } else { 0 };
         self.is_over |= self.low_samples >= LOW_SAMPLES;
         Some(sample)

@@ -68,3 +68,11 @@ fn a_finding_that_makes_the_delay_rise_is_taken_back_and_not_repeated() {
     assert_eq!(rounds.play(2, 120, 200).or(rounds.play(15, 10, 200)), None);
     assert_eq!(rounds.ambient.delay(), Duration::ZERO);
 }
+
+#[test]
+fn a_smooth_delay_that_has_once_gone_is_a_queue() {
+    let mut rounds = Rounds::new(BOUND);
+    rounds.play(2, 120, 100);
+    rounds.ambient.on_peer_clear();
+    assert_eq!(rounds.play(20, 10, 100), None);
+}

@@ -29,13 +29,14 @@ impl Overflow {
     }
 
     /// Takes an answer, which may show the loss of a try that left at `lost_at`. Heavy loss persists if it hits a try
-    /// that left after it began, or if it comes behind a queue that is too long for a burst.
+    /// that left after it began, or if it comes behind a queue that is too long for a burst. Only a loss prolongs
+    /// that: behind a shut window, the share takes many seconds to fall.
     pub fn on_answer(&mut self, now: Time, lost_at: Option<Time>, is_long_queue: bool) {
         self.answers = (self.answers + 1.0).min(ANSWERS);
         self.loss_share += (f32::from(lost_at.is_some()) - self.loss_share) / self.answers;
         if self.loss_share < HEAVY_SHARE {
             self.light_at = now;
-        } else if self.is_shallow(now) || lost_at.is_some_and(|at| at > self.light_at || is_long_queue) {
+        } else if lost_at.is_some_and(|at| self.is_shallow(now) || at > self.light_at || is_long_queue) {
             self.shallow_until = now + SHALLOW_FOR;
         }
     }

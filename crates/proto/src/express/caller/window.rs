@@ -215,6 +215,9 @@ impl Window {
                 self.undo_cuts(tries);
             }
         }
+        if was_behind && !probation.is_on() {
+            self.ambient.on_peer_clear();
+        }
         let binds = self.alpha >= CONGESTED_SHARE;
         if binds {
             self.ambient.forget();

@@ -1,0 +1,44 @@
+# An overload leaves more calls unknown than it once did
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+It is the price of [the fix for ambient delay](bug-ambient-delay-shuts-the-window.md) and of [the one for the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md). Calls that could have been shed leave, and end *unknown*. All figures are simulated.
+
+| Overload | Unknown before | With those fixes |
+|---|---|---|
+| 20 callers, twice what a port of 160 ms carries, 8 seeds | 33, stalls of up to 0.6 s | 321, 1.1 s |
+| The same with a port of 40 ms, 12 seeds | 182 | 584 |
+| 5 callers, three times a port of 640 ms, behind 80 ms, 8 seeds | 1,398 | about 8,700 |
+| 5 callers, three times a port of 40 ms, amid 50 ms of jitter, 3 seeds | 0, but the window was shut | 7,199, and twice as many succeed |
+| `recovery overload-deep-5 --scale 0.1`, 4 seeds | 6,812 | 11,717 |
+
+The last three were measured before the review's own changes were complete. The fixes stay: without them, loads that fit lose three quarters of their calls or more.
+`overload-port-250` is no clear part of this. It stalls for over 500 ms on one seed of four without them too.
+
+## Cause
+
+Each part was switched off in turn. At 40 ms it is the faster growth under the short target. At 160 ms it is the findings, the floor and the faster growth together: to one caller, a queue that others keep is like one that TCP keeps.
+No single part explains `overload-deep-5`.
+
+## What was tried
+
+| | But |
+|---|---|
+| Growing faster only while the window does not bind, or nothing has queued, or by at most the window's root | The shrunk relapse fails its limits again |
+| Believing a smooth delay only if seven eighths of it stay; no faster growth during a trial | A TCP neighbour sheds calls again |
+| Ending a trial after ten rounds that are not thin | It gains little, and service is back later amid jitter |
+| Taking back a finding when losses rise | Loss behind 100 ms sheds most calls again |
+
+## Test
+
+An expected failure in `lab/sim/tests/sim/fitting.rs`.
+
+    cargo test -p lanebreak-sim --test sim twenty_callers_that_overload_a_port
+
+## Cost
+
+None.
