@@ -39,6 +39,6 @@ was only while other transfers recovered from losses.
 
 ## Review
 
-An independent review ran both cases a dozen times on crowded cores. In the eight runs that it timed alone, each ended after 32 to 35 s. In crowds that lost half of their packets, no
-stall that it logged came from the four-message rule. It checked the changed tests: no limit has moved. By reading, a peer that has the key and claims to finish messages,
+An independent review ran both cases 16 times on crowded cores. In the eight runs that it timed alone, each ended after 32 to 35 s. The four-message rule ended
+no transfer in a dozen crowds that lost half of their packets. It checked the changed tests: no limit has moved. By reading, a peer that has the key and claims to finish messages,
 but grants nothing, is waited on without limit, as is one that claims to serve others.

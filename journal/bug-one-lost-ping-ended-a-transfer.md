@@ -6,7 +6,7 @@ Status: mended
 
 ## How it showed
 
-120 pushes from four hosts shared a link of 8 Mbit/s, whose queue dropped a quarter of the packets or more. In 7 of 11 runs some ended as `Silent`, also with cores to spare.
+120 pushes from four hosts shared a link of 8 Mbit/s, whose queue dropped a quarter of the packets or more. In 5 of 8 runs some ended as `Silent`, also with cores to spare.
 No host had been [paused](bug-a-paused-transfer-took-its-peer-for-silent.md): in the runs that logged it, each such ping had been watched for all of its 1.6 s.
 
 ## Cause
