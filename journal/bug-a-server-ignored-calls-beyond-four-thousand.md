@@ -32,10 +32,10 @@ For streams, `crates/stream/tests/streams/overloads.rs`: `idle_streams_live_besi
 
 ## Cost
 
-While a session holds its whole share, 32 MiB by default, an answer of over 256 bytes is not saved. If it is then lost, or dropped from a full send queue, its call ends
+While a session holds its whole share, 32 MiB by default, an answer of over 256 bytes is not saved unless the endpoint's reserve has room. If it is then lost, or dropped from a full send queue, its call ends
 "executed: response refused". A call that finds the share full is refused, where it might have got in with a retry.
 
 ## Review
 
-An independent review read the change and ran the first reproduction again, which holds. It showed that [a burst of answers is refused](bug-a-burst-of-answers-is-refused.md), which is open.
+An independent review read the change and ran the first reproduction again, which holds. It showed that [a burst of answers is refused](bug-a-burst-of-answers-is-refused.md), which has since been mended.
 The tests' check that nothing ran twice is now a set that is never cleared, which is stricter than the list that it replaced.

@@ -47,7 +47,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
-use lanebreak_proto::{Config, Express, Key, Keys, ToExpress, driver};
+use lanebreak_proto::{Config, Express, Key, Keys, Reserve, ToExpress, driver};
 
 pub use self::event_loops::Reader;
 pub(crate) use self::partition::Partition;
@@ -106,12 +106,15 @@ impl ExpressLane {
         clock: Clock,
     ) -> Self {
         let (each, hellos) = (ports.len() / 2, ports.pop().expect("the last is for hellos"));
+        let reserve = Reserve::default();
         let partition = |(index, port)| {
             let config =
                 Config { partition: (index % each) as u8, partitions: each, ..settings.config.clone() };
             let latencies = Arc::<Latencies>::default();
+            let mut express = Express::new(config, keys.clone(), Key::generate().into());
+            express.share_reserve(&reserve);
             let state = State::new(
-                Express::new(config, keys.clone(), Key::generate().into()),
+                express,
                 Dispatcher::new(
                     if index < each { Routes::default() } else { routes.clone() },
                     accounting.clone(),

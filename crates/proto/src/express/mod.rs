@@ -12,6 +12,7 @@ mod interface;
 mod nagle;
 mod outbox;
 mod pool;
+mod reserve;
 mod server;
 mod shared;
 mod turn;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use self::caller::Caller;
 use self::channel::Side;
+use self::reserve::Loans;
 use self::server::Server;
 use self::shared::Shared;
 use crate::MAX_BATCH_BYTES;
@@ -35,6 +37,7 @@ use crate::wire::{Dropped, Transmit, kind};
 pub use self::caller::CallHandle;
 pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
 pub use self::pool::Pool;
+pub use self::reserve::Reserve;
 pub use self::turn::{Read, Sends, Sink};
 
 /// The express lane of one endpoint.
@@ -56,6 +59,11 @@ impl<T> Express<T> {
             scratch: vec![0; config.mtu].into(),
             shared: Shared::new(config, keys),
         }
+    }
+
+    /// Shares `reserve` with the endpoint's other partitions, where it would have one to itself. This comes before any packet.
+    pub fn share_reserve(&mut self, reserve: &Reserve) {
+        self.shared.loans = Loans::new(reserve.clone());
     }
 
     /// Starts the calls of one step; a lone call is a step of one. Each call's token comes back in
@@ -289,7 +297,7 @@ impl<T> Express<T> {
 
     /// The memory that the server holds for requests and saved answers.
     pub fn held_bytes(&self) -> usize {
-        self.server.tally().bytes
+        self.server.tally().bytes + self.shared.loans.bytes()
     }
 
     /// Whether nothing at all is remembered, as after a minute of silence.

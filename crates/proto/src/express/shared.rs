@@ -2,10 +2,12 @@
 //! bulk lane.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::Event;
 use super::outbox::Outbox;
 use super::pool::Pool;
+use super::reserve::Loans;
 use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
@@ -17,6 +19,7 @@ pub(super) struct Shared<T> {
     pub config: Config,
     pub keys: Keys,
     pub pool: Pool,
+    pub loans: Arc<Loans>,
     pub outbox: Outbox,
     pub events: VecDeque<Event<T>>,
     pub handoffs: VecDeque<ToBulk>,
@@ -29,6 +32,7 @@ impl<T> Shared<T> {
             config,
             keys,
             pool: Pool::default(),
+            loans: Arc::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
             handoffs: VecDeque::new(),

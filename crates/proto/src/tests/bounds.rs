@@ -274,23 +274,40 @@ fn calls_that_have_been_answered_do_not_wake_their_server_one_by_one() {
 /// The link needs 35 ms for these, which are more than their session's share.
 #[test]
 fn thousands_of_answers_that_are_ready_at_one_instant_all_arrive() {
-    lanebreak_test_support::expect_failure("bug-a-burst-of-answers-is-refused", "calls failed", || {
-        let mut network = Network::with(2, Config { partitions: 8, ..Config::default() });
-        let mut calls = Vec::new();
-        for _ in 0..100 {
-            calls.extend((0..100).map(|_| network.call(0, 1, HOLD, payload(100))));
-            network.run(MS);
+    let mut network = Network::with(2, Config { partitions: 8, ..Config::default() });
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        calls.extend((0..100).map(|_| network.call(0, 1, HOLD, payload(100))));
+        network.run(MS);
+    }
+    network.run(100 * MS);
+    let response = payload(4_000);
+    for (_, request) in std::mem::take(&mut network.executed) {
+        network.hosts[1].express.answer(network.now, request.id, Answer::Response(response.clone().into()));
+    }
+    let errors = Vec::from_iter(calls.iter().filter_map(|&call| network.finish(call).err()));
+    assert!(errors.is_empty(), "{} calls failed: {}", errors.len(), errors[0]);
+}
+
+/// Rule O7. Alone, a session has 16 MiB of its partition, and would have 32 MiB of an endpoint that had no other.
+#[test]
+fn the_partitions_of_an_endpoint_share_one_reserve_for_answers_and_give_it_back() {
+    let (reserve, response) = (Reserve::default(), payload(HEAD_BYTES));
+    let fill = || {
+        let config = Config { memory_bytes: 256 << 20, partitions: 8, ..Config::default() };
+        let mut network = Network::with(1, config);
+        network.hosts[0].express.share_reserve(&reserve);
+        let mut member = Member::start_handshake(&mut network, 1, usual_parameters()).unwrap();
+        (0..5_000).for_each(|seq| member.say(&mut network, request(seq, 0, HOLD, 0), &[]));
+        network.run(MS);
+        let server = &mut network.hosts[0].express;
+        for (_, request) in &network.executed {
+            server.answer(network.now, request.id, Answer::Response(response.clone().into()));
         }
-        network.run(100 * MS);
-        let response = payload(4_000);
-        for (_, request) in std::mem::take(&mut network.executed) {
-            network.hosts[1].express.answer(
-                network.now,
-                request.id,
-                Answer::Response(response.clone().into()),
-            );
-        }
-        let errors = Vec::from_iter(calls.iter().filter_map(|&call| network.finish(call).err()));
-        assert!(errors.is_empty(), "{} calls failed: {}", errors.len(), errors[0]);
-    });
+        (server.held_bytes(), network)
+    };
+    let ((first, mut network), (second, _other)) = (fill(), fill());
+    assert!((31 << 20..33 << 20).contains(&first) && second < 17 << 20, "{first} and {second}");
+    network.run(2 * MAX_TIMEOUT);
+    assert_eq!((network.hosts[0].express.held_bytes(), fill().0 >> 20), (0, first >> 20));
 }

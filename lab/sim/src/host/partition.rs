@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lanebreak_proto::driver::{CallerLoad, takeover_delay};
 use lanebreak_proto::{
-    Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Route, Sink, Time, ToBulk,
+    Answer, Config, Destination, Egress, Event, Express, Read, RequestId, Reserve, Route, Sink, Time, ToBulk,
     ToExpress, Verdict,
 };
 
@@ -68,9 +68,11 @@ impl ExpressLane {
         seed: impl Fn(usize) -> [u8; 32],
     ) -> Self {
         let each = host.express_partitions(&script.workload.topology);
+        let reserve = Reserve::default();
         let partition = |index| {
             let config = Config { partition: (index % each) as u8, partitions: each, ..host.config.clone() };
-            let protocol = Express::new(config, script.keys.clone(), seed(index));
+            let mut protocol = Express::new(config, script.keys.clone(), seed(index));
+            protocol.share_reserve(&reserve);
             let (mail, shared, due_ns, is_attended, answered_ns) = Default::default();
             Partition { protocol, socket: Socket::new(host), mail, shared, due_ns, is_attended, answered_ns }
         };

@@ -70,6 +70,8 @@ pub(super) enum Stage {
         failed: bool,
         /// The bulk lane is still sending the rest of it.
         sending: bool,
+        /// It counts against the endpoint's reserve, and not against its session.
+        in_reserve: bool,
     },
     /// There will be no response.
     Judged(Verdict),
@@ -109,6 +111,7 @@ impl Stage {
             Self::InBulk(_) => (IN_BULK_BYTES, true),
             // The driver counts a request that is with the application.
             Self::Running { .. } => (0, true),
+            Self::Responded { in_reserve: true, .. } => (0, false),
             Self::Responded { response, sending, .. } => (response.bytes(), *sending),
             Self::Judged(_) => (0, false),
         };

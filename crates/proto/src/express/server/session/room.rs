@@ -1,6 +1,9 @@
 //! How much of its partition's memory a session may hold (rule O7), and the tallies that say how much it does.
 //!
 //! All that grows with what a caller sends is in the tallies: entries, heads, answers, and the tables that hold them.
+//! Only the answers that are in the endpoint's [reserve](crate::Reserve) are counted there instead.
+
+use bytes::Bytes;
 
 use super::{Session, Turn};
 use crate::express::server::served::Tally;
@@ -29,6 +32,13 @@ impl Session {
         self.tally.committed() * PARTS_OF_FREE_FOR_LONG_CALLS < free_bytes(turn)
     }
 
+    /// Counts a short answer for which its session has no room against the endpoint's reserve, if that has. The reserve and this
+    /// partition may together hold what a lone session could if the endpoint had no other partition.
+    pub(super) fn keep_in_reserve<T>(answer: &Bytes, turn: &Turn<'_, T>) -> Option<Bytes> {
+        let lone_share = limit(turn, 1) / (PARTS_OF_FREE + 1);
+        turn.shared.loans.take(answer, lone_share.saturating_sub(turn.common.tally.committed()))
+    }
+
     /// Replaces `old` by `new` in the session's tally and the partition's.
     pub(super) fn recount<T>(&mut self, old: Tally, new: Tally, turn: &mut Turn<'_, T>) {
         for tally in [&mut self.tally, &mut turn.common.tally] {
@@ -44,7 +54,10 @@ impl Session {
 }
 
 fn free_bytes<T>(turn: &Turn<'_, T>) -> usize {
-    let config = &turn.shared.config;
-    let limit = (config.memory_bytes / 2 / config.partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES);
-    limit.saturating_sub(turn.common.tally.committed())
+    limit(turn, turn.shared.config.partitions).saturating_sub(turn.common.tally.committed())
+}
+
+/// What each of so many partitions may hold.
+fn limit<T>(turn: &Turn<'_, T>, partitions: usize) -> usize {
+    (turn.shared.config.memory_bytes / 2 / partitions).clamp(MIN_HELD_BYTES, MAX_HELD_BYTES)
 }
