@@ -2,7 +2,7 @@
 //!
 //! This is what the program does, and when. Its [workers](super::express) do it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lanebreak_proto::{
@@ -44,23 +44,32 @@ pub(super) struct Application {
     /// By when each is due, and then in the order they were added.
     tasks: BTreeMap<(u64, u64), Task>,
     added: u64,
+    /// The ends of calls, which are due when they are added. As in the library, they pass a backlog of other tasks.
+    ends: VecDeque<(u64, Task)>,
 }
 
 impl Application {
     pub fn add(&mut self, due_ns: u64, task: Task) {
+        if let Task::End(..) = task {
+            return self.ends.push_back((due_ns, task));
+        }
         self.tasks.insert((due_ns, self.added), task);
         self.added += 1;
     }
 
     pub fn next_due_ns(&self) -> Option<u64> {
-        self.tasks.keys().next().map(|&(due_ns, _)| due_ns)
+        let first_end_ns = self.ends.front().map(|&(due_ns, _)| due_ns);
+        self.tasks.keys().next().map(|&(due_ns, _)| due_ns).into_iter().chain(first_end_ns).min()
     }
 
-    /// The first task that is due, and since when.
+    /// If any task is due: the one to run, and since when it has been due.
     pub fn take(&mut self, now_ns: u64) -> Option<(u64, Task)> {
-        let ((due_ns, _), task) =
-            self.tasks.first_entry().filter(|task| task.key().0 <= now_ns)?.remove_entry();
-        Some((due_ns, task))
+        self.next_due_ns().filter(|&due_ns| due_ns <= now_ns)?;
+        self.take_end().or_else(|| self.tasks.pop_first().map(|((due_ns, _), task)| (due_ns, task)))
+    }
+
+    pub fn take_end(&mut self) -> Option<(u64, Task)> {
+        self.ends.pop_front()
     }
 
     /// Starts a step that has been due since `due_ns`.

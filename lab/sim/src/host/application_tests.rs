@@ -1,4 +1,3 @@
-use lanebreak_test_support::expect_failure;
 use lanebreak_workload::MS;
 
 use super::*;
@@ -6,10 +5,8 @@ use super::*;
 /// The library keeps a backlog of requests outside the runtime, and wakes a waiter past the tasks that are inside.
 #[test]
 fn the_end_of_a_call_passes_a_backlog_as_it_does_in_the_library() {
-    expect_failure("bug-simulated-calls-end-late-behind-a-backlog", "the backlog went first", || {
-        let mut application = Application::default();
-        (0..100).for_each(|_| application.add(0, Task::Issue(Vec::new())));
-        application.add(MS, Task::End(None, Ok(Bytes::new())));
-        assert!(matches!(application.take(100 * MS), Some((_, Task::End(..)))), "the backlog went first");
-    });
+    let mut application = Application::default();
+    (0..100).for_each(|_| application.add(0, Task::Issue(Vec::new())));
+    application.add(MS, Task::End(None, Ok(Bytes::new())));
+    assert!(matches!(application.take(100 * MS), Some((_, Task::End(..)))), "the backlog went first");
 }

@@ -160,7 +160,17 @@ impl ExpressThread {
         if self.is_worker()
             && let Some((due_ns, task)) = lane.application.take(task_by_ns)
         {
-            return Some(self.start(task, due_ns, lane, context));
+            let is_end = matches!(task, Task::End(..));
+            let mut work_ns = self.start(task, due_ns, lane, context);
+            // Threads that share a core take turns by pieces of work, however short. So waiters are resumed together, or each
+            // would cost this worker a turn.
+            while is_end
+                && work_ns < BATCH_TIME.as_nanos() as u64
+                && let Some((due_ns, end)) = lane.application.take_end()
+            {
+                work_ns += self.start(end, due_ns, lane, context);
+            }
+            return Some(work_ns);
         }
         let Some((index, due_ns)) = due else {
             let poll_ns = if std::mem::take(&mut self.awaits) { POLL_FOR.as_nanos() as u64 } else { 0 };
