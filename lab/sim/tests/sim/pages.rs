@@ -107,30 +107,31 @@ fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
 }
 
 /// Pages for 80% of a link of 3 Gbit/s with a port of 500 KB, and two messages of 48 MB that have to pass them.
-fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>) -> History {
+fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>, seed: u64) -> History {
     let topology =
         Topology { host_cores, delay_ns, port_buffer_bytes: 500_000, ..Topology::new(1, 12, 3.0, 40.0) };
     let mut workload = pages(topology, (1, 5), 2.4, 800);
     workload.trace.extend([400, 2_100].map(|ms| Row::new(ms * MS, Host(0), Host(11), 100, 48_000_000)));
     workload.trace.sort_by_key(|row| row.start_ns);
-    run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() })
+    run(&workload, Options { hosts: Hosts::Plain, seed, ..Options::default() })
 }
 
 /// Rule B4. The one core is often late, so the cap is many times the port. The load is 640,000 chunks.
 #[test]
 fn a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants() {
-    let history = beside_long_messages(1, None);
+    let history = beside_long_messages(1, None, 1);
     let ((errors, stall_ms), drops) = (errors_and_stall_ms(&history), history.counters.switch_drops);
     assert!(errors == 0 && stall_ms < 500 && drops < 12_800, "{errors} errors, {stall_ms} ms, {drops} drops");
 }
 
-/// Rule B4. The path holds one and a half times what the port does.
+/// Rule B4. The path holds one and a half times what the port does. A single seed may pass by chance.
 #[test]
 fn grants_do_not_overflow_a_port_that_is_smaller_than_the_path() {
-    let history = beside_long_messages(4, Some(500 * US));
-    assert_eq!(errors_and_stall_ms(&history).0, 0);
+    let histories = [1, 2, 3, 4].map(|seed| beside_long_messages(4, Some(500 * US), seed));
+    assert_eq!(errors_and_stall_ms(&histories[0]).0, 0);
     expect_failure("bug-grants-overflow-the-port", "drops", || {
-        assert!(history.counters.switch_drops < 400, "{} drops", history.counters.switch_drops);
+        let drops = histories.each_ref().map(|history| history.counters.switch_drops);
+        assert!(drops.iter().all(|&drops| drops < 400), "{drops:?} drops");
     });
 }
 
