@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -10,22 +10,30 @@ Status: open
 
 ## Cause
 
-A simulated application has one FIFO queue of tasks (`lab/sim/src/host/application.rs`). When the endpoint's own thread reads for a worker, it puts requests and the ends of calls there alike.
-So a call that the protocol has ended in time waits for over a second behind requests. The library [did that too](bug-a-burst-of-requests-makes-calls-end-late.md), and no longer does. The simulator has not followed.
+A simulated application had one FIFO queue of tasks (`lab/sim/src/host/application.rs`). When the endpoint's own thread reads for a worker, it put requests and the ends of calls there alike.
+So a call that the protocol has ended in time waited for over a second behind requests. The library [did that too](bug-a-burst-of-requests-makes-calls-end-late.md), and no longer does. The simulator had not followed.
 The case has not been run on real processes.
 
-## What was tried
+## Fix
 
-Two orders were tried on seeds 1 to 8. Both keep Ends, which shows the cause.
+The ends of calls now go first, and a worker resumes their waiters together, for up to 50 us.
 
-| Ends of calls go first | Seeds that break Ends | Calls that fail, in all |
-|---|---|---|
-| never | 3 | 754 |
-| always | 0 | 3,742 |
-| never, on a later commit | 3 | 199 |
-| once they have waited 10 ms, on that commit | 0 | 17,371 |
+A first try only let them go first, and more calls then failed: 3,742 for 754 on seeds 1 to 8. That came from the model. Simulated threads that share a core take turns by pieces of work, however short.
+Each end was a piece of 2 us, after which the endpoint's own thread had the core for a whole read, and that brought more ends. So the worker hardly came to its requests. A real scheduler shares a core by time.
 
-Neither was kept, since it is not known why more calls then fail, nor whether the library would fail as many.
+Seeds 1, 2, 4 and 5 of `paused-200`, on a later commit, where the old model broke Ends only on seed 3:
+
+| The worker takes first | Ends are resumed | Calls that fail | Calls that take over 1 s |
+|---|---|---|---|
+| the oldest task | singly | 0 | 35,988 |
+| ends | singly | 1,867 | 162,837 |
+| **ends** | **together** | 0 | 38,436 |
+| ends, then new calls, and requests last | together | 14,292 | 160,641 |
+
+On seeds 1 to 8 no call now fails or ends late. The old model had 955 that failed and 3 that were late, all on seed 3.
+
+**The last row may matter to the library.** There a task that makes new calls also passes most requests that wait, though not all. The simulator keeps those two in one order, so it may flatter a host
+whose only core is full and whose application calls at a fixed rate. That has not been measured on real processes.
 
 ## Test
 
@@ -35,4 +43,4 @@ Neither was kept, since it is not known why more calls then fail, nor whether th
 
 ## Cost
 
-None.
+None to the library. Simulated figures of plain hosts move by chance.
