@@ -10,11 +10,18 @@ With 4,096 lookups hanging for 10 s, a call by a name that resolves at once ende
 
 ## Cause
 
-The system's resolver cannot be interrupted, so each lookup holds a thread, and those are bounded (`names/lookups.rs`).
+Rust cannot interrupt the system's resolver, so each lookup holds a thread, and those are bounded (`names/lookups.rs`).
 
 ## What was tried
 
-The bound was raised from 512, and lookups that nobody waits for no longer start. Any bound leaves this case. Only a resolver of our own would remove it, and that would not follow the host's configuration.
+The bound was raised from 512, and lookups that nobody waits for no longer start. Any bound leaves this case. A resolver of our own would remove it, but would not follow the host's configuration.
+
+Two ways to take a thread back were tried in a C program, on glibc 2.36 with a name server that never answers:
+
+- `getaddrinfo_a` is worse. `gai_cancel` stopped none of 20 running lookups, and behind 100 that hung, `localhost` had not resolved after 2 s.
+- `pthread_cancel` stopped all of 600, and neither descriptors nor the heap grew from round to round. So the oldest lookup could make way for a new one. But it unwinds the thread by force, which Rust does not allow
+  through its own frames, so the thread would have to be written in C. It would also trust every NSS module of the host to release its locks when cancelled. If one did not, all lookups of the process would hang for good,
+  which is worse than this bug. It was not built into the library.
 
 ## Test
 

@@ -20,6 +20,17 @@ An independent review let a retry past the window after 250 ms, which gained not
 By reckoning, no order of retries cures the first. Five times the link's rate arrives, and each caller needs about 0.15 s of answers to learn of it. By then 0.6 s of the link has been sent in excess, so some call
 that has left waits that long. Only a caller that held back the first calls of every burst could avoid that. For the two outages no such bound is known.
 
+Neither the longest timeout nor the budget's trickle is the cause, as the reading above had it. The longest stall in ms, on seed 1:
+
+| | `overload-deep-5` at 0.1, and its calls that end unknown | `shallow-400` | `deep-400` |
+|---|---|---|---|
+| As it is | 1,903; 3,045 | 595 | 635 |
+| The timeout stops at 125 ms, for 250 | 1,904; 7,786 | 595 | 635 |
+| A trickle of 25 retries a second, for 100 | 1,902; 1,326 | 610 | 524 |
+| A trickle of 500 | 1,902; 4,180 | 655 | 642 |
+
+None cures a case, so none was kept. Outages of 0.2 s stall for 245 and 285 ms, and pass.
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/fitting.rs`.
