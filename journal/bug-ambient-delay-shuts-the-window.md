@@ -26,7 +26,7 @@ Callers that share a queue could outbid each other so. Therefore nothing is foun
 | Taking back a finding that raises the delay | Eighty callers at a port of 640 ms: 89,001 calls end unknown over twelve seeds, for 8 |
 
 Those figures were taken while the other parts were still changing. In the end 33 loads ran on twelve new seeds: jitter of 2 to 250 ms each way, paths of up to 300 ms, up to 8% of loss, and TCP neighbours.
-Thirty failed no call, the first six among them. [The other three are an open bug](bug-half-a-second-of-ambient-delay-sheds-calls.md). None of this was run on real processes.
+Thirty failed no call, the first six among them. [The other three are an open bug](bug-half-a-second-of-ambient-delay-sheds-calls.md). Those runs were simulated.
 
 ## Test
 
@@ -52,3 +52,6 @@ An independent review simulated 24 loads with ambient delay and 30 overloads, so
 
 With the window open again sooner, twenty callers behind 80 ms took their queue for ambient more often. So a trial also ends when a peer comes off probation without jitter: 230 calls end unknown on twelve seeds in a first form of that rule, for 1,684 without.
 The tests whose marks came off have their old loads and limits.
+
+On real processes (`lanebreak lab --tun --warm`), 50 ms of jitter and the rising jitter now fail no call. The old code shed 77% and 88% of them.
+Of 112 generated loads with jitter, loss or pauses, none has an error, and [two have a stall](bug-jitter-at-every-port-stalls-messages.md). Ten thousand seeds of the swarm pass.

@@ -16,8 +16,8 @@ It is the price of [the fix for ambient delay](bug-ambient-delay-shuts-the-windo
 | 5 callers, three times a port of 40 ms, amid 50 ms of jitter, 3 seeds | 0, but the window was shut | 7,199, and twice as many succeed |
 | `recovery overload-deep-5 --scale 0.1`, 4 seeds | 6,812 | 11,717 |
 
-The last three were measured before the review's own changes were complete. The fixes stay: without them, loads that fit lose three quarters of their calls or more.
-`overload-port-250` is no clear part of this. It stalls for over 500 ms on one seed of four without them too.
+The last four were measured before the review's own changes were complete. The fixes stay: without them, loads that fit lose three quarters of their calls or more.
+`overload-port-250` is no clear part of this. It stalls for over 500 ms on one seed of four, with them (504 ms) and without (522 ms).
 
 ## Cause
 

@@ -29,3 +29,8 @@ In `lab/sim/tests/sim/fitting.rs`.
 ## Cost
 
 None known. The overloaded port drops about as many packets as before.
+
+## Review
+
+An independent review read the fix, and checked that its test has its old loads and limits. The planted `probation-never-ends` is caught by the window's own tests.
+In `recovery overload-port-250`, no call to another host fails on four seeds.

@@ -2,7 +2,7 @@
 
 use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery};
+use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery, scenarios};
 use rayon::prelude::*;
 
 use crate::loads::{
@@ -176,6 +176,16 @@ fn twenty_callers_that_overload_a_port_leave_no_more_calls_unknown_than_they_onc
             let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
             (unknown > 5).then(|| format!("{unknown} calls ended unknown"))
         });
+    });
+}
+
+/// Every port has 25 ms of jitter. In the lab, TCP ends each of these calls within about 0.6 s.
+#[test]
+fn jitter_at_every_port_stalls_no_message() {
+    expect_failure("bug-jitter-at-every-port-stalls-messages", "stalled for", || {
+        assert_none(Vec::from_par_iter([30_000_003, 30_000_013].into_par_iter().filter_map(|seed| {
+            stall(&simulate(&scenarios::generate(seed), Options { seed, ..COLD }, |_| ()).unwrap())
+        })));
     });
 }
 
