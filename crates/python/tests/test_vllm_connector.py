@@ -1,6 +1,7 @@
 """The modules of the vLLM connector that import vLLM or PyTorch, on stand-ins for those."""
 
 import importlib
+import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -75,12 +76,14 @@ def test_engines_differ_in_the_commit_that_one_revision_stood_for(load):
 
 
 @pytest.mark.parametrize(
-    "changed",
+    ("name", "changed"),
     [
-        pytest.param(slice(3_000_000, 3_040_000), id="a tensor"),
+        pytest.param("model.safetensors", slice(3_000_000, 3_040_000), id="a tensor"),
+        pytest.param("model.safetensors", slice(3_010_000, 3_010_002), id="a weight"),
         pytest.param(
-            slice(3_010_000, 3_010_002),
-            id="a weight",
+            "part/model.safetensors",
+            slice(3_000_000, 3_040_000),
+            id="a folder further down",
             marks=pytest.mark.xfail(
                 reason="bug-engines-share-kv-across-a-small-change-of-weights",
                 strict=True,
@@ -89,9 +92,10 @@ def test_engines_differ_in_the_commit_that_one_revision_stood_for(load):
         ),
     ],
 )
-def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, changed):
+def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, name, changed):
     def with_weights():
-        (tmp_path / "model.safetensors").write_bytes(weights)
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_bytes(weights)
         return layout(load, model=str(tmp_path))
 
     weights = numpy.zeros(8_000_000, numpy.uint8)
@@ -100,6 +104,23 @@ def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, change
     assert differences(before, with_weights()) == ""
     weights[changed] = 1
     assert "weights" in differences(before, with_weights())
+
+
+def test_engines_agree_whatever_else_lies_beside_their_weights(load, tmp_path):
+    (tmp_path / "model.safetensors").write_bytes(b"weights")
+    before = layout(load, model=str(tmp_path))
+    (tmp_path / "optimizer.pt").write_bytes(b"moments")
+    (tmp_path / "folder.bin").mkdir()
+    os.mkfifo(tmp_path / "pipe.bin")
+    for name, target in [("dangling.bin", "nothing"), ("loop.bin", "loop.bin"), ("endless.bin", "/dev/zero")]:
+        (tmp_path / name).symlink_to(target)
+    assert differences(before, layout(load, model=str(tmp_path))) == ""
+
+
+def test_engines_differ_if_their_disks_fail_to_give_the_weights(load, tmp_path):
+    # A regular file, whose first byte gives an I/O error.
+    (tmp_path / "model.safetensors").symlink_to("/proc/self/mem")
+    assert "weights" in differences(layout(load, model=str(tmp_path)), layout(load, model=str(tmp_path)))
 
 
 def test_every_thread_selects_the_gpu_of_its_rank_before_it_uses_cuda(load):
