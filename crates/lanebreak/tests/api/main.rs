@@ -7,6 +7,7 @@ mod callbacks;
 mod calls;
 mod deadlines;
 mod failover;
+mod giving_way;
 mod handlers;
 mod lifecycle;
 mod memory;

@@ -376,3 +376,19 @@ fn a_burst_of_long_requests_with_a_short_timeout_is_served() {
     let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
     assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
 }
+
+/// Rule R3. Most of these calls are polled only rarely.
+#[test]
+fn a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane() {
+    for after in [150, 230, 310].map(|ms| ms * MS) {
+        let mut network = Network::new(2);
+        network.port_rate = Rate::from_gbps(0.5);
+        let page = payload(20_000);
+        let calls = Vec::from_iter((0..3_000).map(|_| network.call(1, 0, SINK, page.clone())));
+        network.run(after);
+        assert!(calls.iter().filter(|&&call| !network.has_ended(call)).count() > 1_000);
+        network.restart(0);
+        network.run(100 * MS);
+        assert!(calls.iter().all(|&call| network.has_ended(call)), "after {after:?}");
+    }
+}

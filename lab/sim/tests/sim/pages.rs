@@ -144,3 +144,90 @@ fn a_receiver_that_falls_behind_steady_pushes_does_not_collapse() {
     let (errors, stall_ms) = errors_and_stall_ms(&history);
     assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
 }
+
+/// Host 0 has a burst of messages with a few stores, and makes short calls, while other threads want its cores and its
+/// port has jitter. So it is pressed (rule B5).
+struct Burst {
+    topology: Topology,
+    stores: u32,
+    /// So many messages of so many bytes, which begin within so long.
+    messages: (u32, u32, u64),
+    is_pull: bool,
+    busy_percent: f64,
+    jitter_us: f64,
+    loss_percent: f64,
+    seed: u64,
+}
+
+impl Burst {
+    /// One rack, or else the stores are in a second behind an uplink of `gbps`.
+    fn topology(racks: u32, gbps: f64, host_cores: u64, port_buffer_bytes: u64) -> Topology {
+        let (link, uplink) = if racks == 1 { (gbps, 40.0) } else { (10.0, gbps) };
+        Topology { host_cores, port_buffer_bytes, ..Topology::new(racks, 12, link, uplink) }
+    }
+
+    fn pulls_across_jitter(topology: Topology, stores: u32, messages: (u32, u32, u64), seed: u64) -> Self {
+        let (busy_percent, jitter_us, loss_percent) = (60.0, 25_000.0, 0.0);
+        Self { topology, stores, messages, is_pull: true, busy_percent, jitter_us, loss_percent, seed }
+    }
+
+    fn assert_keeps_moving(self) {
+        let (first, (count, bytes, within_ns)) =
+            (if self.topology.racks == 1 { 1 } else { 12 }, self.messages);
+        let mut workload = Workload::new(self.topology);
+        workload.trace.extend((0..count).map(|nth| {
+            let at_ns = 50 * MS + u64::from(nth) * (within_ns / US) / u64::from(count) * US;
+            match Host(first + nth % self.stores) {
+                store if self.is_pull => Row::new(at_ns, Host(0), store, 100, bytes),
+                store => Row::new(at_ns, store, Host(0), bytes, 100),
+            }
+        }));
+        let short = |nth: u32| Row::new(u64::from(nth) * 4 * MS, Host(0), Host(first + nth % 11), 500, 500);
+        workload.trace.extend((0..300).map(short));
+        workload.trace.sort_by_key(|row| row.start_ns);
+        let faults = [
+            (Action::Busy, self.busy_percent),
+            (Action::Loss, self.loss_percent),
+            (Action::Jitter, self.jitter_us),
+        ];
+        let lasting = |(action, value)| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
+        workload.faults.extend(faults.into_iter().filter(|&(_, value)| value > 0.0).map(lasting));
+        let history = run(&workload, Options { hosts: Hosts::Plain, seed: self.seed, ..Options::default() });
+        let (errors, stall_ms) = errors_and_stall_ms(&history);
+        assert!(errors == 0, "{errors} errors");
+        assert!(stall_ms < 500, "a stall of {stall_ms} ms");
+    }
+}
+
+/// Rule B5. Nothing would teach it the ambient delay again, and its cap would cover a tenth of the round trip.
+#[test]
+fn a_pressed_host_does_not_forget_the_jitter_of_its_path() {
+    let burst =
+        Burst::pulls_across_jitter(Burst::topology(2, 3.0, 1, 2_000_000), 2, (2_908, 64_000, 20 * MS), 327);
+    Burst { busy_percent: 30.0, jitter_us: 1_000.0, loss_percent: 0.5, ..burst }.assert_keeps_moving();
+}
+
+/// Rule B5. It was pressed before it had learned all of the jitter, so every flow seems to be queued.
+#[test]
+fn a_pressed_host_does_not_hold_its_flows_back_for_jitter() {
+    let burst =
+        Burst::pulls_across_jitter(Burst::topology(1, 1.0, 1, 2_000_000), 2, (3_088, 17_000, 20 * MS), 1_513);
+    Burst { is_pull: false, ..burst }.assert_keeps_moving();
+}
+
+/// Rule G6.
+#[test]
+fn a_pressed_hosts_turns_leave_time_for_a_long_round_trip() {
+    Burst::pulls_across_jitter(Burst::topology(2, 3.0, 1, 100_000), 5, (9_000, 17_000, 100 * MS), 270)
+        .assert_keeps_moving();
+}
+
+/// Rule G6.
+#[test]
+fn thousands_of_messages_at_one_instant_keep_moving_at_a_busy_host_amid_jitter() {
+    let burst =
+        Burst::pulls_across_jitter(Burst::topology(1, 3.0, 1, 2_000_000), 11, (7_454, 30_000, 0), 111);
+    expect_failure("bug-a-pressed-host-amid-jitter-stalls-or-fails-calls", "a stall of", || {
+        Burst { busy_percent: 100.0, ..burst }.assert_keeps_moving();
+    });
+}

@@ -180,7 +180,8 @@ impl Bottleneck {
         {
             self.phase = Phase::startup(self.rate, sample.delay);
         }
-        self.ambient_age += 1;
+        // A pressed host has no way to learn it again.
+        self.ambient_age += u32::from(!sample.is_pressed);
         if self.ambient_age > AMBIENT_INTERVALS {
             self.set_ambient(Duration::ZERO);
         }

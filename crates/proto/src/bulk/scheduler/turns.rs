@@ -121,14 +121,19 @@ impl Scheduler {
             return Duration::ZERO;
         }
         let (bytes, messages) = (self.pacer.packet_bytes(), self.messages.len() as u32);
-        let round = PRESSED_ROUND.min(lasting_gap(self.pacer.estimate(), bytes) * messages);
+        let round = self.pressed_round().min(lasting_gap(self.pacer.estimate(), bytes) * messages);
         round.saturating_sub(FAIRNESS_AFTER + self.pressed_gap(bytes) * messages)
+    }
+
+    /// A turn and its repeat each take a round trip, which must fit in as well.
+    fn pressed_round(&self) -> Duration {
+        PRESSED_ROUND.saturating_sub(2 * self.pacer.round_trip()).max(STANDING_ROUND)
     }
 
     /// At a pressed host turns take a fifth of what it really carries, unless a round would then be too long.
     fn pressed_gap(&self, bytes: usize) -> Duration {
         let (link, messages) = (self.carried(), self.messages.len().max(1));
-        ((PRESSED_ROUND - FAIRNESS_AFTER) / messages as u32)
+        ((self.pressed_round() - FAIRNESS_AFTER) / messages as u32)
             .clamp(shortest_gap(link, bytes), usual_gap(link, bytes))
     }
 
@@ -229,7 +234,7 @@ impl Scheduler {
         };
         let has_waited = |time| now > message.progress_at + time && !message.is_absent();
         if self.pacer.is_pressed {
-            let is_overdue = has_waited(PRESSED_ROUND + FAIRNESS_AFTER / 2);
+            let is_overdue = has_waited(self.pressed_round() + FAIRNESS_AFTER / 2);
             with_catch_up(if is_overdue {
                 shortest_gap(self.carried(), bytes)
             } else {
