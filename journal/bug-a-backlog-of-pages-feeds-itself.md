@@ -84,7 +84,16 @@ Failed calls of 53,652, and the slowest call, on eight cores of a busy machine, 
 **It stays open.** When other programs slowed the machine's memory, two cores carried only 2.1 of the 2.7 Gbit/s even with no backlog, and drafts of this fix then failed up to 15,000 calls on the kernel's rack,
 in about one run of four. Every waiting message still costs a turn each 360 ms, so a host that is a second behind carries about half of what it could. Only cheaper messages would cure that.
 
-`a_host_that_is_behind_does_little_more_for_each_page` fails without it: 2.1 turns and 5.7 polls a page, for 1.5 and 0.5. No test holds the threads to not giving way.
+`a_host_that_is_behind_does_little_more_for_each_page` fails without it: 2.1 turns and 5.7 polls a page, for 1.5 and 0.5.
 
 It costs this. At a pressed host short calls share the cores equally with bulk, the port's queue may reach the threshold for marks, and a waiting message gets a byte every 360 ms.
 A lost refusal of one among hundreds of long calls is noticed after up to 480 ms. In the simulated scenarios, the short P99 of `shuffle` is 207 us for 199, and of `backlog` 3,165 for 3,010.
+
+## Review of the second attempt
+
+An independent review found that [jitter starved a pressed host](bug-jitter-starved-a-pressed-host.md), and mended that. On the kernel's rack, pages of 17, 30 and 64 KB and pushed pages then failed no call in two runs each, nor did the first load in seven.
+While other programs loaded the machine heavily, one run of six still failed 34,489 calls before that change, and every variant that was tried collapsed in the same minute. TCP was not run then.
+In three runs of `lab incast` on eight cores Fast was kept, with a flood P99 of 408 to 750 us, for 486 to 613 before B5.
+
+It added `a_bulk_thread_stops_giving_way_only_while_its_message_is_short_of_time`, which fails if the threads always give way, and `a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane`, which shows that the rare polls still notice a restart within 100 ms.
+The first is sure to reach only the sender's condition, and not a pressed receiver's.

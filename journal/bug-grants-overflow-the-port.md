@@ -55,3 +55,12 @@ Counting any four lost chunks as an overflow, with or without a queue, still los
 Since the first fixes, `lab incast` missed Fast in 3 of 12 runs, for none at 416700f. In simulation the flood P99 of eight seeds is the same before and after. A real trace showed one new cause:
 a wave that ran into the next counted as passed by newcomers, so time was short and the queue deeper. Equal messages now pass nothing (rule A1, and the test `time_is_short_sooner_only_for_a_message_that_newcomers_pass`).
 With overlapping waves and no priorities the simulated P99 is 1,151 us for 1,339, and with priorities no better. Whether that was the cause of the three misses has not been measured.
+
+## A third attempt
+
+A trace on the kernel's rack showed that the first windows lose only an eighth of the packets. The rest is a sawtooth: the ceiling grows back over the port's size within about 50 ms, and each overflow loses up to 200.
+Not growing it while chunks meet a queue lost 154 to 3,348 packets in 17 runs, with a median of about 1,000 for 1,900. Growing eight times slower near the last overflow lost 283 to 3,678 in ten.
+Neither reached 400, and on a loaded machine each collapsed in a round in which the present rule failed one call, which may have been chance. So neither was kept.
+Pages of 17 KB for only 40% of the link lost 670 packets in one run and 14,053 in another, with no failed call.
+
+An independent review also read the changes to `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing` and `a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it`. Both are as strict as they were.
