@@ -14,7 +14,7 @@ Some loads add up to 25 ms of jitter, up to 5% of loss, or a pause. Not all of t
 | With errors | 10 | 13 | 11 |
 | With a stall of 500 ms | 10 | 12 | 10 |
 
-They are not the same loads. The test's has a stall of 513 ms, and had 489 before B5. Nearly all of those that were looked at have 10 ms of jitter or more.
+They are not the same loads. One had a stall of 513 ms, for 489 before B5. The test's has 482 to 720 ms on nine seeds. Nearly all of those that were looked at have 10 ms of jitter or more.
 
 ## Cause
 
@@ -26,9 +26,9 @@ Not found for each. A round trip of 50 ms leaves time for few repeats of a turn,
 
 ## Test
 
-`thousands_of_messages_at_one_instant_keep_moving_at_a_busy_host_amid_jitter` in `lab/sim/tests/sim/pages.rs` is an expected failure.
+`thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter` in `lab/sim/tests/sim/pages.rs` is an expected failure.
 
-    cargo test -p lanebreak-sim --test sim thousands_of_messages_at_one
+    cargo test -p lanebreak-sim --test sim thousands_of_messages_at_once
 
 ## Cost
 

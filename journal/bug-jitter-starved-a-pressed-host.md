@@ -23,7 +23,8 @@ Letting it repeat startup also cured the first two, but lost more packets on rea
 
 ## Test
 
-Three in `lab/sim/tests/sim/pages.rs`, one for each cause. Without the fix they have 605 errors, 1,397 errors, and a stall of 671 ms.
+Three in `lab/sim/tests/sim/pages.rs`, one for each cause. Without the fix they have 605 errors, 1,397 errors, and stalls of 518 to 550 ms, for 369 to 401.
+The load that waited 671 ms is only improved (482 to 720 ms on nine seeds, for 618 to 828), so it is the open bug's test.
 
     cargo test -p lanebreak-sim --test sim a_pressed_host
 
