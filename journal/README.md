@@ -197,18 +197,22 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | pages-3 |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | pages-4 |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | W5 |
-| [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | an independent review |
+| [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | an independent review |
+| [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | an independent review |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | an independent review |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | an independent review |
+| [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | an independent review |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | reading the code |
-| [A stream that reached its timeout said that its peer had restarted](bug-a-stream-that-timed-out-blamed-a-restart.md) | an independent review |
+| [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |
+| [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | an independent review |
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | reading the code |
+| [Engines share KV across a change of weights that the files in their folder do not show](bug-engines-share-kv-across-a-small-change-of-weights.md) | an independent review |
 | [grpcio's asyncio server lost the tail of a finished upload, and took the rest for all of it](bug-grpcio-lost-the-tail-of-a-finished-upload.md) | an independent review |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
+| [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
-| [In the simulator, calls end after 2 s on a host whose only core is full](bug-simulated-calls-end-late-behind-a-backlog.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
 
@@ -313,11 +317,14 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Beside hundreds of other suspects, one that returned was refused for over a second](bug-hundreds-of-suspects-are-probed-slowly.md) | W14 |
 | [A transfer whose own disk was slow did not notice that its peer had gone](bug-slow-disk-hid-a-silent-peer.md) | W16 |
 | [A transfer whose own path was broken waited ten minutes, and not 30 s, while other transfers crowded its server](bug-a-broken-path-is-taken-for-a-crowd.md) | an independent review |
+| [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
 | [A burst of some thousands of long requests from one caller was refused in part](bug-a-burst-of-long-requests-was-refused.md) | an independent review |
 | [A burst of thousands of long requests with a short timeout is refused in part](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) | an independent review |
 | [A short upload that was cancelled at once reached grpcio as a whole, empty one](bug-a-cancelled-short-upload-reached-grpcio-as-an-empty-one.md) | an attack on the proxies |
 | [If the wall clock steps forward and back again while a server is paused, a handler could start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
 | [One damaged hello after an outage ended a call with "wrong key"](bug-a-damaged-hello-passed-for-a-wrong-key.md) | reading the code |
+| [When a sender died with most of a backlog, others' messages waited over 500 ms](bug-a-dead-senders-turns-held-up-the-living.md) | an independent review |
+| [The first upload to a grpcio server without deflate failed now and then](bug-a-first-upload-to-a-server-without-deflate-failed-now-and-then.md) | an independent review |
 | [A transfer that smaller calls kept off its link for 30 s failed as `Stalled`](bug-a-flood-of-calls-stalls-a-transfer.md) | an independent review |
 | [A server that froze behind `proxy out` was noticed only by the deadline](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) | an independent review |
 | [A long trailer failed a quick stream on a slow link](bug-a-long-trailer-failed-a-stream-on-a-slow-link.md) | an independent review |
@@ -327,24 +334,30 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A transfer whose own host was paused said that its peer had fallen silent](bug-a-paused-transfer-took-its-peer-for-silent.md) | a test that failed by chance |
 | [A push failed because its peer had no object of that name](bug-a-push-failed-as-not-found.md) | an independent review |
 | [A push replaced a link to a folder with a file](bug-a-push-replaced-a-link-to-a-folder.md) | an independent review |
+| [A push to a store that was too slow for every piece did not end](bug-a-push-took-its-own-pieces-for-a-crowd.md) | an independent review |
+| [A transfer failed as "fallen silent" though its server drained and was back at once](bug-a-quick-restart-was-taken-for-silence.md) | an independent review |
 | [A long request ran after its key had been removed](bug-a-request-ran-after-its-key-was-removed.md) | an independent review |
 | [A request that was larger than the server's memory was told to try again](bug-a-request-too-large-was-called-an-overload.md) | an independent review |
+| [Behind a router that rewrites addresses, a call with a short timeout failed if it needed a new session](bug-a-rewritten-address-failed-calls-with-short-timeouts.md) | an independent review |
 | [A server kept a cut stream's handler for over two seconds](bug-a-server-ended-a-cut-stream-late.md) | an independent review |
 | [A gRPC server was told of time that its client had already spent](bug-a-server-was-told-of-time-already-spent.md) | an independent review |
 | [A grpcio server that had turned `deflate` off refused every upload through `proxy out`](bug-a-server-without-deflate-refused-every-upload.md) | an independent review |
 | [A pause of 0.88 s ended a stream on a long path](bug-a-servers-own-hold-counted-as-silence.md) | an independent review |
 | [A fast stream ended if either endpoint had little memory](bug-a-stream-outgrew-a-small-endpoints-memory.md) | reading the code |
 | [A stream that ended in the middle of an item looked complete](bug-a-stream-that-ended-inside-an-item-looked-complete.md) | an independent review |
+| [A stream that reached its timeout said that its peer had restarted](bug-a-stream-that-timed-out-blamed-a-restart.md) | an independent review |
 | [A stream's handler was given a deadline that ignored the time already spent](bug-a-streams-handler-believed-in-time-already-spent.md) | an independent review |
-| [An outsider that outran a first hello and a first frame had responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |
 | [A member that announced and cancelled long requests stalled the bulk lane](bug-announced-messages-stalled-the-bulk-lane.md) | the test of a member with any habits, after other fixes |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
 | [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
+| [An engine with new weights loaded the KV of the old ones](bug-engines-shared-kv-across-weights.md) | an independent review |
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
 | [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |
+| [Jitter starved a host that was behind, and its messages waited over 500 ms](bug-jitter-starved-a-pressed-host.md) | an independent review |
 | [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
+| [Transfers that crowded a slow link said that their peer had fallen silent](bug-one-lost-ping-ended-a-transfer.md) | a test that failed by chance |
 | [Passing requests on in the middle of a long item ended their stream](bug-passing-requests-on-took-back-promised-room.md) | an independent review |
 | [Given a set of keys, the Python cache stored each value under the wrong one](bug-python-cache-paired-a-set-of-keys-at-random.md) | an independent review |
 | [Ctrl-C was lost if it came just as a call failed](bug-python-ctrl-c-was-swallowed.md) | reading the code |
@@ -352,6 +365,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [An outsider that outran a first hello had responses sent to a third party](bug-responses-went-to-a-forged-address.md) | an independent review |
 | [SGLang engines with two types of FP8, or other weights under one served name, shared their pages](bug-sglang-shared-pages-between-two-types-of-fp8.md) | an independent review |
 | [Short calls are refused while a burst of the same caller's long requests fills its session](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md) | an independent review |
+| [In the simulator, calls end after 2 s on a host whose only core is full](bug-simulated-calls-end-late-behind-a-backlog.md) | an independent review |
 | [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
 | [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |
 | [Without keys, a client could have a decoder load KV of its own making](bug-vllm-client-could-serve-its-own-kv.md) | reading the code |
