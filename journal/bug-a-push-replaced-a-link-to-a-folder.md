@@ -33,3 +33,6 @@ An independent review saw the test fail without the fix, and pushed to ten kinds
 That was first mended by following a link wherever it led. A second review found that a peer then learned whether a path outside was a folder, though no name may reach there:
 `a_push_learns_nothing_of_what_a_link_leads_to_outside_the_served_folder` failed. Now only a link that begins with the served folder's real path is also followed, and only within it.
 A link that leads out is replaced like a file, whatever it leads to. So is one that comes back by another spelling, or by way of a second absolute link.
+
+A third review checked the test of absolute links, which had been changed to spell its target by the real path, and so was less strict. With a folder served as `/data`, where that is itself a link, **a link to `/data/steps/100` was replaced again**.
+The path that the folder was opened by now counts too, by its spelling alone, so nothing outside is looked at. The test has both spellings, and the second failed before. Any third spelling is still replaced.

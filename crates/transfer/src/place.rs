@@ -28,15 +28,15 @@ pub(crate) struct Place {
 
 #[derive(Clone)]
 enum Base {
-    /// The path cannot lead out of it.
-    Served(Arc<Dir>),
+    /// The path cannot lead out of it. With the absolute path that it was opened by.
+    Served(Arc<Dir>, Arc<Path>),
     /// The path is this end's own. If it is relative, this was the working directory.
     Local(Option<Arc<Dir>>),
 }
 
 impl Place {
-    pub fn served(root: Arc<Dir>, path: &Path) -> io::Result<Self> {
-        Self::new(Base::Served(root), path)
+    pub fn served(root: Arc<Dir>, opened_as: Arc<Path>, path: &Path) -> io::Result<Self> {
+        Self::new(Base::Served(root, opened_as), path)
     }
 
     pub fn local(path: &Path) -> io::Result<Self> {
@@ -51,7 +51,7 @@ impl Place {
     }
 
     pub fn is_served(&self) -> bool {
-        matches!(self.base, Base::Served(_))
+        matches!(self.base, Base::Served(..))
     }
 
     pub fn path_of_folder(&self) -> &Path {
@@ -62,7 +62,7 @@ impl Place {
     pub fn folder(&self) -> io::Result<Dir> {
         let (flags, mode) = (ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty());
         Ok(match &self.base {
-            Base::Served(root) => root.open_dir(&self.path)?,
+            Base::Served(root, _) => root.open_dir(&self.path)?,
             Base::Local(Some(here)) => rustix::fs::openat(&**here, &self.path, flags, mode)?.into(),
             Base::Local(None) => rustix::fs::open(&self.path, flags, mode)?.into(),
         })
@@ -70,7 +70,7 @@ impl Place {
 
     /// All of them, since whichever push made a folder may not have got as far as its own commit.
     pub fn sync_folders_above(&self, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
-        let Base::Served(root) = &self.base else { return Ok(()) };
+        let Base::Served(root, _) = &self.base else { return Ok(()) };
         let mut above = PathBuf::from(".");
         for folder in self.path.iter().filter(|folder| *folder != ".") {
             sync(&root.open(&above)?.into_std())?;
@@ -101,14 +101,15 @@ impl Place {
 
     /// A link in a served folder is followed only within that, since a peer sees the result.
     fn leads_to_a_folder(&self, folder: &Dir) -> bool {
-        let Base::Served(root) = &self.base else {
+        let Base::Served(root, opened_as) = &self.base else {
             let flags = ONLY_TO_LOOK | OFlags::DIRECTORY;
             return rustix::fs::openat(folder, &self.name, flags, Mode::empty()).is_ok();
         };
         let by_an_absolute_path = || {
-            let served = std::fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok()?;
+            let real = || std::fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok();
             let target = folder.read_link_contents(&self.name).ok()?;
-            Some(Path::new(".").join(target.strip_prefix(served).ok()?))
+            let within = target.strip_prefix(opened_as).ok().or_else(|| target.strip_prefix(real()?).ok())?;
+            Some(Path::new(".").join(within))
         };
         root.is_dir(self.path.join(&self.name)) || by_an_absolute_path().is_some_and(|path| root.is_dir(path))
     }

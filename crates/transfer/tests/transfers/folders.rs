@@ -142,15 +142,22 @@ fn a_push_does_not_replace_a_link_to_a_folder_beside_its_own() {
     assert_eq!(client.pull(server.address(), "links/latest/weights").wait().unwrap(), "saved");
 }
 
+/// The folder is served by a path that has a link in it, as `/data` may stand for a mounted disk.
 #[test]
 fn a_push_does_not_replace_an_absolute_link_to_a_folder() {
-    let (there, client) = (TempDir::new().unwrap(), bind(builder()));
-    let (server, latest) = (serve(folder(&there)), there.path().join("latest"));
+    let (outer, client) = (TempDir::new().unwrap(), bind(builder()));
+    let [disk, served] = ["disk", "served"].map(|name| outer.path().join(name));
+    fs::create_dir(&disk).unwrap();
+    symlink(&disk, &served).unwrap();
+    let (server, latest) = (serve(Folder::open(&served).unwrap()), served.join("latest"));
     client.push(server.address(), "steps/100/weights", "saved").wait().unwrap();
-    symlink(there.path().join("steps/100").canonicalize().unwrap(), &latest).unwrap();
-    let result = client.push(server.address(), "latest", "with the slash forgotten").wait();
-    assert!(matches!(result, Err(TransferError::Refused { .. })), "{result:?}");
-    assert_eq!(fs::read(latest.join("weights")).unwrap(), b"saved");
+    for spelling in [disk.canonicalize().unwrap(), served] {
+        symlink(spelling.join("steps/100"), &latest).unwrap();
+        let result = client.push(server.address(), "latest", "with the slash forgotten").wait();
+        assert!(matches!(result, Err(TransferError::Refused { .. })), "{spelling:?}: {result:?}");
+        assert_eq!(fs::read(latest.join("weights")).unwrap(), b"saved");
+        fs::remove_file(&latest).unwrap();
+    }
 }
 
 #[test]
