@@ -169,16 +169,42 @@ fn the_turns_of_a_dead_sender_do_not_hold_up_those_of_the_living() {
     assert!(stall_ms < 500.0, "a wait of {stall_ms:.0} ms");
 }
 
-/// Rule G6. The living have one message in every `part`, and need under 0.8 s of the link.
+/// The living have one message in every `part`, and need under 0.8 s of the link.
+fn backlog_whose_sender_dies(&(count, part, at_ms, seed): &(u32, u32, u64, u64)) -> Option<String> {
+    let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+    let sender = |row: u32| if row.is_multiple_of(part) { 1 + row / part % 4 } else { 5 };
+    workload.trace.extend((0..count).map(|row| call(0, sender(row), 35_000, false)));
+    workload.faults.push(Fault::outage(at_ms * MS, Action::Kill, 5, 3 * SECOND));
+    let history = run(&workload, seed);
+    let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
+    (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
+}
+
+/// Rule G6.
 #[test]
 fn a_sender_that_dies_with_most_of_a_standing_backlog_holds_up_nobody() {
-    judge(&[(5_000, 2, 200), (5_000, 2, 300), (6_000, 3, 100), (8_000, 4, 200)], |&(count, part, at_ms)| {
-        let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
-        let sender = |row: u32| if row.is_multiple_of(part) { 1 + row / part % 4 } else { 5 };
-        workload.trace.extend((0..count).map(|row| call(0, sender(row), 35_000, false)));
-        workload.faults.push(Fault::outage(at_ms * MS, Action::Kill, 5, 3 * SECOND));
-        let history = run(&workload, 1);
-        let (failed, stall_ms) = (errors(&history), history.counters.longest_stall_ms.unwrap());
-        (failed > 0 || stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms, and {failed} errors"))
-    });
+    let cases = [
+        (5_000, 2, 200, 1),
+        (5_000, 2, 300, 1),
+        (6_000, 3, 100, 1),
+        (8_000, 4, 200, 1),
+        (8_000, 4, 111, 227),
+        (8_000, 4, 138, 107),
+    ];
+    judge(&cases, backlog_whose_sender_dies);
+}
+
+/// Rule G6.
+#[test]
+fn a_sender_that_dies_when_its_backlog_is_overdue_holds_up_nobody() {
+    lanebreak_test_support::expect_failure(
+        "bug-a-dead-senders-turns-held-up-the-living",
+        "a wait of",
+        || {
+            judge(
+                &[(6_000, 3, 301, 146), (6_000, 3, 310, 206), (8_000, 4, 275, 1_047)],
+                backlog_whose_sender_dies,
+            );
+        },
+    );
 }

@@ -7,7 +7,6 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use super::Scheduler;
-use super::flow::Flow;
 use super::pacer::MAX_IN_HOSTS;
 use crate::bulk::fairness::{
     FAIRNESS_AFTER, FAIRNESS_BURST, GRANTS_BYTES, LONGEST_ROUND, RUN_CHUNKS, fairness_gap, presumed_rate,
@@ -36,6 +35,10 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 /// A late turn that has been lost twice is repeated this soon, and so many times in all. They fit into what is left.
 const REPEAT_AFTER: Duration = Duration::from_millis(16);
 const MAX_REPEATS: u32 = 10;
+/// A flow that ignores turns may only be waiting for a core. Once it has been silent for this long, its turns take one
+/// part in so many of the shortest gap.
+const GONE_AFTER: Duration = FAIRNESS_AFTER;
+const GONE_PARTS: u32 = 8;
 
 /// Spaces an endpoint's turns.
 #[derive(Debug, Default)]
@@ -233,6 +236,7 @@ impl Scheduler {
             (gap, (gap * (self.pacer.cap_bytes() / bytes) as u32).clamp(FAIRNESS_BURST, MAX_IN_HOSTS))
         };
         let has_waited = |time| now > message.progress_at + time && !message.is_absent();
+        let ignoring = self.flows.get(&message.flow).filter(|flow| flow.ignores_turns());
         if self.pacer.is_pressed {
             let is_overdue = has_waited(self.pressed_round() + FAIRNESS_AFTER / 2);
             with_catch_up(if is_overdue {
@@ -243,9 +247,10 @@ impl Scheduler {
         } else if self.may_be_shut_out {
             // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
             (Duration::clamp(spread_over(3 * FAIRNESS_AFTER), gap, 6 * gap), FAIRNESS_BURST)
-        } else if has_waited(OVERDUE_AFTER) || self.flows.get(&message.flow).is_some_and(Flow::ignores_turns)
-        {
+        } else if ignoring.is_some_and(|flow| now > flow.heard_at + GONE_AFTER) {
             // The turns of a flow that is gone take none of the link, and the others' wait behind them.
+            with_catch_up(shortest_gap(presumed, bytes) / GONE_PARTS)
+        } else if has_waited(OVERDUE_AFTER) || ignoring.is_some() {
             with_catch_up(shortest_gap(presumed, bytes))
         } else if self.turns.is_backlog_standing(now) {
             with_catch_up(spread_over(STANDING_ROUND).min(lasting_gap(measured, bytes)).max(gap))
