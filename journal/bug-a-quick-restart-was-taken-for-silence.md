@@ -30,3 +30,7 @@ Of 14 more runs on three crowded cores one failed, which took 29 s and not 4. Th
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the rule, ran the project's tests of restarts, and [attacked the shared pings](bug-one-lost-ping-ended-a-transfer.md#review) with outages and loss. It found nothing. It did not repeat the race with a draining server.

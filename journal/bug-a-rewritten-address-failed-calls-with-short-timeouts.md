@@ -25,3 +25,8 @@ The caller decides, by a flag in its hello (rule S8). It waits for a quarter of 
 ## Cost
 
 One bit of a hello, in wire version 2. Calls with timeouts under 400 ms have less protection from that outsider. Behind such a router a new session still takes one retry, which comes after 2 ms at the soonest.
+
+## Review
+
+An independent review made 18,077 calls from behind such a router, with mixed timeouts of 5 ms to 1.9 s and restarts between them. No call that began a handshake failed, and every outcome was true.
+But 291 later ones ended "not executed". By reading, a short call that joins the handshake of a longer one gets no hello of its own, and the next retry can come too late for it. The guide does not support such a router.

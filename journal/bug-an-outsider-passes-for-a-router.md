@@ -39,3 +39,5 @@ A change in wire version 2. A caller that dials an alias checks two MACs for a n
 
 An independent review opened this entry again, with the test of what is left, and found that [the fix failed calls with short timeouts](bug-a-rewritten-address-failed-calls-with-short-timeouts.md).
 It checked the changed test, which used to copy the third packet sent and now waits for the first frame. Its limit is the same, and it fails if no welcome is tied.
+
+By a second review's reading, which it did not run: a caller concludes that it cannot tell its own address from a welcome that is not yet verified. An outsider on its link that gets one delivered to `0.0.0.0` would need a lead of only one retry.

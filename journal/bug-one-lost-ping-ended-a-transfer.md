@@ -31,3 +31,9 @@ A dead peer leaves up to 16 failed pings in an endpoint's counts, where each tra
 
 On that link the crowd moves less: about 2 MB in 35 s, against 4 to 12 MB just before this fix, and 18 to 21 MB a few commits earlier (before 51a1e13, which changed the express window). Half of the packets are then dropped.
 The link is slower than the least rate that the bulk lane assumes. That the pings' answers used to make the express window hold pieces back is a guess. A random pause of up to 6 s after a lost piece gave 6 MB, and was not kept.
+
+## Review
+
+An independent review ran 60 scenes on real sockets. Up to ten pulls, to memory and to files, waited for one peer, while others that shared their pings began and were cancelled.
+In 20 the peer was cut off, and every pull ended as `Silent` within 1.61 s. In 40 it was away twice for 1.2 s, or 30% of packets were lost each way, and no pull failed.
+By reading, no wake-up can be lost for long: each transfer wakes by itself when the next ping is due.
