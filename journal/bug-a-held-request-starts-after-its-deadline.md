@@ -47,3 +47,5 @@ An independent review read the change for loops, wraps and hostile readings, and
 
 The library's own check had no test. It now has `a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_start_late`, in `crates/lanebreak/tests/api/deadlines.rs`.
 One more cost was seen by reading: a welcome that was held up leaves the calls that waited for it that much less time in which to start.
+
+A second review only read the dating by arrival. A reading that is dated after the turn's start is carried back correctly, and the driver bounds each date by the time of reading.
