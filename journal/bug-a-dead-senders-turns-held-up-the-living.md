@@ -19,6 +19,7 @@ A flow that has left over 128 turns in a row unanswered gets no repeats, and its
 
 On 500 other loads of that kind, with the sender killed, paused or cut off, 42 still had a wait of 500 ms or more. So once such a flow has been silent for 47 ms, its turns take an eighth of that gap.
 **That leaves 4 of the 500, with up to 634 ms.** In each, 6,000 or 8,000 messages had stood for about 300 ms when their sender went. Why those still wait was not traced.
+After later changes of the bulk lane it was 7 of the 500, with the same longest wait.
 
 ## Test
 
