@@ -340,7 +340,6 @@ def test_an_upload_that_is_cut_in_a_message_to_a_paused_server_does_not_look_com
     asyncio.run(run())
 
 
-@pytest.mark.xfail(reason="bug-grpcio-lost-the-tail-of-a-finished-upload")
 def test_a_finished_upload_that_is_cancelled_before_a_paused_server_has_read_it_does_not_look_complete():
     uploads, tail = 8, 20
 

@@ -138,6 +138,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
     mut body: WholeMessages<B>,
     mut stream: SendStream<Bytes>,
     wanted: watch::Sender<()>,
+    is_answered: Arc<AtomicBool>,
     tap: Arc<Tap>,
     probing: Arc<Probing>,
 ) {
@@ -148,7 +149,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
         () = async { wanted.closed().await; stalled(&has_moved, &tap, &probing).await } => None,
     };
     match sent {
-        Some(Ok(())) => wanted.closed().await,
+        Some(Ok(())) => return reset_after_end(stream, &wanted, &is_answered, &tap, &probing).await,
         Some(Err(Cut)) if body.is_between_messages() => {
             let written = tokio::select! {
                 written = cut(&mut stream, &tap) => written,
@@ -166,25 +167,43 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
 }
 
 /// Sends a request that has all arrived, and holds `stream` for as long as its response is wanted. The request needs no cut
-/// if the server gets all of it. But a reset discards what h2 has yet to write, which may be all but the head.
+/// if the server gets all of it.
 pub fn send_whole(
     request: Bytes,
     mut stream: SendStream<Bytes>,
     wanted: watch::Sender<()>,
+    is_answered: Arc<AtomicBool>,
     tap: Arc<Tap>,
     probing: Arc<Probing>,
 ) -> impl Future<Output = ()> {
     // Now, so that it leaves with its head. If this fails, the response says why.
     let _ = stream.send_data(request, true);
-    async move {
-        wanted.closed().await;
-        let never_moves = AtomicBool::new(false);
+    async move { reset_after_end(stream, &wanted, &is_answered, &tap, &probing).await }
+}
+
+/// A reset that follows the end of the request finds no read waiting. But it discards what h2 has yet to write, which may be
+/// all but the head. And the core notices that a connection has been closed before it has read what came earlier.
+async fn reset_after_end(
+    mut stream: SendStream<Bytes>,
+    wanted: &watch::Sender<()>,
+    is_answered: &AtomicBool,
+    tap: &Tap,
+    probing: &Probing,
+) {
+    wanted.closed().await;
+    let (id, never_moves) = (stream.stream_id().as_u32(), AtomicBool::new(false));
+    let is_cut = !is_answered.load(Relaxed);
+    if is_cut {
         tokio::select! {
             biased;
-            () = tap.end_written(stream.stream_id().as_u32()) => {}
-            () = stalled(&never_moves, &tap, &probing) => {}
+            () = tap.end_written(id) => {}
+            () = stalled(&never_moves, tap, probing) => {}
         }
-        stream.send_reset(Reason::INTERNAL_ERROR);
+    }
+    tap.take_back(id);
+    stream.send_reset(Reason::INTERNAL_ERROR);
+    if is_cut {
+        stalled(&never_moves, tap, probing).await;
     }
 }
 

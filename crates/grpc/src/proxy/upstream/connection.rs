@@ -152,5 +152,15 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
         interval.set(sleep(PROBE_INTERVAL));
     }
     probing.giving_up.notify_waiters();
-    let _ = timeout(LINGER, driver).await;
+    // It may wake just before a call begins to listen for it.
+    let lingering = async {
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut driver => return,
+                () = probing.asked_for.notified() => drop(driver.set_initial_window_size(STREAM_WINDOW_BYTES)),
+            }
+        }
+    };
+    let _ = timeout(LINGER, lingering).await;
 }

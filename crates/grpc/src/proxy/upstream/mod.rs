@@ -16,6 +16,8 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -118,9 +120,12 @@ impl Upstream {
         };
         let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
         let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
+        let is_answered = Arc::<AtomicBool>::default();
         if let Some(whole) = whole {
-            let tap = lease.connection().tap.clone();
-            tokio::spawn(c_core::send_whole(whole, requests, wanted, tap, probing.clone()));
+            let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
+            let sending =
+                c_core::send_whole(whole, requests, wanted, is_answered.clone(), tap, probing.clone());
+            tokio::spawn(sending.map(|()| drop(upload)));
         } else if is_c_core {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
@@ -129,9 +134,9 @@ impl Upstream {
             {
                 c_core::hand_over(requests.stream_id().as_u32(), deadline, &tap, standby, descriptors);
             }
-            tokio::spawn(
-                c_core::send_or_cut(body, requests, wanted, tap, probing.clone()).map(|()| drop(upload)),
-            );
+            let sending =
+                c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
+            tokio::spawn(sending.map(|()| drop(upload)));
         } else {
             tokio::spawn(send_or_reset(body, requests, wanted));
         }
@@ -141,7 +146,7 @@ impl Upstream {
                 if !received.is_complete() {
                     tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
                 }
-                Body::new(Responses { received, lease, is_long, _keeping: keeping })
+                Body::new(Responses { received, lease, is_long, is_answered, _keeping: keeping })
             })),
             // Only a reset speaks of this stream. The same code in a `GOAWAY` does not.
             Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
@@ -201,6 +206,8 @@ struct Responses {
     received: Received,
     lease: Lease,
     is_long: bool,
+    /// Whether the server had ended the call when this was dropped.
+    is_answered: Arc<AtomicBool>,
     _keeping: watch::Receiver<()>,
 }
 
@@ -224,6 +231,7 @@ impl http_body::Body for Responses {
 /// So is one that the standby may still close.
 impl Drop for Responses {
     fn drop(&mut self) {
+        self.is_answered.store(self.received.is_complete(), Relaxed);
         self.lease.is_reusable =
             self.received.is_complete() && !self.is_long && !self.lease.connection().tap.is_handed_over();
     }
