@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rustix::io::Errno;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, pipe_with, splice};
 
 /// Of a write and its mark. It is the usual size of a pipe.
@@ -22,7 +23,7 @@ const MARK: &[u8] = b".";
 pub struct Stage {
     reader: OwnedFd,
     writer: OwnedFd,
-    /// A user who has many pipes gets smaller ones.
+    /// A user who has many pipes gets smaller ones. There is none where a sandbox forbids `splice`.
     room: usize,
     is_taken: AtomicBool,
 }
@@ -34,9 +35,10 @@ pub struct Staged {
 }
 
 impl Stage {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(socket: impl AsFd) -> io::Result<Self> {
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-        let room = fcntl_getpipe_size(&reader)?.min(MAX_BYTES);
+        let can_splice = splice(&reader, None, socket, None, 1, SpliceFlags::NONBLOCK) == Err(Errno::AGAIN);
+        let room = if can_splice { fcntl_getpipe_size(&reader).unwrap_or(0).min(MAX_BYTES) } else { 0 };
         Ok(Self { reader, writer, room, is_taken: AtomicBool::new(false) })
     }
 

@@ -68,7 +68,7 @@ impl Standby {
         descriptors: OwnedSemaphorePermit,
     ) -> io::Result<Handover> {
         let (token, stage) =
-            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, Arc::new(Stage::new()?));
+            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, Arc::new(Stage::new(socket)?));
         let due =
             due.map_or(Duration::MAX, |due| host_time() + due.saturating_duration_since(Instant::now()));
         let due = u64::try_from(due.as_nanos()).unwrap_or(u64::MAX).to_be_bytes();

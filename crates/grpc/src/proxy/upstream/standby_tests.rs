@@ -16,7 +16,7 @@ async fn written_after(dying: fn(&Arc<Stage>, &std::net::TcpStream)) -> String {
         server.read_to_string(&mut text).map(|_| text).unwrap()
     });
     socket.set_nonblocking(true).unwrap();
-    let stage = Arc::new(Stage::new().unwrap());
+    let stage = Arc::new(Stage::new(&socket).unwrap());
     dying(&stage, &socket);
 
     // A death closes the pipe and discards nothing, which dropping cannot show. So what is left moves to another.
@@ -48,6 +48,13 @@ async fn a_write_in_which_the_proxy_dies_is_finished_once_and_then_cut() {
 #[tokio::test]
 async fn no_cut_follows_a_write_whose_rest_is_not_known() {
     assert_eq!(written_after(|stage, _| drop(put(stage))).await, "");
+}
+
+/// The kernel refuses `splice` to what is appended to, as a sandbox may to anything.
+#[test]
+fn a_write_that_could_not_be_spliced_is_not_staged() {
+    let socket = std::fs::File::options().append(true).open("/dev/null").unwrap();
+    assert!(Arc::new(Stage::new(socket).unwrap()).put(&[IoSlice::new(b"a message")]).is_none());
 }
 
 #[test]

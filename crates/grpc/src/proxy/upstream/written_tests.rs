@@ -29,7 +29,7 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
         Head { length: payload.len(), kind, flags, stream }.put(payload, &mut bytes);
         places.extend(is_place.then_some(bytes.len()));
     }
-    let (standby, (socket, _)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
     for step in 1..=bytes.len() {
         let (mut written, mut at) = (Written::new(), 0);
         let descriptors = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
