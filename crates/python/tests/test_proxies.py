@@ -340,7 +340,8 @@ def test_an_upload_that_is_cut_in_a_message_to_a_paused_server_does_not_look_com
     asyncio.run(run())
 
 
-def test_a_finished_upload_that_is_cancelled_before_a_paused_server_has_read_it_does_not_look_complete():
+@pytest.mark.parametrize("ways", [["cancel"], ["kill out"], ["cancel", "kill out"]], ids=" and ".join)
+def test_a_finished_upload_that_is_cut_before_a_paused_server_has_read_it_does_not_look_complete(ways):
     uploads, tail = 8, 20
 
     async def run():
@@ -357,9 +358,13 @@ def test_a_finished_upload_that_is_cancelled_before_a_paused_server_has_read_it_
             for call in calls:
                 await call.done_writing()
             await asyncio.sleep(0.1)
-            for call in calls:
-                call.cancel()
-            await asyncio.sleep(0.3)
+            if "cancel" in ways:
+                for call in calls:
+                    call.cancel()
+                await asyncio.sleep(0.3)
+            if "kill out" in ways:
+                rig.far.kill()
+                rig.far.wait()
             rig.server.send_signal(SIGCONT)
             seen = []
             while seen.count("cut") + seen.count("complete") < uploads:

@@ -149,7 +149,14 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
         () = async { wanted.closed().await; stalled(&has_moved, &tap, &probing).await } => None,
     };
     match sent {
-        Some(Ok(())) => return reset_after_end(stream, &wanted, &is_answered, &tap, &probing).await,
+        Some(Ok(())) => {
+            let id = stream.stream_id().as_u32();
+            tokio::select! {
+                () = wanted.closed() => {}
+                () = async { tap.end_written(id).await; stalled(&has_moved, &tap, &probing).await } => tap.take_back(id),
+            }
+            return reset_after_end(stream, &wanted, &is_answered, &tap, &probing).await;
+        }
         Some(Err(Cut)) if body.is_between_messages() => {
             let written = tokio::select! {
                 written = cut(&mut stream, &tap) => written,
@@ -200,10 +207,10 @@ async fn reset_after_end(
             () = stalled(&never_moves, tap, probing) => {}
         }
     }
-    tap.take_back(id);
     stream.send_reset(Reason::INTERNAL_ERROR);
     if is_cut {
         stalled(&never_moves, tap, probing).await;
+        tap.take_back(id);
     }
 }
 

@@ -38,6 +38,7 @@ use self::pool::{Lease, Pool};
 pub use self::standby::stand_by;
 use self::standby::{HANDOVER_DESCRIPTORS, Standby};
 use super::data::{self, Received};
+use super::frame::StreamId;
 use super::whole_messages::{self, WholeMessages};
 use crate::budget::Budget;
 use crate::status::{self, Attempts};
@@ -120,7 +121,7 @@ impl Upstream {
         };
         let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
         let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
-        let is_answered = Arc::<AtomicBool>::default();
+        let (id, is_answered) = (requests.stream_id().as_u32(), Arc::<AtomicBool>::default());
         if let Some(whole) = whole {
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
             let sending =
@@ -132,7 +133,7 @@ impl Upstream {
             if let Some(standby) = &self.standby
                 && let Some(descriptors) = self.pool.take_descriptors(HANDOVER_DESCRIPTORS)
             {
-                c_core::hand_over(requests.stream_id().as_u32(), deadline, &tap, standby, descriptors);
+                c_core::hand_over(id, deadline, &tap, standby, descriptors);
             }
             let sending =
                 c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
@@ -146,7 +147,7 @@ impl Upstream {
                 if !received.is_complete() {
                     tokio::spawn(async move { probing.or_give_up(filler.map(Ok)).await });
                 }
-                Body::new(Responses { received, lease, is_long, is_answered, _keeping: keeping })
+                Body::new(Responses { id, received, lease, is_long, is_answered, _keeping: keeping })
             })),
             // Only a reset speaks of this stream. The same code in a `GOAWAY` does not.
             Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
@@ -203,6 +204,7 @@ async fn send(mut body: Peeked, stream: &mut SendStream<Bytes>) -> Result<(), St
 }
 
 struct Responses {
+    id: StreamId,
     received: Received,
     lease: Lease,
     is_long: bool,
@@ -231,9 +233,12 @@ impl http_body::Body for Responses {
 /// So is one that the standby may still close.
 impl Drop for Responses {
     fn drop(&mut self) {
-        self.is_answered.store(self.received.is_complete(), Relaxed);
-        self.lease.is_reusable =
-            self.received.is_complete() && !self.is_long && !self.lease.connection().tap.is_handed_over();
+        if self.received.is_complete() {
+            self.is_answered.store(true, Relaxed);
+            let tap = &self.lease.connection().tap;
+            tap.take_back(self.id);
+            self.lease.is_reusable = !self.is_long && !tap.is_handed_over();
+        }
     }
 }
 

@@ -60,7 +60,7 @@ impl Tap {
         is_written
     }
 
-    /// Leaves the upload on `stream` to a standby too, until its end has been written. That is if `handover` succeeds, and
+    /// Leaves the upload on `stream` to a standby too, until it is taken back. That is if `handover` succeeds, and
     /// no other upload is handed over.
     pub fn hand_over(&self, stream: StreamId, handover: impl FnOnce(BorrowedFd) -> Option<Handover>) {
         let Some(tcp) = self.tcp.upgrade() else { return };

@@ -50,7 +50,8 @@ impl Written {
         self.offer_if_a_cut_may_follow();
     }
 
-    /// The server has ended `stream`, or is about to be told of its end.
+    /// The server has ended `stream`, or has read how its request ends. Until then the standby must keep the connection open,
+    /// and the core ignores a cut that follows an end.
     pub fn take_back(&mut self, stream: StreamId) {
         if self.place.upload.as_ref().is_some_and(|&(upload, _)| upload == stream)
             && self.handover.take_if(|handover| handover.withdraw().is_ok()).is_some()
@@ -81,7 +82,6 @@ impl Written {
             self.place.follow(&slice[..left.min(slice.len())], ended);
             left = left.saturating_sub(slice.len());
         }
-        self.handover.take_if(|_| self.place.upload.is_none());
         self.offer_if_a_cut_may_follow();
         written
     }
@@ -117,7 +117,6 @@ impl Place {
             let frame = self.frame;
             let ends_stream = frame.kind == RST_STREAM || frame.kind == DATA && frame.has(END_STREAM);
             if frame.length == 0 && ends_stream {
-                self.upload.take_if(|(stream, _)| *stream == frame.stream);
                 ended(frame.stream);
             }
         }

@@ -22,7 +22,7 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
         (DATA, 0, UPLOAD, b"b", true),
         (RST_STREAM, 0, 1, b"\0\0\0\0", true),
         (DATA, 0, UPLOAD, b"\0\0\0\0\0", true),
-        (DATA, END_STREAM, UPLOAD, b"", false),
+        (DATA, END_STREAM, UPLOAD, b"", true),
     ];
     let (mut bytes, mut places) = (vec![0; PREFACE_BYTES], vec![PREFACE_BYTES]);
     for (kind, flags, stream, payload, is_place) in frames {
@@ -43,6 +43,7 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
             let is_on_offer = written.handover.as_ref().is_some_and(|handover| handover.is_on_offer);
             assert_eq!(is_on_offer, places.contains(&at), "after {at} bytes, in writes of {step}");
         }
+        written.take_back(UPLOAD);
         assert!(!written.is_handed_over());
     }
 }
