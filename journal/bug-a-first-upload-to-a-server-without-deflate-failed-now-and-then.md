@@ -28,3 +28,7 @@ the thread must be held up between two statements.
 ## Cost
 
 None known.
+
+## Review
+
+An independent review read the change. A failure of the connection that the message no longer reports is still reported by the response.

@@ -29,3 +29,7 @@ Once the deadline has passed, it is the reason for any failure that ends the dri
 ## Cost
 
 None known.
+
+## Review
+
+An independent review undid the fix. The first test failed, and the second, which also accepts `Unreachable` for a handshake that runs out of time, failed in 18 runs of 20. With the fix that one passed 50 of 50, 30 of them on busy cores.

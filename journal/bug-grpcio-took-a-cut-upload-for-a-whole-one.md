@@ -42,7 +42,7 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
   Filling a message up instead would deliver false bytes, and keeping the socket open would keep the handler.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
   but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
-  deadline for both. The 1.2 s are the same fault, in small.
+  deadline for both. The 1.2 s are the same fault, in small. The audit's scene `proxies` can meet this: eight long pauses gave it three times.
 - Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
   Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike. A server of 1.86 with `grpc.per_message_decompression` off does the same.
   Sending no cut would show a clean end to all their handlers, also those that parse, so this is the lesser harm.
@@ -90,3 +90,7 @@ with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT
 - `SIGHUP` to a whole service, which reloads the proxy's keys, killed the standby, as `SIGINT` did. It now ignores both: `test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby` failed before.
 - The server's timer is 1.2 s late again. The test that it was ten minutes late became one that it is not.
 - The standby cut 0.4 s after the deadline, which closes the connection, so a pause of under 0.9 s could end calls that shared it. It now waits 0.9 s. That was found by reading, and has no test of its own.
+
+A fourth read the pipe for races between the proxy and the standby, and found none. Uploads of numbered messages that were cut or killed in a pause gave no handler a false or doubled one.
+But where a sandbox forbids `splice`, every upload failed. Such a socket is now written to plainly, so that the standby cannot finish a write: `a_write_that_could_not_be_spliced_is_not_staged`.
+It checked the test of the server's timer that was replaced by its opposite. That is right, but the old one stood for a pause that is now only an expected failure.

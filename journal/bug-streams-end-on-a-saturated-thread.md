@@ -62,3 +62,6 @@ An independent review found two holes in the fix, and mended them:
 - A hostile `Ping`, or answer to one, could name millions of streams, and each was looked up. Only 127 now count (`a_ping_or_its_answer_that_names_millions_of_streams_is_no_more_work_than_a_full_one`).
 
 It checked that the tests which changed with the fix differ only in the paths of fields.
+
+A second review read the counting of streams for forks, restarts and guesses, and found nothing: the count belongs to an endpoint, and a stream is found only under its client's address.
+The changed tests in `table_tests.rs` assert what they did, and one thing more.
