@@ -68,7 +68,7 @@ The longest stall of the lab on two cores was blamed on memory that the hypervis
 ## A descriptor over 1023
 
 `test_the_cache_and_its_clients_follow_a_rotation_with_no_miss` failed in one run of the suite, and passed in three. Its stand-in for LMCache's adapter waited with `select`, which refuses a descriptor over 1023.
-On loopback and 32 cores a cache's client has 16 endpoints and 225 descriptors, which it keeps after `close` until it is dropped. An expected failure's traceback kept two such clients until the garbage collector
+On loopback and 32 cores a cache's client has 16 endpoints and 225 descriptors, which it [kept after `close`](bug-a-closed-cache-kept-its-descriptors.md) until it was dropped. An expected failure's traceback kept two such clients until the garbage collector
 next ran, and whether it had run was chance. Running only the files from `test_connector.py` to `test_operating.py` failed six times in six. The tests now wait with `poll`, with the same limits.
 
 ## What still fails on a swamped machine

@@ -69,7 +69,7 @@ class Cache:
         return self._client.server_of(key)
 
     def close(self) -> None:
-        """Ends every batch under way. When this returns, no buffer is read or written any more."""
+        """Ends every batch under way and frees its descriptors. After this, no buffer is read or written any more."""
         self._client.close()
 
     def __enter__(self) -> Self:

@@ -1,23 +1,28 @@
 //! The cache's client. Each operation gives a result for every key, and the first error that made one a miss.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use lanebreak::{CallError, Failure, Refusal};
 use lanebreak_cache::{Client, Error, Options, Stats};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::endpoint::call_timeout;
+use crate::exit::shielded;
 use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::sequence::listed;
 use crate::settings::Settings;
-use crate::{error, message};
+use crate::{error, lock, message};
 
+/// `None` once it has been closed: a client has hundreds of descriptors, and Python may keep this for long after.
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct CacheClient(ThisProcess<Arc<Client>>);
+pub struct CacheClient(ThisProcess<Mutex<Option<Arc<Client>>>>);
+
+const CLOSED: CallError = CallError { peer: None, failure: Failure::NotExecuted(Refusal::Closed) };
 
 #[pymethods]
 impl CacheClient {
@@ -31,21 +36,22 @@ impl CacheClient {
     ) -> PyResult<Self> {
         let timeout = timeout.map_or(Ok(Options::default().timeout), call_timeout)?;
         let client = py.detach(|| Client::new(&servers, Options { timeout, streams }, || settings.builder()));
-        Ok(Self(ThisProcess::new(Arc::new(client.map_err(error::setup)?))))
+        Ok(Self(ThisProcess::new(Some(Arc::new(client.map_err(error::setup)?)).into())))
     }
 
-    fn server_of(&self, key: &str) -> PyResult<&str> {
-        Ok(self.0.get()?.server_of(key))
+    fn server_of(&self, py: Python<'_>, key: &str) -> PyResult<String> {
+        let client = self.open()?.ok_or_else(|| shielded(py, || error::call(py, &CLOSED, None)))?;
+        Ok(client.server_of(key).to_owned())
     }
 
     fn exists(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
-        let client = self.0.get()?.clone();
-        Ok(batch(Loans::default(), async move { client.exists(keys).await }, |found| found))
+        let work = ask(self.open()?, keys.len(), |client| async move { client.exists(keys).await });
+        Ok(batch(Loans::default(), work, |found| found))
     }
 
     fn delete(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
-        let client = self.0.get()?.clone();
-        Ok(batch(Loans::default(), async move { client.delete(keys).await }, |found| found))
+        let work = ask(self.open()?, keys.len(), |client| async move { client.delete(keys).await });
+        Ok(batch(Loans::default(), work, |found| found))
     }
 
     fn get(
@@ -53,14 +59,15 @@ impl CacheClient {
         #[pyo3(from_py_with = listed)] keys: Vec<String>,
         #[pyo3(from_py_with = listed)] buffers: Vec<Bound<'_, PyAny>>,
     ) -> PyResult<Operation> {
-        let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
+        let (client, mut loans) = (self.open()?, Loans::default());
         let wanted = pair(keys, buffers, |buffer| loans.scatter(buffer))?;
-        Ok(batch(loans, async move { client.get(wanted).await }, |room| room.is_some()))
+        let work = ask(client, wanted.len(), |client| async move { client.get(wanted).await });
+        Ok(batch(loans, work, |room| room.is_some()))
     }
 
     fn load(&self, #[pyo3(from_py_with = listed)] keys: Vec<String>) -> PyResult<Operation> {
-        let client = self.0.get()?.clone();
-        Ok(Operation::new(Loans::default(), async move { client.load(keys).await }, |py, results| {
+        let work = ask(self.open()?, keys.len(), |client| async move { client.load(keys).await });
+        Ok(Operation::new(Loans::default(), work, |py, results| {
             let error = first_error(&results);
             let view = |result: Result<Option<_>, _>| {
                 result.ok().flatten().map(|value| message::view(py, value)).transpose()
@@ -70,14 +77,15 @@ impl CacheClient {
     }
 
     fn clear(&self) -> PyResult<Operation> {
-        let client = self.0.get()?.clone();
-        Ok(batch(Loans::default(), async move { vec![client.clear().await] }, |()| true))
+        let work = ask(self.open()?, 1, |client| async move { vec![client.clear().await] });
+        Ok(batch(Loans::default(), work, |()| true))
     }
 
     /// Of the servers that answer.
     fn stats(&self) -> PyResult<Operation> {
-        let client = self.0.get()?.clone();
+        let client = self.open()?;
         let work = async move {
+            let Some(client) = client else { return (BTreeMap::new(), Some(CLOSED.to_string())) };
             let (names, results): (Vec<_>, Vec<_>) = client.stats().await.into_iter().unzip();
             let error = first_error(&results);
             let figures = |stats: Stats| BTreeMap::from(stats.by_name());
@@ -95,15 +103,38 @@ impl CacheClient {
         #[pyo3(from_py_with = listed)] keys: Vec<String>,
         #[pyo3(from_py_with = listed)] buffers: Vec<Bound<'_, PyAny>>,
     ) -> PyResult<Operation> {
-        let (client, mut loans) = (self.0.get()?.clone(), Loans::default());
+        let (client, mut loans) = (self.open()?, Loans::default());
         let values = pair(keys, buffers, |buffer| loans.payload(buffer))?;
-        Ok(batch(loans, async move { client.set(values).await }, |()| true))
+        let work = ask(client, values.len(), |client| async move { client.set(values).await });
+        Ok(batch(loans, work, |()| true))
     }
 
     fn close(&self, py: Python<'_>) {
-        if let Ok(client) = self.0.get() {
-            py.detach(|| client.close());
+        if let (Ok(shared), Ok(Some(client))) = (self.0.get(), self.open()) {
+            py.detach(move || {
+                // First, so that a second thread which closes it also waits.
+                client.close();
+                lock(shared).take();
+            });
         }
+    }
+}
+
+impl CacheClient {
+    fn open(&self) -> PyResult<Option<Arc<Client>>> {
+        Ok(lock(self.0.get()?).clone())
+    }
+}
+
+/// Without a client, each of the `keys` fails.
+async fn ask<T, F: Future<Output = Vec<Result<T, Error>>>>(
+    client: Option<Arc<Client>>,
+    keys: usize,
+    work: impl FnOnce(Arc<Client>) -> F,
+) -> Vec<Result<T, Error>> {
+    match client {
+        Some(client) => work(client).await,
+        None => (0..keys).map(|_| Err(CLOSED.into())).collect(),
     }
 }
 

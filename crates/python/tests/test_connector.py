@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy
 import pytest
-from support import becomes_readable, can_resize, eventually, pattern
+from support import becomes_readable, can_resize, eventually, pattern, run_python
 
 from lanebreak import Cache, errors
 from lanebreak.lmcache import Connector
@@ -186,6 +186,24 @@ def test_keys_that_have_no_order_are_refused(start_cache):
             with pytest.raises(TypeError, match="Sequence"):
                 method(keys)
         assert cache.set(numpy.array(["a", "b"]), numpy.zeros((2, 8))) == [True, True]
+
+
+def test_a_closed_cache_keeps_no_descriptors_and_gives_misses(start_cache):
+    program = """
+        import logging, os, sys, lanebreak, pytest
+        logging.disable()
+        before = len(os.listdir("/proc/self/fd"))
+        with lanebreak.Cache([sys.argv[1]], timeout=2, streams=4) as cache:
+            assert cache.set(["key"], [bytes(100_000)]) == [True]
+        print(len(os.listdir("/proc/self/fd")) - before)
+        room = bytearray(100_000)
+        assert cache.get_into(["key"], [room]) == cache.set(["key"], [room]) == cache.exists(["key"]) == [False]
+        assert (cache.get(["key"]), cache.delete(["key"]), cache.clear(), cache.stats()) == ([None], [False], False, {})
+        room.clear()
+        cache.close()
+        pytest.raises(lanebreak.errors.Closed, cache.server_of, "key")
+    """
+    assert run_python(program, start_cache().address) == "0\n"
 
 
 def test_an_engine_misses_what_one_with_another_data_type_has_stored(start_cache):
