@@ -14,7 +14,7 @@ from typing import Any, TypeAlias, overload
 from ._buffers import Message
 from ._common import Method, report
 from ._native import Outlet, Request
-from ._reactor import finish
+from ._reactor import finish, wait
 
 Items: TypeAlias = "Generator[Message | None, None, None]"
 AsyncItems: TypeAlias = "AsyncGenerator[Message | None, None]"
@@ -67,13 +67,16 @@ def start_task(method: Method, items: "Items | AsyncItems", outlet: Outlet) -> N
 async def _pour_in_task(method: Method, items: "Items | AsyncItems", outlet: Outlet) -> None:
     this_task, count = asyncio.current_task(), 0
     assert this_task
+    stopped: asyncio.Future[bool] = asyncio.Future()
 
     async def cancel_when_stopped() -> None:
-        await finish(outlet.stopped())
+        with outlet.stopped() as stopping:
+            await wait(stopping, future=stopped)
         this_task.cancel()
 
-    watching = asyncio.create_task(cancel_when_stopped())
+    watching, sentinel = asyncio.create_task(cancel_when_stopped()), _failing_once_closed(outlet)
     try:
+        await anext(sentinel)
         async with contextlib.aclosing(
             items if isinstance(items, AsyncGenerator) else _on_loop(items)
         ) as each:
@@ -84,12 +87,22 @@ async def _pour_in_task(method: Method, items: "Items | AsyncItems", outlet: Out
                     return
                 if (count := count + 1) % _ITEMS_PER_TURN == 0:
                     await asyncio.sleep(0)
-        outlet.finish()
+        # A generator may take the cancellation of every task for its end.
+        if not (stopped.cancelled() or watching.cancelled()):
+            outlet.finish()
     except Exception as error:
         report(method, error, outlet)
     finally:
         watching.cancel()
-        outlet.fail(0, "the handler's task was cancelled")
+        await sentinel.aclose()
+
+
+async def _failing_once_closed(outlet: Outlet) -> AsyncGenerator[None, None]:
+    """A loop that shuts down closes every generator, and a closed one looks complete. So it closes this too."""
+    try:
+        yield
+    finally:
+        outlet.fail(0, "the handler's task was cancelled, or its loop has shut down")
 
 
 async def _on_loop(items: Items) -> AsyncItems:

@@ -232,6 +232,42 @@ def test_what_is_awaited_one_by_one_never_looks_complete_after_a_wait_was_cut(pe
     asyncio.run(main())
 
 
+@pytest.mark.parametrize(
+    "how", ["its generator is closed", "an inner one is closed", "every task is cancelled"]
+)
+def test_a_stream_that_the_shutdown_of_its_loop_cuts_never_looks_complete(client, how):
+    async def endless(_):
+        while True:
+            yield pattern(100_000)
+
+    async def relay(request):
+        with contextlib.suppress(asyncio.CancelledError):
+            async for item in endless(request):
+                yield item[:1]
+                await go_on.wait()
+
+    async def serve():
+        return lanebreak.AsyncEndpoint("127.0.0.1:0", {"items": endless if "its" in how else relay})
+
+    go_on = asyncio.Event()
+    with contextlib.closing(asyncio.new_event_loop()) as loop, ThreadPoolExecutor(1) as thread:
+        with contextlib.closing(loop.run_until_complete(serve())) as server:
+            items = client.stream(server.address, "items", timeout=20)
+            loop.run_until_complete(loop.run_in_executor(thread, next, items))
+            if how == "every task is cancelled":
+                for task in asyncio.all_tasks(loop):
+                    task.cancel()
+            else:
+                loop.set_exception_handler(lambda *_: None)
+                loop.run_until_complete(loop.shutdown_asyncgens())
+                go_on.set()
+            with pytest.raises(errors.HandlerFailed):
+                loop.run_until_complete(loop.run_in_executor(thread, list, items))
+            loop.run_until_complete(
+                asyncio.wait([loop.create_task(asyncio.sleep(0)), *asyncio.all_tasks(loop)])
+            )
+
+
 def test_an_item_or_a_request_of_over_256_mib_is_refused_before_it_is_copied(client):
     huge = lanebreak.Pages(bytes(1 << 26), 1 << 26, [0] * 100_000)
 
