@@ -209,7 +209,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | an independent review |
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | reading the code |
-| [Engines share KV across a change of weights that the files in their folder do not show](bug-engines-share-kv-across-a-small-change-of-weights.md) | an independent review |
+| [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | an independent review |
 | [grpcio's asyncio server lost the tail of a finished upload, and took the rest for all of it](bug-grpcio-lost-the-tail-of-a-finished-upload.md) | an independent review |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
@@ -352,6 +352,8 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
 | [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
+| [The shutdown of an event loop made a stream that it cut look complete](bug-a-loops-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
+| [A closed `Cache` kept its descriptors until it was dropped](bug-a-closed-cache-kept-its-descriptors.md) | a test that failed by chance |
 | [An engine with new weights loaded the KV of the old ones](bug-engines-shared-kv-across-weights.md) | an independent review |
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
 | [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |

@@ -1,4 +1,4 @@
-# Engines share KV across a change of weights that the files in their folder do not show
+# Engines share KV across a change of weights that leaves no trace
 
 Found as: an independent review
 
@@ -6,31 +6,57 @@ Status: open
 
 ## How it showed
 
-With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same facts as before. **That is mended.** These still pass for the same weights, the first by a test and the rest by reading:
+With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same facts as before. Then the same held for weights in a subfolder or an object store, a hub's branch that had moved,
+adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran. **All of those are mended.** These still pass for the same weights:
 
-- Weights in a folder further down, or in an object store.
-- A branch of a hub that has moved, for SGLang and for adapters.
-- Between a prefill and a decode engine, adapters with the same name and path.
-- Weights that are replaced while the engine starts, or while it runs, unless its cache is then reset (LMCache) or cleared (SGLang).
+- Files that are replaced between an engine's loading and its connector's start, if no time of change shows it: by a mount, or on a file system whose clock is behind the host's or that keeps no such time.
+- Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
 
-An engine shows its connector where the weights came from, and not the weights.
+An engine shows its connector where the weights came from, and not the weights, and only after it has loaded them.
 
-## What was tried
+## Fix
 
-[Samples of the files, and the commit of a hub](bug-engines-shared-kv-across-weights.md), told apart only what training changes. The files are now hashed whole, eight at a time (`_weights.py`).
+Weights that cannot be identified equal no others, unless the user gives a `weights_tag` ([the rules](../docs/cache.md#which-weights-are-the-same)).
 
-The hash is not kept for a host's other processes, since a file's size and times do not vouch for its bytes. It is not worked out in the background, which would give the files longer to change after they were loaded.
-Folders further down are not read: in a trainer's folder they hold every earlier checkpoint. For what is left, give other weights another path, or another tag.
+| Case | Now |
+|---|---|
+| A small change | Every byte is hashed (`_weights.py`). [Samples](bug-engines-shared-kv-across-weights.md) told apart only what training changes |
+| Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
+| Object stores, daemons, other engines, `dummy` | Unknown |
+| A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
+| Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed |
+| Replaced while running | No engine tells a connector, so it wraps the method that all updates pass: vLLM's `EngineCore.collective_rpc`, and SGLang's `_observe_weight_load` |
+| Adapters | Their files are part of an offer and of a salt. vLLM's are known from `EngineCore.add_lora` or their first request, until the files change (`vllm/_changes.py`) |
+
+## Why the rest cannot be mended here
+
+Both need the tensors themselves, and the second needs them hashed at every step. A connector is given neither the model nor a call before it is loaded: its first is after the KV cache has been sized.
+Nor would the model's parameters do: on CPU, vLLM packs each linear layer's weights into a kernel's own object, and leaves an empty tensor (`dispatch_cpu_unquantized_gemm`).
+A plugin of vLLM's would run earlier, but is not told which model will be loaded, and would run in every vLLM beside which Lanebreak is installed.
 
 ## Test
 
-`test_engines_differ_in_the_weights_that_one_path_held` in `crates/python/tests/test_vllm_connector.py`: `scripts/test-python -k one_path_held`.
-Its case `a weight` failed with samples. Its case `a folder further down` is expected to fail.
+`scripts/test-python -k "weights or adapter or sglang or lmcache"`. `test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind` in `crates/python/tests/test_weights.py` is expected to fail.
+`scripts/check-vllm weights` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes.
 
 ## Cost
 
-Each process of an engine reads all the weights once more as it starts. On three cores, 3.1 GB in six files took 0.65 s from the page cache and 2.0 s from the disk, and one file went at 1.5 GB/s.
-By that, 140 GB cost each process about 90 s of one core's time. Under LMCache the scheduler stands still while it reads a new adapter, and for each request with `load_inplace`.
-No real engine was run with this. The keys have changed.
+Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
+A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
+
+Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written, and
+any `collective_rpc` that is not known to be harmless. The wrapped methods are not part of the engines' interfaces: a version that lacks one fails at the start.
+
+## Review
+
+An independent review attacked the hashing of whole files. It held for the bytes of weights, but all this passed for the same, and each is mended with a test that failed before:
+
+- Another `config.json` under SGLang, `adapter_config.json` (the adapter's scale), index of shards, quantization file or code of the model's; a file under another name; another `load_format` in prefill and decode.
+- A folder that had been deleted, or that held no weights, and an adapter under `~`. Each had an empty digest.
+- Under LMCache, an adapter whose files changed after its first request. vLLM loads it anew once it has evicted it, and its KV went to every engine under the old digest.
+- Under LMCache, a request that was waiting when its engine was reset. It loaded the old weights' KV, or stored the new ones' under the old key.
+- SGLang's `--lora-paths`, which it knows by name and path alone.
+
+`test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded` demanded the third of those, and was replaced. The new rules have had no independent review.

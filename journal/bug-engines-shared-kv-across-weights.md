@@ -22,7 +22,7 @@ and after a reset every salt has a random part. [What that cannot tell apart is 
 ## Test
 
 In `crates/python/tests`: `test_engines_differ_in_the_weights_that_one_path_held`, `test_engines_differ_in_the_commit_that_one_revision_stood_for`, `test_engines_with_other_weights_at_one_path_share_no_page`,
-`test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded` and `test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past`: `scripts/test-python -k "weights or stood_for or was_reset"`.
+`test_an_adapter_is_known_only_while_its_files_are_those_that_were_first_seen` and `test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past`: `scripts/test-python -k "weights or first_seen or stood_for or was_reset"`.
 `scripts/check-vllm-lmcache` has the first two cases with real engines.
 
 ## Cost

@@ -9,7 +9,18 @@ import subprocess
 import sys
 from pathlib import Path
 
-from check_vllm import FOLDER, PORTS, Engine, make_model, new_prompt, prepare, ready, running, wait_until
+from check_vllm import (
+    FOLDER,
+    PORTS,
+    Engine,
+    make_adapter,
+    make_model,
+    new_prompt,
+    prepare,
+    ready,
+    running,
+    wait_until,
+)
 
 import lanebreak
 
@@ -66,9 +77,20 @@ def main(connector=CONNECTOR):
     print("ok: one with new weights at the same path gives their tokens")
 
     first.ask("collective_rpc", {"method": "reload_weights"})
-    first.ask("reset_prefix_cache?reset_external=true", {"": ""})
+    first.ask("reset_prefix_cache", {"": ""})
     assert first.tokens(prompt) == alone.tokens(prompt), "it gave the old weights' tokens"
-    print("ok: so does one that reloads them and has its caches reset")
+    print("ok: so does one that reloads them and has only its own cache reset")
+
+    for finished in [first, retrained, alone]:
+        finished.kill()
+    options = make_adapter(seed=0)
+    first, alike = ready(engine(connector, *options), engine(connector, *options))
+    first.model = alike.model = "tuned"
+    with lanebreak.Cache([CACHE], timeout=2) as cache:
+        keys, output = cache.stats()[CACHE]["keys"] + len(prompt) // 256, first.tokens(prompt)
+        wait_until(lambda: first.tokens([1]) and cache.stats()[CACHE]["keys"] >= keys, 60)
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
+    print("ok: engines with the same adapter share its KV")
 
 
 if __name__ == "__main__":

@@ -9,8 +9,10 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import torch
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
@@ -94,6 +96,7 @@ def check_settings(address):
     pool = host_pool("MHA", "page_first", seed=3)
 
     def finds_then_stores(**settings):
+        settings = {"revision": "c" * 40, "hicache_storage_backend": "dynamic"} | settings
         with get_context().override_server_args(**settings), backend(address, pool, "MHA") as storage:
             found = storage.exists("page")
             assert storage.batch_set_v1(["page"], tokens([0])) == [True]
@@ -109,6 +112,15 @@ def check_settings(address):
         pool = host_pool("MHA", "page_first", seed=3, dtype=dtype)
         assert not finds_then_stores(kv_cache_dtype=name), f"pages in {name} were taken from another type"
     print("so do the two types of FP8")
+
+    assert not finds_then_stores(revision=None) and not finds_then_stores(revision=None)
+    with get_context().override_server_args(revision="c" * 40), backend(address, pool, "MHA") as storage:
+        assert storage.batch_set_v1(["page"], tokens([0])) == [True]
+        with SchedulerWeightUpdaterManager._observe_weight_load(
+            SimpleNamespace(metrics_collector=None), "disk"
+        ):
+            assert not storage.exists("page")
+    print("and so do weights that are unknown, or have been updated")
 
 
 def main():

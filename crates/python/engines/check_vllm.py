@@ -56,7 +56,25 @@ def make_model(seed=0):
     LlamaForCausalLM(config).save_pretrained(FOLDER / "model")
 
 
+def make_adapter(seed):
+    """Returns the options that serve it as `tuned`."""
+    import torch
+    from safetensors.torch import save_file
+
+    torch.manual_seed(seed)
+    (folder := FOLDER / "adapter").mkdir(exist_ok=True)
+    shapes, layer = {"A": (8, HIDDEN), "B": (HIDDEN, 8)}, "base_model.model.model.layers.0.self_attn.v_proj"
+    tensors = {f"{layer}.lora_{half}.weight": torch.randn(shape) / 4 for half, shape in shapes.items()}
+    save_file(tensors, folder / "adapter_model.safetensors")
+    config = {"r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    return "--enable-lora", "--lora-modules", f"tuned={folder}"
+
+
 class Engine:
+    model = None
+    """The adapter that it is asked for."""
+
     def __init__(self, role=None, *options, ranks=1, connector="lanebreak.vllm:LanebreakConnector", **extra):
         self.port = next(PORTS)
         self.log = FOLDER / f"{self.port}.log"
@@ -112,7 +130,9 @@ class Engine:
 
     def complete(self, prompt, tokens, params):
         body = dict(prompt=prompt, max_tokens=tokens, temperature=0, ignore_eos=True, return_token_ids=True)
-        return json.loads(self.ask("v1/completions", body | {"kv_transfer_params": params}))
+        return json.loads(
+            self.ask("v1/completions", body | {"kv_transfer_params": params, "model": self.model})
+        )
 
     def tokens(self, prompt, params=None):
         return self.complete(prompt, NEW_TOKENS, params)["choices"][0]["token_ids"]
@@ -206,7 +226,7 @@ def tokens():
 
     prompt = new_prompt()
     assert decode.tokens(prompt, prefill.prefill(new_prompt())) == alone.tokens(prompt)
-    assert decode.failures() == ["its blocks were offered for another prompt"]
+    assert decode.failures() == ["its blocks were offered for another prompt, or other weights"]
     yield "given another prompt's parameters, the decoder recomputes"
 
     prompt = new_prompt()
@@ -305,6 +325,31 @@ def settings():
     yield "without_keys is refused at start, by name"
 
 
+def weights():
+    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
+    options = make_adapter(seed=0)
+    prefill, decode = ready(Engine("kv_producer", *options), Engine("kv_consumer", *options))
+    prefill.model = decode.model = "tuned"
+    check_same_tokens(prefill, prefill, decode)
+    yield "engines with the same adapter share its KV"
+
+    decode.kill()
+    make_adapter(seed=1)
+    alone, decode = ready(Engine(None, *options), Engine("kv_consumer", *options))
+    alone.model = decode.model = "tuned"
+    prompt = new_prompt()
+    assert decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt) != prefill.tokens(prompt)
+    yield "a decoder whose adapter was trained again at the same path gives that one's tokens"
+
+    alone.model = prefill.model = decode.model = None
+    make_model(seed=1)
+    for engine in [alone, decode]:
+        engine.ask("collective_rpc", {"method": "reload_weights"})
+    prompt = new_prompt()
+    assert decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt) != prefill.tokens(prompt)
+    yield "so does one that has reloaded its own weights"
+
+
 def prepare():
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
@@ -325,7 +370,7 @@ def prepare():
 
 
 def main():
-    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings]}
+    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights]}
     prepare()
     for name in sys.argv[1:] or checks:
         with running:

@@ -1,44 +1,172 @@
-"""What tells apart the weights that one path has held, on two hosts or at two times.
+"""What tells apart the weights that one name has stood for, on two hosts or at two times.
 
-Every byte is read, since one weight can change the KV. Nothing is remembered: a file's times do not vouch for it.
+An engine shows its connector where its weights came from, and only after it has loaded them. So files speak for the
+weights only if they have not changed since the engine's process began. Weights that cannot be identified equal no
+others, unless the user vouches for them with a `weights_tag`.
 """
 
+import contextlib
+import functools
 import hashlib
 import os
+import re
 import secrets
+import stat
+import sys
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeAlias
 
-_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
-# What a trainer leaves beside the weights. It is larger than they are, and no engine loads it.
-_OF_TRAINING = {"optimizer.bin", "optimizer.pt", "scaler.pt", "scheduler.pt", "training_args.bin"}
+from ._log import log
+
+Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
+"""Each file's name, inode, length and time of change. Unlike its time of modification, no program can set that."""
+
+_WEIGHTS = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
+# Which of the weights are loaded, how they are scaled, and the model's own code.
+_SETTINGS = {".json", ".py"}
+# What a trainer leaves beside the weights, and what decides only the sampling.
+_IGNORED = re.compile(
+    r"\..*|__pycache__|checkpoint-\d+|global_step\d+|(generation_config|trainer_state)\.json"
+    r"|optimizer\.(bin|pt)|scaler\.pt|scheduler\.pt|training_args\.bin"
+)
+# Any other makes the weights up, or has them from another process or from a copy of its own.
+_FORMATS_THAT_READ_THE_FILES = """auto bitsandbytes fastsafetensors flash_rl gguf hf instanttensor layered mistral pt
+runai_streamer runai_streamer_sharded safetensors sharded_state""".split()
+_COMMIT = re.compile("[0-9a-f]{40}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
 
 
-def weights_digest(model: object) -> str:
-    """Of a file of weights, or of those in a folder. Empty if there are none, as for a name on a hub."""
-    path = Path(str(model))
+class Unidentified(Exception):
+    """Says why. An `OSError` means the same: the weights may have been loaded before the disk failed."""
+
+
+def identify(
+    source: str,
+    tag: str | None,
+    *,
+    revision: str | None = None,
+    load_format: str = "auto",
+    download_dir: str | None = None,
+    doubt: str | None = None,
+) -> str:
+    """Of the weights that this process has loaded from a file, a folder or a hub, unless there is a `doubt`."""
+    path, found = Path(source).expanduser(), ""
     try:
-        files = sorted(path.iterdir()) if os.path.isdir(path) else [path]
-        with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
-            digests = b"".join(readers.map(_digest, filter(_holds_weights, files)))
-    except OSError:
-        # They may have been loaded before the disk failed, and could be any. So they equal no others.
-        return f"unreadable-{secrets.token_hex(8)}"
-    return hashlib.sha256(digests).hexdigest()[:16] if digests else ""
+        if load_format not in _FORMATS_THAT_READ_THE_FILES:
+            raise Unidentified(f"they were loaded as {load_format}")
+        if os.path.exists(path):
+            found = digest(path, stamp(path))
+            _check_unchanged_since_the_start(path)
+        else:
+            found = commit(source, revision, download_dir)
+        if doubt:
+            raise Unidentified(doubt)
+    except (Unidentified, OSError) as why:
+        if not tag:
+            warn(source, str(why))
+            return f"unidentified-{secrets.token_hex(8)}"
+    return f"{found} tagged {tag}" if tag else found
 
 
-def _holds_weights(file: Path) -> bool:
-    return file.suffix in _SUFFIXES and file.name not in _OF_TRAINING and os.path.isfile(file)
+@functools.lru_cache
+def warn(source: str, why: str) -> None:
+    advice = 'If you know which engines have the same, give those one "weights_tag"'
+    log.warning("the KV of %s is not shared, since its weights are unknown: %s. %s", source, why, advice)
 
 
-def _digest(path: Path) -> bytes:
+def stamp(path: Path) -> Stamp:
+    """Of a file, or of those in and under a folder that may decide the KV."""
+    files = list(_files_under(path)) if path.is_dir() else [path]
+    if path.is_dir() and not any(file.suffix in _WEIGHTS for file in files):
+        raise Unidentified("the folder has none")
+    found = [(str(file.relative_to(path)), file.stat()) for file in files]
+    return tuple((name, status.st_ino, status.st_size, status.st_ctime_ns) for name, status in found)
+
+
+def digest(path: Path, files: Stamp) -> str:
+    """Every byte is read, since one weight can change the KV."""
+    names = [name for name, *_ in files]
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
+        digests = list(readers.map(_digest_of_file, [path / name for name in names]))
+    return hashlib.sha256(repr([names, digests]).encode()).hexdigest()[:16]
+
+
+def commit(name: str, revision: str | None = None, download_dir: str | None = None) -> str:
+    """Which a hub's branch stood for when this process loaded it, by what the hub's library has kept on this host."""
+    if _COMMIT.fullmatch(revision := getattr(revision, "resolved", revision) or "main"):
+        return revision
+    caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
+    commits = set()
+    for copy in [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]:
+        if os.path.isfile(branch := copy / "refs" / revision):
+            commits.add(branch.read_text().strip())
+            if branch.stat().st_ctime_ns >= _process_start_ns():
+                commits.update(os.listdir(copy / "snapshots"))
+    if len(commits) != 1:
+        raise Unidentified("its branch has moved" if commits else "they are in no folder of this host")
+    return commits.pop()
+
+
+def watch(kind: type, method: str, notice: Callable[..., None]) -> None:
+    """Has `notice` hear of each call of an engine's method, first. No engine tells a connector of new weights."""
+    original = getattr(kind, method)
+
+    @functools.wraps(original)
+    def watched(self: object, /, *arguments: Any, **keywords: Any) -> Any:
+        notice(*arguments, **keywords)
+        return original(self, *arguments, **keywords)
+
+    setattr(kind, method, watched)
+
+
+def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
+    if (real := folder.resolve()) in above:
+        return
+    for entry in sorted(folder.iterdir()):
+        if _IGNORED.fullmatch(entry.name):
+            continue
+        if entry.suffix in _WEIGHTS | _SETTINGS and entry.is_file():
+            yield entry
+        # Nothing is loaded from a folder such as `lost+found`.
+        elif entry.is_dir() and os.access(entry, os.R_OK | os.X_OK):
+            yield from _files_under(entry, (*above, real))
+
+
+def _digest_of_file(path: Path) -> bytes:
     digest = hashlib.sha256()
-    try:
-        with open(path, "rb") as file:
-            while part := file.read(_READ_BYTES):
-                digest.update(part)
-    except PermissionError:
-        # What this process may not read, it has not loaded either.
-        return b""
+    # What this process may not read, it has not loaded either.
+    with contextlib.suppress(PermissionError), open(path, "rb") as file:
+        while part := file.read(_READ_BYTES):
+            digest.update(part)
     return digest.digest()
+
+
+def _check_unchanged_since_the_start(path: Path) -> None:
+    start_ns, files = _process_start_ns(), [path / name for name, *_ in stamp(path)]
+    # A folder's time tells of files that are gone.
+    for each in {path, *files, *(file.parent for file in files if file != path)}:
+        if each.stat().st_ctime_ns >= start_ns or _was_rerouted(each.absolute(), start_ns):
+            raise Unidentified(f"{each} has changed since the engine began to start")
+
+
+def _was_rerouted(path: Path, since_ns: int) -> bool:
+    """Whether a link on the way to it is new, or a folder has been renamed, which sets one of its times alone."""
+    for step in [path, *path.parents]:
+        status = step.lstat()
+        is_link = stat.S_ISLNK(status.st_mode)
+        # Its parent's time tells a renaming from a `chmod`, or from a container's first write under it.
+        is_new = min(status.st_ctime_ns, step.parent.stat().st_mtime_ns) >= since_ns
+        if is_new and (is_link or status.st_ctime_ns != status.st_mtime_ns):
+            return True
+        if is_link and _was_rerouted(step.parent / step.readlink(), since_ns):
+            return True
+    return False
+
+
+def _process_start_ns() -> int:
+    ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    boot_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return boot_ns + ticks * 1_000_000_000 // os.sysconf("SC_CLK_TCK")

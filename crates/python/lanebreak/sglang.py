@@ -7,7 +7,10 @@ names all that decides a page's bytes, so engines that share a cache share only 
 import ctypes
 import hashlib
 import itertools
+import os
+import secrets
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any
 
 from sglang.srt.mem_cache.hicache_storage import (  # type: ignore[import-not-found]
@@ -19,8 +22,9 @@ from sglang.srt.runtime_context import get_context  # type: ignore[import-not-fo
 
 from ._buffers import Buffer
 from ._cache import Cache
+from ._log import log
 from ._settings import Settings
-from ._weights import weights_digest
+from ._weights import identify, watch
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
@@ -32,10 +36,37 @@ json_model_override_args decrypted_config_file model_config_parser model_impl
 training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
 dtype kv_cache_dtype quantization quantization_param_path quantize_and_serve rl_quant_profile
 modelopt_quant modelopt_checkpoint_restore_path""".split()
+_OF_THE_ENVIRONMENT = ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"]
+# The settings that name more files to load.
+_OTHER_FILES = ["decrypted_config_file", "quantization_param_path", "modelopt_checkpoint_restore_path"]
+
+
+class _Weights:
+    """Those of this process's engine, which outlive any backend."""
+
+    era: str | None = ""
+    """Empty for those that it started with, and its own for any others. `None` from an update until the storage is
+    cleared, since SGLang may go on storing pages that the old weights made."""
+
+    def replace(self, *_: object, **__: object) -> None:
+        if self.era is not None:
+            log.warning("this engine has new weights, and so uses no storage until that is cleared")
+        self.era = None
+
+    @cached_property
+    def are_followed(self) -> bool:
+        """From the first time that this is asked. A backend that was attached later may have missed an update."""
+        from sglang.srt.managers.scheduler_components import weight_updater  # type: ignore[import-not-found]
+
+        watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load", self.replace)
+        return bool(get_context().config_bag("memory").hicache_storage_backend == "dynamic")
+
+
+_WEIGHTS = _Weights()
 
 
 class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
-    """Its JSON gives `servers`, any other argument of `lanebreak.Cache`, and perhaps an `extra_backend_tag`."""
+    """Its JSON gives `servers`, any other argument of `lanebreak.Cache`, `extra_backend_tag` and `weights_tag`."""
 
     def __init__(self, config: HiCacheStorageConfig, _: object = None) -> None:
         given = config.extra_config or {}
@@ -43,8 +74,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
             raise SetupError('give the backend "servers": ["HOST:PORT"] and "interface_v1": 1')
         if config.should_split_heads:
             raise SetupError("tp_lcm_size is not supported: only engines of one TP size share pages")
-        self._prefix = _prefix(config, given.get("extra_backend_tag", ""))
-        self._layout = ""
+        self._prefix = _prefix(config, given.get("extra_backend_tag", ""), given.get("weights_tag"))
+        self._layout, self._weights = "", _WEIGHTS
         self._cache = Cache(given["servers"], **{name: given[name] for name in _OPTIONS & given.keys()})
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
@@ -68,6 +99,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
 
     def batch_set_v1(self, keys: Sequence[str], host_indices: Any, extra_info: object = None) -> list[bool]:
         """A key names its contents, so a page that is there is not sent again."""
+        if self._weights.era is None:
+            return [False] * len(keys)
         names, pages = self._named(keys), self._pages(len(keys), host_indices)
         stored = self._cache.exists(names)
         new = [index for index, found in enumerate(stored) if not found]
@@ -80,6 +113,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
         """Empties the servers, for every engine. After new weights, a page that survived would give wrong tokens."""
         if not self._cache.clear():
             raise Error("a cache server could not be cleared: see the logger 'lanebreak'")
+        if self._weights.era is None:
+            self._weights.era = secrets.token_hex(16)
 
     def close(self) -> None:
         self._cache.close()
@@ -103,7 +138,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
         return self.batch_set([key], [value])
 
     def _named(self, keys: Sequence[str]) -> list[str]:
-        return [f"{self._prefix}/{self._layout}/{key}" for key in keys]
+        era = secrets.token_hex(16) if self._weights.era is None else self._weights.era
+        return [f"{self._prefix}{era}/{self._layout}/{key}" for key in keys]
 
     def _pages(self, count: int, host_indices: Any) -> list[list[Buffer]]:
         """Each page's pieces. The pool gives them page by page, and keeps their memory for as long as it lives."""
@@ -118,17 +154,28 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
         return [pieces[page * each : (page + 1) * each] for page in range(count)]
 
 
-def _prefix(config: HiCacheStorageConfig, tag: str) -> str:
+def _prefix(config: HiCacheStorageConfig, tag: str, weights_tag: str | None) -> str:
     """The model, and this rank's share of it. With MLA, every TP rank has the same pages and only one stores them."""
     tensor = "all" if config.is_rank_replicated else f"{config.tp_rank}of{config.tp_size}"
     pipeline, context = f"{config.pp_rank}of{config.pp_size}", f"{config.attn_cp_rank}of{config.attn_cp_size}"
-    return f"sglang/{tag}/{config.model_name}/{_settings_digest()}/tp-{tensor}/pp-{pipeline}/cp-{context}"
+    settings = _settings_digest(weights_tag)
+    return f"sglang/{tag}/{config.model_name}/{settings}/tp-{tensor}/pp-{pipeline}/cp-{context}"
 
 
-def _settings_digest() -> str:
+def _settings_digest(tag: str | None) -> str:
     """Outside an engine there are no settings, and no model makes the pages."""
     if not get_context().is_config_namespace_published("model"):
         return ""
     model = get_context().config_bag("model")
-    facts = [weights_digest(model.model_path), *(getattr(model, name) for name in _DECIDING_THE_KV)]
+    doubt = None if _WEIGHTS.are_followed else "the backend was attached to a running engine"
+    if model.weight_cache_mode != "off":
+        doubt = "they come from a daemon"
+    source = {name: getattr(model, name) for name in ["revision", "load_format", "download_dir"]}
+    facts = [getattr(model, name) for name in _DECIDING_THE_KV] + list(map(os.getenv, _OF_THE_ENVIRONMENT))
+    facts.append(identify(model.model_path, tag, doubt=doubt, **source))
+    # SGLang knows these adapters by name and path, and gives any that it loads later a random id.
+    adapters = [adapter.lora_path for adapter in get_context().config_bag("lora").lora_paths or []]
+    facts += [
+        identify(path, tag) for path in [*adapters, *(getattr(model, name) for name in _OTHER_FILES)] if path
+    ]
     return hashlib.sha256(repr(facts).encode()).hexdigest()[:16]

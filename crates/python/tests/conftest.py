@@ -7,11 +7,15 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
+from support import eventually
 
 import lanebreak
+from lanebreak import _weights
 
 if sys.version_info < (3, 11):
     # Only the tests use these. `scripts/check-wheels` installs them.
@@ -105,3 +109,17 @@ def start_folder(start):
 def client():
     with lanebreak.Endpoint("127.0.0.1:0") as endpoint:
         yield endpoint
+
+
+@pytest.fixture
+def engines_start(monkeypatch, tmp_path_factory):
+    """Each engine has only just begun to start, and so after its files were written, until `now` fixes the time."""
+
+    def now():
+        probe, start_ns = tmp_path_factory.mktemp("clock"), time.time_ns()
+        monkeypatch.setattr(_weights, "_process_start_ns", lambda: start_ns)
+        # The clock of files lags by a tick.
+        eventually(lambda: probe.touch() or probe.stat().st_ctime_ns > start_ns)
+
+    monkeypatch.setattr(_weights, "_process_start_ns", time.time_ns)
+    return SimpleNamespace(now=now)

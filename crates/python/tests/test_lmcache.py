@@ -8,11 +8,12 @@ from unittest.mock import MagicMock
 
 import pytest
 from test_connector import Adapter
-from test_vllm_connector import Unset
+from test_vllm_connector import COMMIT, Unset, adapter_at, new_engine_core
 
 from lanebreak.lmcache import with_settings
 
-ABSENT = "vllm vllm.distributed.kv_transfer.kv_connector.v1.base lmcache.integration.vllm.lmcache_mp_connector".split()
+ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core
+lmcache.integration.vllm.lmcache_mp_connector""".split()
 
 
 class LMCacheMPConnector:
@@ -26,23 +27,47 @@ class LMCacheMPConnector:
         tracker = SimpleNamespace(cache_salt=request.cache_salt or "")
         return self.request_trackers.setdefault(request.request_id, tracker)
 
+    def get_num_new_matched_tokens(self, request, num_computed_tokens):
+        self._get_or_create_request_tracker(request)
+        return 256, True
+
+    def build_connector_meta(self, requests):
+        salts = [self.request_trackers[request.request_id].cache_salt for request in requests]
+        return SimpleNamespace(
+            requests=[SimpleNamespace(direction="STORE", cache_salt=salt) for salt in salts]
+        )
+
+    def _get_connector_metadata(self):
+        return self.step
+
+    def wait_for_save(self):
+        self.stored_under = [store.cache_salt for store in self.step.requests]
+
     def reset_cache(self):
         """It empties the LMCache server's own memory, and no store behind that."""
         return True
 
 
 @pytest.fixture
-def engine(monkeypatch):
+def engine(monkeypatch, engines_start):
     stand_in = MagicMock(__version__="0.32.0", LMCacheMPConnector=LMCacheMPConnector)
     stand_in.KVConnectorHandshakeMetadata, stand_in.KVConnectorRole.SCHEDULER = object, "scheduler"
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
 
     def engine(role="scheduler", hf=(), **changes):
-        parts = {f"{part}_config": Unset() for part in "model load cache parallel attention device".split()}
+        changes["model"] = {"model": "someone/model", "revision": COMMIT} | changes.get("model", {})
+        changes = {
+            "load": {"load_format": "auto"},
+            "kv_transfer": {"kv_connector_extra_config": {}},
+        } | changes
+        parts = {f"{part}_config": Unset() for part in "cache parallel attention device".split()}
         config = Unset(**parts | {f"{part}_config": Unset(**values) for part, values in changes.items()})
         config.model_config.hf_config = SimpleNamespace(to_dict=dict(hf).copy)
-        return importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
+        core = new_engine_core()
+        connector = importlib.import_module("lanebreak.vllm").LanebreakLMCacheConnector(config, role)
+        connector.core = core
+        return connector
 
     yield engine
     sys.modules.pop("lanebreak.vllm._lmcache", None)
@@ -53,6 +78,7 @@ def salt_of(scheduler, **request):
 
 
 def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
+    draft = {"draft_model_config": Unset(model="draft", revision=COMMIT), "uses_draft_kv_cache": lambda: True}
     changes = [
         {},
         {"model": {"dtype": "float16"}},
@@ -61,11 +87,17 @@ def test_engines_have_one_name_only_if_their_settings_give_the_same_kv(engine):
         {"cache": {"cache_dtype": "fp8_e5m2"}},
         {"parallel": {"tensor_parallel_size": 2}},
         {"parallel": {"pipeline_parallel_size": 2}},
-        {"speculative": {"model": "draft", "uses_draft_kv_cache": lambda: True}},
+        {"speculative": {"model": "draft", **draft}},
     ]
     names = [engine(**change).scheduler_adapter.model_name for change in changes]
     assert len(set(names)) == len(changes)
     assert engine("worker", model={"seed": 5}).worker_adapter.model_name == names[0]
+
+
+def test_engines_whose_stages_hold_other_layers_have_other_names(engine, monkeypatch):
+    even = engine().scheduler_adapter.model_name
+    monkeypatch.setenv("VLLM_PP_LAYER_PARTITION", "8,12,10")
+    assert engine().scheduler_adapter.model_name != even
 
 
 def test_a_scheduler_looks_under_the_name_that_its_workers_store_under(engine):
@@ -75,36 +107,85 @@ def test_a_scheduler_looks_under_the_name_that_its_workers_store_under(engine):
     assert scheduler.scheduler_adapter.model_name == worker.worker_adapter.model_name
 
 
-def test_requests_share_only_with_the_same_adapter_and_salt_and_never_with_embeddings(engine):
+def test_requests_share_only_with_the_same_adapter_and_salt_and_never_with_embeddings(engine, tmp_path):
     def salt(**request):
         scheduler, request = engine(), Unset(**request)
         first = scheduler._get_or_create_request_tracker(request).cache_salt
         assert scheduler._get_or_create_request_tracker(request).cache_salt == first
         return first
 
-    adapters = [None, *(Unset(lora_name=name, lora_path=path) for name, path in ["ax", "ay", "bx"])]
+    adapters = [
+        None,
+        *(adapter_at(tmp_path / path, "same", lora_name=name) for name, path in ["ax", "ay", "bx"]),
+    ]
     requests = [{"lora_request": adapter, "cache_salt": own} for adapter in adapters for own in [None, "own"]]
     salts = [salt(**request) for request in requests]
     assert salts[:2] == ["", "own"] and salts == [salt(**request) for request in requests]
     assert len({*salts, salt(prompt_embeds=[1]), salt(prompt_embeds=[2])}) == len(salts) + 2
 
 
-def test_a_client_cannot_choose_the_salt_of_an_adapter(engine):
-    of_the_adapter = salt_of(engine(), lora_request=Unset(lora_name="a", lora_path="x"))
+def test_a_client_cannot_choose_the_salt_of_an_adapter(engine, tmp_path):
+    of_the_adapter = salt_of(engine(), lora_request=adapter_at(tmp_path, "weights"))
     assert salt_of(engine(), cache_salt=of_the_adapter) != of_the_adapter
 
 
-def test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded(engine, tmp_path):
-    def salt(scheduler, **adapter):
-        return salt_of(scheduler, lora_request=Unset(lora_name="a", lora_path=str(tmp_path), **adapter))
+def test_an_adapter_is_known_only_while_its_files_are_those_that_were_first_seen(engine, tmp_path):
+    """vLLM loads it again from its path whenever it has evicted it, and caches KV by that path."""
+    scheduler, preloaded, adapter = engine(), engine(), adapter_at(tmp_path, "old")
+    preloaded.core.add_lora(adapter)
+    old = salt_of(scheduler, lora_request=adapter)
+    assert old == salt_of(scheduler, lora_request=adapter) == salt_of(engine(), lora_request=adapter)
+    adapter_at(tmp_path, "newer")
+    new = salt_of(engine(), lora_request=adapter)
+    assert old != new == salt_of(engine(), lora_request=adapter)
+    again = [adapter, adapter_at(tmp_path, lora_int_id=2), adapter_at(tmp_path, load_inplace=True)]
+    salts = [salt_of(each, lora_request=adapter) for each in [scheduler, preloaded] for adapter in again]
+    assert len({old, new, *salts}) == 2 + len(salts)
 
-    scheduler, weights = engine(), tmp_path / "adapter_model.safetensors"
-    weights.write_bytes(b"old")
-    old = salt(scheduler, lora_int_id=1)
-    weights.write_bytes(b"new")
-    assert salt(scheduler, lora_int_id=1) == old
-    new = salt(engine(), lora_int_id=1)
-    assert old != new == salt(scheduler, lora_int_id=2) == salt(scheduler, lora_int_id=1, load_inplace=True)
+
+def test_adapters_differ_in_their_scale_and_may_lie_in_a_home_folder(engine, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    adapter = adapter_at(tmp_path / "adapter", "weights", lora_path="~/adapter")
+    before = salt_of(engine(), lora_request=adapter)
+    assert salt_of(engine(), lora_request=adapter) == before
+    (tmp_path / "adapter/adapter_config.json").write_text('{"lora_alpha": 64}')
+    assert salt_of(engine(), lora_request=adapter) != before
+
+
+@pytest.mark.parametrize("when", ["before the step", "during the step"])
+def test_kv_is_not_stored_under_an_adapter_whose_files_have_changed(engine, tmp_path, when):
+    scheduler, worker = engine(), engine("worker")
+    request = Unset(request_id=1, lora_request=adapter_at(tmp_path, "old"))
+    salt = scheduler._get_or_create_request_tracker(request).cache_salt
+    for is_changed in [False, True]:
+        if is_changed and when == "before the step":
+            adapter_at(tmp_path, "newer")
+        worker.step = scheduler.build_connector_meta([request])
+        if is_changed and when == "during the step":
+            adapter_at(tmp_path, "newer")
+        worker.wait_for_save()
+        assert (worker.stored_under != [salt]) == is_changed
+
+
+@pytest.mark.parametrize("how", ["a reset", "a reload", "another adapter in its place"])
+def test_a_request_that_waits_as_weights_are_replaced_neither_loads_nor_stores_as_before(
+    engine, tmp_path, how
+):
+    adapter = adapter_at(tmp_path / "old", "old") if "adapter" in how else None
+    scheduler, request = engine(), Unset(request_id=1, lora_request=adapter, cache_salt="own")
+    assert scheduler.get_num_new_matched_tokens(request, 0) == (256, True)
+    [before] = scheduler.build_connector_meta([request]).requests
+    assert before.cache_salt == salt_of(engine(), lora_request=adapter, cache_salt="own")
+    match how:
+        case "a reset":
+            scheduler.reset_cache()
+        case "a reload":
+            scheduler.core.collective_rpc("reload_weights")
+        case _:
+            scheduler.core.add_lora(adapter_at(tmp_path / "new", "new", load_inplace=True))
+    assert scheduler.get_num_new_matched_tokens(request, 0) == (0, False)
+    [after] = scheduler.build_connector_meta([request]).requests
+    assert after.cache_salt != before.cache_salt != salt_of(scheduler, lora_request=adapter, cache_salt="own")
 
 
 def test_an_engine_whose_cache_was_reset_shares_with_no_other_and_not_with_its_past(engine):

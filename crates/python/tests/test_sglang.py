@@ -18,7 +18,7 @@ MODEL = dict.fromkeys(
     + ["model_impl", "model_config_parser", "decrypted_config_file"]
     + "kv_cache_dtype context_length model_path load_format".split()
     + "modelopt_checkpoint_restore_path quantize_and_serve rl_quant_profile".split()
-)
+) | {"model_path": "someone/model", "revision": "c" * 40, "load_format": "auto", "weight_cache_mode": "off"}
 
 
 class Base:
@@ -27,7 +27,8 @@ class Base:
 
 
 class Context:
-    model = None
+    model, lora = None, SimpleNamespace(lora_paths=None)
+    memory = SimpleNamespace(hicache_storage_backend="dynamic")
 
     def is_config_namespace_published(self, _):
         return True
@@ -60,16 +61,27 @@ def server(start_cache):
 
 
 @pytest.fixture
-def storage(server, monkeypatch):
+def storage(server, monkeypatch, engines_start):
     stand_in = SimpleNamespace(
         HiCacheStorage=Base, HiCacheStorageConfig=None, PoolName=SimpleNamespace(KV="kv")
     )
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", stand_in)
     monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", SimpleNamespace(get_context=Context))
+    updater = SimpleNamespace(SchedulerWeightUpdaterManager=None)
+    components = SimpleNamespace(weight_updater=updater)
+    monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler_components", components)
     module = importlib.import_module("lanebreak.sglang")
 
     def storage(pool, given=(), model=(), **changes):
-        monkeypatch.setattr(Context, "model", SimpleNamespace(**MODEL | dict(model)))
+        """Of an engine of its own."""
+
+        class Updater:
+            def _observe_weight_load(self, source):
+                return source
+
+        updater.SchedulerWeightUpdaterManager = Updater
+        monkeypatch.setattr(module, "_WEIGHTS", module._Weights())
+        monkeypatch.setattr(Context, "model", SimpleNamespace(**{"download_dir": None} | MODEL | dict(model)))
         config = dict(
             model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
         )
@@ -77,6 +89,7 @@ def storage(server, monkeypatch):
         json = {"servers": [server.address], "interface_v1": 1, "timeout": 2, "class_name": ""} | dict(given)
         made = module.LanebreakStorage(SimpleNamespace(extra_config=json, **config), {})
         stack.enter_context(closing(made)).register_mem_pool_host(pool)
+        made.updater = Updater()
         return made
 
     with ExitStack() as stack:
@@ -119,6 +132,13 @@ def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):
     assert storage(pool, model={"download_dir": "another"}).exists("a")
 
 
+@pytest.mark.parametrize("name", ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"])
+def test_engines_whose_environments_lay_pages_out_differently_share_none(storage, monkeypatch, name):
+    assert storage(Pool(1)).batch_set_v1(["a"], tokens(0)) == [True]
+    monkeypatch.setenv(name, "another")
+    assert not storage(Pool(1)).exists("a")
+
+
 def test_engines_with_other_weights_at_one_path_share_no_page(storage, tmp_path):
     pool, model = Pool(1), {"model_path": str(tmp_path)}
     (tmp_path / "model.safetensors").write_bytes(b"old")
@@ -126,6 +146,44 @@ def test_engines_with_other_weights_at_one_path_share_no_page(storage, tmp_path)
     assert storage(pool, model=model).exists("a")
     (tmp_path / "model.safetensors").write_bytes(b"new")
     assert not storage(pool, model=model).exists("a")
+
+
+def test_engines_with_another_configuration_or_adapter_at_one_path_share_no_page(
+    storage, tmp_path, monkeypatch
+):
+    pool, model = Pool(1), {"model_path": str(tmp_path / "model")}
+    monkeypatch.setattr(Context.lora, "lora_paths", [SimpleNamespace(lora_path=str(tmp_path / "adapter"))])
+    for name in ["model", "adapter"]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "weights.safetensors").write_bytes(b"old")
+    for changed in ["model/config.json", "adapter/weights.safetensors"]:
+        assert storage(pool, model=model).batch_set_v1(["a"], tokens(0)) == [True]
+        assert storage(pool, model=model).exists("a")
+        (tmp_path / changed).write_bytes(b"new")
+        assert not storage(pool, model=model).exists("a")
+
+
+@pytest.mark.parametrize("why", ["a branch", "a daemon", "a late backend"])
+def test_engines_whose_weights_are_unknown_share_only_by_a_tag(storage, monkeypatch, why):
+    pool, model = (
+        Pool(1),
+        {"a branch": {"revision": None}, "a daemon": {"weight_cache_mode": "client"}}.get(why, {}),
+    )
+    if why == "a late backend":
+        monkeypatch.setattr(Context.memory, "hicache_storage_backend", None)
+    for tag in [None, "tag"]:
+        assert storage(pool, {"weights_tag": tag}, model).batch_set_v1(["a"], tokens(0)) == [True]
+        assert storage(pool, {"weights_tag": tag}, model).exists("a") == bool(tag)
+
+
+def test_an_engine_that_was_given_weights_stores_nothing_until_it_is_cleared_and_then_alone(storage):
+    updated, other = storage(Pool(1)), storage(Pool(1))
+    assert other.batch_set_v1(["a"], tokens(0)) == [True] and updated.exists("a")
+    assert updated.updater._observe_weight_load("tensor") == "tensor"
+    assert not updated.exists("a") and updated.batch_set_v1(["b"], tokens(0)) == [False]
+    updated.clear()
+    assert other.batch_set_v1(["a"], tokens(0)) == updated.batch_set_v1(["b"], tokens(0)) == [True]
+    assert [each.exists(key) for each in [updated, other] for key in "ab"] == [False, True, True, False]
 
 
 def test_clearing_forgets_every_page_or_raises_and_a_dead_server_gives_misses(storage, server):

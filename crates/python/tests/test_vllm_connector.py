@@ -10,18 +10,21 @@ from unittest.mock import MagicMock
 
 import numpy
 import pytest
+from stand_ins import request
 
 from lanebreak.vllm._layout import differences
 from lanebreak.vllm._pools import Layer
 
 ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
-vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request""".split()
+vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request
+vllm.v1.engine.core""".split()
+COMMIT = "c" * 40
 
 
 @pytest.fixture
-def load(monkeypatch):
-    stand_in = MagicMock(__version__="0.32.0", KVConnectorBase_V1=object, KVConnectorMetadata=object)
-    stand_in.KVConnectorHandshakeMetadata = object
+def load(monkeypatch, engines_start):
+    stand_in = MagicMock(__version__="0.32.0", KVConnectorBase_V1=Base, KVConnectorMetadata=object)
+    stand_in.KVConnectorHandshakeMetadata, stand_in.KVConnectorRole.SCHEDULER = object, "scheduler"
     for name in ABSENT:
         monkeypatch.setitem(sys.modules, name, stand_in)
     yield lambda name: importlib.import_module(f"lanebreak.vllm.{name}")
@@ -34,11 +37,40 @@ class Unset(SimpleNamespace):
         return None
 
 
-def layout(load, hf=(), media=(), lora=None, **model):
+class Base:
+    def __init__(self, *_):
+        pass
+
+
+def new_engine_core():
+    """For the next connector. Each engine has a process, and so a class, of its own."""
+
+    class EngineCore:
+        def collective_rpc(self, method, timeout=None):
+            return [method]
+
+        def add_lora(self, lora_request):
+            return True
+
+    sys.modules["vllm.v1.engine.core"].EngineCore = EngineCore
+    return EngineCore()
+
+
+def adapter_at(path, weights=None, **fields):
+    if weights:
+        path.mkdir(exist_ok=True)
+        (path / "adapter_model.safetensors").write_text(weights)
+    return Unset(**dict(lora_name="a", lora_int_id=1, lora_path=str(path)) | fields)
+
+
+def layout(load, hf=(), media=(), lora=None, load_format="auto", tag=None, **model):
+    model = {"model": "someone/model", "revision": COMMIT} | model
     hf = {"rope_parameters": {"rope_type": "default", "rope_theta": 10_000}} | dict(hf)
-    model = Unset(**model, hf_config=SimpleNamespace(to_dict=hf.copy), multimodal_config=Unset(**dict(media)))
+    model = Unset(**model, hf_config=Unset(**hf, to_dict=hf.copy), multimodal_config=Unset(**dict(media)))
     connector = object.__new__(load("_connector").LanebreakConnector)
     connector._config = Unset(model_config=model, cache_config=Unset(), lora_config=lora)
+    connector._config.load_config = Unset(load_format=load_format)
+    connector._config.kv_transfer_config = Unset(kv_connector_extra_config={"weights_tag": tag})
     connector._block_tokens, connector._engine, connector._cache = 16, Unset(), Unset()
     return connector._layout({"layer": Unset(shape=(1, 2), stride=lambda: (2, 1), device=Unset())})
 
@@ -53,6 +85,7 @@ def layout(load, hf=(), media=(), lora=None, **model):
         ({"code_revision": "main"}, "code_revision"),
         ({"media": {"mm_processor_kwargs": {"do_normalize": False}}}, "mm_processor_kwargs"),
         ({"lora": Unset(target_modules=["q_proj"])}, "target_modules"),
+        ({"load_format": "pt"}, "load_format"),
     ],
 )
 def test_engines_differ_by_name_in_each_setting_that_decides_the_kv(load, change, name):
@@ -80,16 +113,7 @@ def test_engines_differ_in_the_commit_that_one_revision_stood_for(load):
     [
         pytest.param("model.safetensors", slice(3_000_000, 3_040_000), id="a tensor"),
         pytest.param("model.safetensors", slice(3_010_000, 3_010_002), id="a weight"),
-        pytest.param(
-            "part/model.safetensors",
-            slice(3_000_000, 3_040_000),
-            id="a folder further down",
-            marks=pytest.mark.xfail(
-                reason="bug-engines-share-kv-across-a-small-change-of-weights",
-                strict=True,
-                raises=AssertionError,
-            ),
-        ),
+        pytest.param("part/model.safetensors", slice(3_000_000, 3_040_000), id="a folder further down"),
     ],
 )
 def test_engines_differ_in_the_weights_that_one_path_held(load, tmp_path, name, changed):
@@ -121,6 +145,83 @@ def test_engines_differ_if_their_disks_fail_to_give_the_weights(load, tmp_path):
     # A regular file, whose first byte gives an I/O error.
     (tmp_path / "model.safetensors").symlink_to("/proc/self/mem")
     assert "weights" in differences(layout(load, model=str(tmp_path)), layout(load, model=str(tmp_path)))
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        {"revision": None},
+        {"model_weights": "s3://bucket/model", "revision": None},
+        {"load_format": "dummy"},
+        {"hf": {"text_model_id": "someone/else"}},
+    ],
+)
+def test_engines_whose_weights_are_unknown_agree_only_by_a_tag(load, source):
+    assert "weights" in differences(layout(load, **source), layout(load, **source))
+    assert differences(layout(load, **source, tag="a"), layout(load, **source, tag="a")) == ""
+
+
+def test_an_engine_that_has_its_weights_from_those_that_it_joined_agrees_with_none(load, monkeypatch):
+    first = layout(load)
+    monkeypatch.setenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH", "1")
+    assert "weights" in differences(first, layout(load))
+
+
+@pytest.fixture
+def engine(load):
+    def engine(tag=None):
+        module, core, config = load("_connector"), new_engine_core(), MagicMock()
+        module.check_engine, module.envs = MagicMock(), Unset(VLLM_NIXL_SIDE_CHANNEL_PORT=5600)
+        module.envs.VLLM_NIXL_SIDE_CHANNEL_HOST = "localhost"
+        config.parallel_config = Unset(tensor_parallel_size=1, data_parallel_index=0)
+        config.kv_transfer_config.kv_connector_extra_config = {"weights_tag": tag}
+        cache = Unset(kv_cache_groups=[Unset(kv_cache_spec=Unset(block_size=16))])
+        connector = module.LanebreakConnector(config, "scheduler", cache)
+        connector.core = core
+        return connector
+
+    return engine
+
+
+def offer(prefill, adapter=None):
+    done = request("p", {"do_remote_decode": True}, lora_request=adapter)
+    return prefill._scheduler.finished(done, range(10), completed=True)
+
+
+def is_loaded(decode, params, adapter=None, while_it_waits=lambda: None):
+    waiting = request(object(), params, lora_request=adapter)
+    decode.on_new_request(waiting)
+    while_it_waits()
+    return decode.get_num_new_matched_tokens(waiting, 0)[0] > 0
+
+
+def test_a_decoder_loads_nothing_of_an_adapter_whose_path_held_other_weights(engine, tmp_path):
+    prefill, decode, adapter = engine(), engine(), adapter_at(tmp_path, "old")
+    assert decode.core.add_lora(adapter) is True
+    old = offer(prefill, adapter)
+    assert is_loaded(engine(), old, adapter)
+    adapter_at(tmp_path, "newer")
+    assert not is_loaded(engine(), old, adapter) and is_loaded(engine(), offer(engine(), adapter), adapter)
+    # These two may have either: each has loaded the old, and loads the new if it evicts that.
+    assert not is_loaded(decode, offer(engine(), adapter), adapter) and not is_loaded(decode, old, adapter)
+    assert not is_loaded(engine(), offer(prefill, adapter), adapter)
+
+
+def test_an_adapter_that_cannot_be_identified_is_loaded_only_by_a_tag(engine):
+    adapter = adapter_at("someone/adapter")
+    assert not is_loaded(engine(), offer(engine(), adapter), adapter)
+    assert is_loaded(engine("tag"), offer(engine("tag"), adapter), adapter)
+
+
+@pytest.mark.parametrize("method", ["reload_weights", "update_weights", lambda worker: None])
+def test_an_engine_that_was_given_weights_neither_gives_nor_loads_without_a_tag(engine, method):
+    changed, tagged = engine(), engine("tag")
+    assert changed.core.collective_rpc("get_model_inspection") == ["get_model_inspection"]
+    assert is_loaded(changed, offer(engine()))
+    assert not is_loaded(changed, offer(engine()), None, lambda: changed.core.collective_rpc(method=method))
+    assert not is_loaded(changed, offer(engine())) and not is_loaded(engine(), offer(changed))
+    tagged.core.collective_rpc(method)
+    assert is_loaded(tagged, offer(engine("tag")))
 
 
 def test_every_thread_selects_the_gpu_of_its_rank_before_it_uses_cuda(load):

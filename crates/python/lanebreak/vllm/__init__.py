@@ -3,6 +3,7 @@
 _connector   vLLM's interface. Only this and the next import vLLM
 _lmcache     `LanebreakLMCacheConnector`, which is apart from the rest: see docs/cache.md
 _layout      which engines are supported, and what two of them must agree on
+_changes     which weights a request gets, as the engine's own and its adapters' are replaced
 _offer       what a prefill engine gives out, as `kv_transfer_params`
 _scheduler   turns the scheduler's events into orders for the workers
 _worker      carries the orders out, on a thread of its own

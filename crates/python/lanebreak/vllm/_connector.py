@@ -1,6 +1,7 @@
 """vLLM's connector interface, put in the terms of `Scheduler` and `Worker`. vLLM makes one connector for each."""
 
 import hashlib
+import secrets
 import socket
 from dataclasses import dataclass
 from typing import Any
@@ -19,7 +20,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
-from ._layout import Layout, check_engine, model_facts, unsupported
+from ._changes import Changes
+from ._layout import Layout, check_engine, model_facts, unsupported, weights_tag
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
@@ -63,12 +65,18 @@ class LanebreakConnector(KVConnectorBase_V1):
         self._worker: Worker | None = None
         self._receiving_gpu: Cuda | None = None
         if role == KVConnectorRole.SCHEDULER:
+            # Late, since it imports the connectors.
+            from vllm.v1.engine.core import EngineCore
+
+            self._changes = Changes(weights_tag(vllm_config))
+            self._changes.follow(EngineCore)
             self._scheduler = Scheduler(
                 self._engine,
                 transfer.engine_id,
                 self._block_tokens,
                 prefills=self._prefills,
                 decodes=self._decodes,
+                weights_for=self._weights_for,
             )
             # vLLM's default is to fail the request, and a default cannot be told from a choice.
             if self._extra.get("recompute", True):
@@ -99,6 +107,13 @@ class LanebreakConnector(KVConnectorBase_V1):
 
     def build_connector_meta(self, scheduler_output: Any) -> Orders:
         return Orders(self._scheduler.secret, self._scheduler.take_orders())
+
+    def _weights_for(self, request: Any) -> str:
+        """A tag vouches that the engines are given new weights together."""
+        adapter = self._changes.of_adapter(request.lora_request)
+        if adapter is None:
+            return secrets.token_hex(16)
+        return adapter if weights_tag(self._config) else adapter + self._changes.era
 
     # In each worker.
 

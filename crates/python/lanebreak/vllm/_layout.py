@@ -4,10 +4,11 @@ Pages are copied as bytes, so both ends must mean the same by them. Whatever wou
 """
 
 import hashlib
+import os
 from collections.abc import Mapping, Set
 from typing import Any, TypeAlias
 
-from .._weights import weights_digest
+from .._weights import identify
 from ..errors import SetupError
 
 Layout: TypeAlias = Mapping[str, str]
@@ -20,6 +21,9 @@ _WORD_BYTES = 8
 # By the part of vLLM's configuration that has them. Some rotary embeddings are scaled by `max_model_len`.
 _OF_THE_MODEL = """model revision code_revision model_impl model_class_overrides quantization quantization_config dtype
 max_model_len disable_sliding_window""".split()
+_OF_LOADING = ["load_format", "ignore_patterns"]
+# Where a model's configuration names other models, whose weights it loads.
+_OTHER_MODELS = ["text_model_id", "audio_model_id"]
 _OF_MEDIA = ["mm_processor_kwargs", "media_io_kwargs", "video_pruning_rate"]
 _OF_ADAPTERS = ["target_modules", "enable_tower_connector_lora", "enable_mixed_moe_lora_format"]
 # A longer fact is compared by its hash.
@@ -65,9 +69,10 @@ def model_facts(config: Any) -> Layout:
     """The weights and settings that decide which KV a prompt has."""
     model = config.model_config
     facts = {name: getattr(model, name) for name in _OF_THE_MODEL}
-    # A branch on a hub moves, and a path may be given other weights.
     facts["revision"] = getattr(model.revision, "resolved", model.revision)
-    facts["the digest of the weights"] = weights_digest(model.model)
+    facts |= {name: getattr(config.load_config, name) for name in _OF_LOADING}
+    facts["the pattern of the shards"] = (config.load_config.model_loader_extra_config or {}).get("pattern")
+    facts["the identity of the weights"] = weights_of(model, config)
     # As the model was built from it, so with any `hf_overrides`.
     facts |= {f"the model's {name}": value for name, value in model.hf_config.to_dict().items()}
     facts.pop("the model's transformers_version", None)
@@ -77,6 +82,27 @@ def model_facts(config: Any) -> Layout:
     if "video_pruning_rate" in facts:
         facts["video_pruning_method"] = model.multimodal_config.video_pruning_method
     return {name: _in_words(fact) for name, fact in facts.items()}
+
+
+def weights_tag(config: Any) -> str | None:
+    tag: str | None = config.kv_transfer_config.kv_connector_extra_config.get("weights_tag")
+    return tag
+
+
+def weights_of(model: Any, config: Any, loading: Any = None) -> str:
+    """Of the engine's model, or of its draft's."""
+    doubts = [f"some come from its {name}" for name in _OTHER_MODELS if getattr(model.hf_config, name, None)]
+    if os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
+        doubts.append("they come from the engines that it has joined")
+    return identify(
+        # For an object store, `model` is a copy of the configuration alone.
+        model.model_weights or model.model,
+        weights_tag(config),
+        revision=model.revision,
+        load_format=(loading or config.load_config).load_format,
+        download_dir=(loading or config.load_config).download_dir,
+        doubt=", and ".join(doubts),
+    )
 
 
 def _in_words(fact: object) -> str:

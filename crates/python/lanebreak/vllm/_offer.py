@@ -95,14 +95,14 @@ def _number(name: str, given: Any) -> int:
     raise ValueError(f"{name} is no number from 0 to {MAX_NUMBER}")
 
 
-def prompt_digest(request: Any, tokens: int) -> str:
+def prompt_digest(request: Any, tokens: int, weights: str = "") -> str:
     """Covers all of a request that decides the KV of its first `tokens` tokens, or who may share that KV."""
     # As in vLLM's own hashes, with the path, since a name may be given to another adapter.
     adapter = (lora.lora_name, lora.lora_path) if (lora := request.lora_request) else None
     media = [(item.identifier, item.mm_position.offset) for item in request.mm_features]
     # Where a prompt mixes tokens and embeddings, this says which place has which.
     is_token = request.prompt_is_token_ids and request.prompt_is_token_ids[:tokens]
-    digest = hashlib.sha256(json.dumps([adapter, media, request.cache_salt, is_token]).encode())
+    digest = hashlib.sha256(json.dumps([weights, adapter, media, request.cache_salt, is_token]).encode())
     digest.update(array("q", request.all_token_ids[:tokens]))
     if request.prompt_embeds is not None:
         digest.update(request.prompt_embeds[:tokens].float().contiguous().numpy(force=True))

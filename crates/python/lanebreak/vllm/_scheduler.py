@@ -7,7 +7,7 @@ answers each `Hold` and each `Load` exactly once, and vLLM keeps the request's b
 import itertools
 import logging
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -61,12 +61,23 @@ Order: TypeAlias = Hold | Claim | Load | Drop | Abort
 
 
 class Scheduler:
-    def __init__(self, engine: Engine, engine_id: str, block_tokens: int, *, prefills: bool, decodes: bool):
+    def __init__(
+        self,
+        engine: Engine,
+        engine_id: str,
+        block_tokens: int,
+        *,
+        prefills: bool,
+        decodes: bool,
+        weights_for: Callable[[Any], str] = lambda _: "",
+    ):
+        """`weights_for` names the weights that a request would get now, where the layout does not."""
+        self._weights_for = weights_for
         self.secret = secrets.token_bytes(32)
         self._engine, self._engine_id, self._block_tokens = engine, engine_id, block_tokens
         self._prefills, self._decodes = prefills, decodes
         self._serials = itertools.count(1)
-        self._claimed: dict[str, Offer] = {}
+        self._claimed: dict[str, tuple[Offer, str]] = {}
         self._loaded: set[str] = set()
         self._orders: list[Order] = []
 
@@ -88,25 +99,32 @@ class Scheduler:
             log.warning("Recomputing %s: tensor_parallel_size is %d there and %d here", request_id, *sizes)
             return
         self._orders.append(Claim(request_id, engine, offer))
-        if 0 < offer.tokens <= request.num_tokens and offer.prompt == prompt_digest(request, offer.tokens):
-            self._claimed[request_id] = offer
+        weights, fits = self._weights_for(request), 0 < offer.tokens <= request.num_tokens
+        if fits and offer.prompt == prompt_digest(request, offer.tokens, weights):
+            self._claimed[request_id] = offer, weights
             return
         self._orders.append(Drop(request_id))
         # vLLM's server makes such a request, with no real prompt, only to have an offer given back.
         if not request.abort_immediately:
-            log.warning("Recomputing %s: its blocks were offered for another prompt", request_id)
+            log.warning(
+                "Recomputing %s: its blocks were offered for another prompt, or other weights", request_id
+            )
 
     def tokens_to_load(self, request: Any, computed_tokens: int) -> int:
         """Beyond those in the local prefix cache, which vLLM gives in whole blocks."""
-        offer = self._claimed.get(request.request_id)
-        return max(offer.tokens - computed_tokens, 0) if offer else 0
+        offer, weights = self._claimed.get(request.request_id, (None, ""))
+        # The weights may have been replaced while it waited.
+        return (
+            max(offer.tokens - computed_tokens, 0) if offer and weights == self._weights_for(request) else 0
+        )
 
     def allocated(self, request: Any, blocks: Sequence[int], tokens_to_load: int) -> None:
         """`blocks` are all the request's, and the first may be shared with other requests.
 
         A claim is used once, so a request that is preempted, or whose load failed, is computed here.
         """
-        if not (offer := self._claimed.pop(request.request_id, None)):
+        offer, _ = self._claimed.pop(request.request_id, (None, ""))
+        if not offer:
             return
         if tokens_to_load:
             first = (offer.tokens - tokens_to_load) // self._block_tokens
@@ -132,7 +150,8 @@ class Scheduler:
         if not (wanted and completed and tokens > 0):
             return None
         held = tuple(blocks[: self._blocks_for(tokens)])
-        offer = Offer(next(self._serials), held, tokens, prompt_digest(request, tokens)).signed(self.secret)
+        prompt = prompt_digest(request, tokens, self._weights_for(request))
+        offer = Offer(next(self._serials), held, tokens, prompt).signed(self.secret)
         self._orders.append(Hold(request_id, offer))
         return {
             "do_remote_prefill": True,

@@ -1,0 +1,72 @@
+"""Which weights a running engine gives a request: whether its own have been replaced, and those of an adapter.
+
+vLLM's workers load an adapter whenever they lack it, from whatever its path then holds, and vLLM caches KV by the
+adapter's name and path. So an adapter is known only for as long as its files are those that were first seen.
+"""
+
+import functools
+import hashlib
+import os
+import secrets
+from pathlib import Path
+from typing import Any
+
+from .._log import log
+from .._weights import Stamp, Unidentified, commit, digest, stamp, warn, watch
+
+# The methods of its workers that vLLM calls while it serves, and that leave the weights alone.
+_HARMLESS = """checkpoint_prepare checkpoint_restore compute_weight_checksums get_model_inspection
+init_weight_transfer_engine release_late_interaction_query_cache save_sharded_state shutdown_weight_transfer_engine
+""".split()
+_REMEMBERED_DIGESTS = 65_536
+
+
+class Changes:
+    def __init__(self, tag: str | None) -> None:
+        self.era = ""
+        """Empty for as long as the engine has the weights that it started with, and then its own."""
+        self._tag = tag
+        # By an adapter's number, and by its name and path: what it was first seen as, or `None` once that has changed.
+        self._first_seen: dict[object, object] = {}
+        self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
+
+    def follow(self, engine_core: type) -> None:
+        """Every way in which vLLM gives its workers weights passes these, in the scheduler's process."""
+
+        def called(method: object, *_: object, **__: object) -> None:
+            if method not in _HARMLESS:
+                self.begin_era(f"its workers have run {method!s:.50}")
+
+        def adding(lora_request: Any) -> None:
+            self.of_adapter(lora_request)
+
+        watch(engine_core, "collective_rpc", called)
+        watch(engine_core, "add_lora", adding)
+
+    def begin_era(self, why: str) -> None:
+        if not self.era:
+            log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
+        self.era = secrets.token_hex(16)
+
+    def of_adapter(self, adapter: Any) -> str | None:
+        """Empty for no adapter, and `None` for one that cannot be identified."""
+        if not adapter:
+            return ""
+        name, path, found = adapter.lora_name, adapter.lora_path, ""
+        try:
+            state = adapter_state(path)
+            found = state if isinstance(state, str) else self._digest(Path(path).expanduser(), state)
+            seen, keys = (name, path, state), [adapter.lora_int_id, (name, path)]
+            if changed := [key for key in keys if self._first_seen.setdefault(key, seen) != seen]:
+                self._first_seen |= dict.fromkeys(changed)
+                raise Unidentified("the adapter has been replaced")
+        except (Unidentified, OSError) as why:
+            if not self._tag:
+                warn(path, str(why))
+                return None
+        return hashlib.sha256(repr([name, path, adapter.is_3d_lora_weight, found]).encode()).hexdigest()
+
+
+def adapter_state(path: str) -> Stamp | str:
+    """Its files, or its commit on a hub."""
+    return stamp(Path(local)) if os.path.exists(local := os.path.expanduser(path)) else commit(path)

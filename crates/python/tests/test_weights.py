@@ -1,0 +1,146 @@
+"""Which weights are taken for the same, and which for no others."""
+
+import os
+import sys
+import time
+from types import SimpleNamespace
+
+import pytest
+from support import run_python
+
+from lanebreak import _weights
+from lanebreak._weights import identify
+
+OLD, NEW = "0" * 40, "1" * 40
+
+
+@pytest.fixture
+def model(tmp_path):
+    return make(tmp_path / "models/current", "old")
+
+
+def make(folder, weights):
+    (folder / "part").mkdir(parents=True)
+    for name in ["model.safetensors", "part/model.safetensors", "pytorch_model.bin", "config.json"]:
+        (folder / name).write_text(f"{weights} {name}")
+    return folder
+
+
+def is_known(source, tag=None, **how):
+    return identify(str(source), tag, **how) == identify(str(source), tag, **how)
+
+
+def swap(one, other):
+    one.rename(aside := one.with_name("aside"))
+    other.rename(one)
+    aside.rename(other)
+
+
+@pytest.mark.parametrize(
+    "name", ["config.json", "model.safetensors.index.json", "hf_quant_config.json", "modeling.py", "a/b/c.pt"]
+)
+def test_whatever_says_how_the_weights_are_used_is_part_of_them(engines_start, model, name):
+    before = identify(str(model), None)
+    (model / name).parent.mkdir(parents=True, exist_ok=True)
+    (model / name).write_text("other")
+    assert is_known(model) and identify(str(model), None) != before
+
+
+def test_a_file_that_is_renamed_may_no_longer_be_the_one_that_is_loaded(engines_start, model):
+    before = identify(str(model), None)
+    (model / "model.safetensors").rename(model / "consolidated.safetensors")
+    assert identify(str(model), None) != before
+
+
+def test_a_trainers_checkpoints_are_not_read_and_a_loop_of_links_ends(engines_start, model):
+    before = identify(str(model), None)
+    for name in ["checkpoint-500", "global_step7", ".git"]:
+        make(model / name, "earlier")
+    (model / "part/loop").symlink_to(model)
+    assert identify(str(model), None) == before
+
+
+def test_weights_that_no_file_shows_equal_no_others_unless_a_tag_vouches(engines_start, model, caplog):
+    (bare := model.with_name("bare")).mkdir()
+    (bare / "config.json").write_text("{}")
+    unknown = [(source, {}) for source in ["s3://bucket/model", "someone/model", model / "deleted", bare]]
+    unknown += [(model, {"load_format": name}) for name in ["dummy", "tensorizer", "remote_instance"]]
+    for source, how in unknown:
+        assert not is_known(source, **how) and is_known(source, "tag", **how)
+        assert identify(str(source), "tag", **how) != identify(str(source), "other", **how)
+    assert f"the KV of {bare} is not shared" in caplog.text and "weights_tag" in caplog.text
+
+
+def test_a_tag_does_not_hide_that_the_files_differ(engines_start, model):
+    assert identify(str(model), "tag") != identify(str(make(model.with_name("new"), "new")), "tag")
+
+
+CHANGES = {
+    "a file is overwritten": lambda old, new: (old / "part/model.safetensors").write_text("new"),
+    "a file is moved in": lambda old, new: (new / "model.safetensors").rename(old / "model.safetensors"),
+    "a file is removed": lambda old, new: (old / "model.safetensors").unlink(),
+    "the folder is swapped": swap,
+    "a folder above is swapped": lambda old, new: swap(old.parent, new.parent),
+    "a link on the way is turned": lambda old, new: turn(old.parents[1] / "inner", new.parent),
+}
+
+
+def turn(link, target):
+    link.unlink()
+    link.symlink_to(target)
+
+
+@pytest.fixture
+def behind_links(model, tmp_path):
+    (tmp_path / "inner").symlink_to("models")
+    (tmp_path / "outer").symlink_to("inner/current")
+    return tmp_path / "outer"
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_files_that_change_as_an_engine_starts_equal_none(engines_start, model, behind_links, change):
+    """It may have loaded the old ones, or some of each."""
+    new = make(model.parents[1] / "staged/current", "new")
+    engines_start.now()
+    (model.parent / "engine.log").touch()
+    model.parent.chmod(0o755)
+    assert is_known(behind_links)
+    CHANGES[change](model, new)
+    assert not is_known(behind_links) and is_known(behind_links, "tag")
+
+
+@pytest.mark.xfail(
+    reason="bug-engines-share-kv-across-a-small-change-of-weights", strict=True, raises=AssertionError
+)
+def test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind(model, monkeypatch):
+    monkeypatch.setattr(_weights, "_process_start_ns", lambda: time.time_ns() + 3_600 * 10**9)
+    (model / "model.safetensors").write_text("new")
+    assert not is_known(model)
+
+
+def test_an_engine_begins_to_start_when_its_process_does(model):
+    assert not is_known(model)
+    # The kernel tells a process's start to a tick.
+    time.sleep(3 / os.sysconf("SC_CLK_TCK"))
+    program = "import sys, lanebreak._weights as it; print(it.identify(sys.argv[1], None))"
+    assert run_python(program, model) == run_python(program, model)
+
+
+def test_a_branch_of_a_hub_is_known_by_the_commit_that_this_host_had(engines_start, tmp_path, monkeypatch):
+    def download(commit, cache="default"):
+        copy = tmp_path / cache / "models--someone--model"
+        for folder in ["refs", f"snapshots/{commit}"]:
+            (copy / folder).mkdir(parents=True, exist_ok=True)
+        (copy / "refs/main").write_text(commit)
+
+    constants = SimpleNamespace(HF_HUB_CACHE=str(tmp_path / "default"))
+    monkeypatch.setitem(sys.modules, "huggingface_hub.constants", constants)
+    engines_start.now()
+    download(OLD)
+    assert identify("someone/model", None) == OLD
+    download(NEW)
+    assert not is_known("someone/model") and identify("someone/model", None, revision=OLD) == OLD
+    engines_start.now()
+    assert identify("someone/model", None) == NEW and not is_known("someone/model", revision="other")
+    download(OLD, "chosen")
+    assert not is_known("someone/model", download_dir=str(tmp_path / "chosen"))
