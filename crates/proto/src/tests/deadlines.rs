@@ -194,3 +194,54 @@ fn a_clock_whose_readings_come_round_costs_no_call_and_lets_none_start_late() {
         assert_eq!(network.executed.len(), 2);
     }
 }
+
+/// After 36 minutes a reading that has passed seems yet to come. Only checks of the session keep it alive meanwhile.
+#[test]
+fn a_request_that_is_held_until_its_deadline_has_come_round_does_not_start() {
+    for minutes in [20, 29, 30, 31, 37, 70] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.sent.clear();
+        network.script = Box::new(|_| vec![]);
+        network.call(0, 1, ECHO, payload(10));
+        network.run(2_000 * MS);
+        let held = network.sent[0].clone();
+        network.script = Box::new(|_| on_time());
+        for _ in 0..3 * minutes {
+            let check = network.connect(0, 1);
+            assert!(network.finish(check).is_ok());
+            network.run(20_000 * MS);
+        }
+        network.inject(held, network.now);
+        network.run(MS);
+        assert_eq!(network.executed.len(), 1, "after {minutes} minutes");
+        network.echo(0, 1, 10);
+        network.assert_nothing_is_left();
+    }
+}
+
+/// The server is stopped, and is then not told how long the request has lain in its socket.
+#[test]
+fn a_request_that_lies_in_a_socket_until_its_deadline_has_come_round_does_not_start() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
+    network.sent.clear();
+    network.call(0, 1, ECHO, payload(10));
+    network.run(Duration::from_secs(40 * 60));
+    network.hosts[1].frozen = false;
+    let Packet { from, to, bytes, .. } = &network.sent[0];
+    network.hosts[1].express.handle_packet(network.now, *from, *to, bytes);
+    network.run(MS);
+    assert_eq!(network.executed.len(), 1);
+}
+
+#[test]
+fn a_session_that_makes_calls_outlasts_many_turns_of_the_readings() {
+    let mut network = Network::new(2);
+    for _ in 0..1_000 {
+        network.echo(0, 1, 10);
+        network.run(20_000 * MS);
+    }
+    assert_eq!(network.hosts[0].express.counters().sessions_opened, 1);
+}

@@ -165,6 +165,13 @@ impl Network {
         self.start(from, self.new_call(to, method, body)).0
     }
 
+    pub fn connect(&mut self, from: usize, to: usize) -> usize {
+        self.results.push(None);
+        let (token, now) = (self.results.len() - 1, self.clock(from));
+        self.hosts[from].express.connect(now, address(to), token);
+        token
+    }
+
     /// Makes one call that must succeed.
     pub fn echo(&mut self, from: usize, to: usize, length: usize) {
         let call = self.call(from, to, ECHO, payload(length));

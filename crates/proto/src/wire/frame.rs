@@ -134,8 +134,8 @@ impl Stamp {
     }
 }
 
-/// A time on a server's clock (rule D4). It is the low bits of its microseconds, which come round after 71 minutes: far
-/// longer than a call's number stays unrecorded.
+/// A time on a server's clock (rule D4). It is the low bits of its microseconds, which come round after 71 minutes. No
+/// session lets a call's number stay unrecorded for half of that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable)]
 #[repr(C)]
 pub(crate) struct Reading(U32);

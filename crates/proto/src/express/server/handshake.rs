@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::Server;
 use super::session::Session;
+use super::{FORGET_AFTER, Server};
 use crate::CALL_LIFETIME;
 use crate::express::Shared;
 use crate::express::channel::{Channel, Side};
@@ -52,7 +52,10 @@ impl Server {
         let is_valid = |id: &SessionId| {
             self.sessions.get(id).is_some_and(|session| {
                 let channel = &session.channel;
-                channel.peer == from && channel.key.0 == hello.key.get() && now < session.heard_at + VALID_FOR
+                channel.peer == from
+                    && channel.key.0 == hello.key.get()
+                    && now < session.heard_at + VALID_FOR
+                    && session.is_usable(now + FORGET_AFTER)
             })
         };
         let previous = Some(SessionId(hello.previous.get())).filter(is_valid);

@@ -92,7 +92,8 @@ impl Server {
         let id = SessionId(packet.header.session.get());
         // Whoever outran the hello chose the session's address. The caller's own packets must bear it out (rule K7).
         let is_from_peer = |session: &Session| session.is_confirmed || session.channel.peer.ip() == from.ip();
-        let Some(session) = self.sessions.get_mut(&id).filter(|session| is_from_peer(session)) else {
+        let Some(session) = self.sessions.get_mut(&id).filter(|it| is_from_peer(it) && it.is_usable(now))
+        else {
             if may_reset {
                 let reset = Reset::new(packet.header.session);
                 let (path, _) = Path::unpack(packet.header.number.get());
