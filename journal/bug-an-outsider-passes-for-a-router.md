@@ -23,6 +23,10 @@ So the outsider still succeeds if the real hellos go unanswered for that long. I
 
 Such a router and such an outsider send the same packets. To shut out the one is to shut out the other, unless the caller is told which it has.
 
+Three more ways were thought through, and not built. A challenge proves nothing, since this outsider sees what goes to the forged address, and the welcome is one already.
+A cap on what an untied session is sent, by what it has sent, would fail every response through a relay that is much longer than its request.
+To tie the welcomes of an alias too would make each new session through a relay wait 100 ms, and leave the outsider that has such a lead.
+
 ## Test
 
 What is left is an expected failure in `crates/proto/src/tests/sessions.rs`: `an_outsider_that_is_far_ahead_of_every_packet_has_only_welcomes_sent_to_the_address_that_it_forged`.
@@ -40,4 +44,4 @@ A change in wire version 2. A caller that dials an alias checks two MACs for a n
 An independent review opened this entry again, with the test of what is left, and found that [the fix failed calls with short timeouts](bug-a-rewritten-address-failed-calls-with-short-timeouts.md).
 It checked the changed test, which used to copy the third packet sent and now waits for the first frame. Its limit is the same, and it fails if no welcome is tied.
 
-By a second review's reading, which it did not run: a caller concludes that it cannot tell its own address from a welcome that is not yet verified. An outsider on its link that gets one delivered to `0.0.0.0` would need a lead of only one retry.
+A second review suspected that [a forged welcome could untie the next](bug-a-forged-welcome-untied-the-next.md). It could, and that is mended.

@@ -108,6 +108,10 @@ impl Arrivals<'_> {
         let step_back = self.wall_was_ahead.saturating_sub(wall_ahead(wall_clock, before));
         for batch in self.inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
+            // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule S8).
+            if batch.to.is_some_and(|to| to.is_unspecified()) {
+                continue;
+            }
             let Some(at) = arrival_across(step_back, batch.arrived, wall_clock, self.since..=now) else {
                 continue;
             };

@@ -3,6 +3,8 @@
 use std::net::{SocketAddr, UdpSocket};
 
 use lanebreak::{Failure, Lane, Refusal};
+use lanebreak_test_support::in_own_network;
+use rustix::net::{self, AddressFamily, SendFlags, SocketType, ipproto};
 
 use super::*;
 
@@ -50,4 +52,41 @@ fn a_server_on_a_wildcard_is_reached_at_each_of_its_addresses_by_a_caller_with_s
 fn a_call_to_the_wildcard_itself_goes_to_this_host() {
     let server = echo_builder().bind("0.0.0.0:0").unwrap();
     assert_eq!(bind(builder()).call(server.address(), "echo", "hello").wait().unwrap(), "hello");
+}
+
+/// Rule S8. The forger has seen a hello's nonce, and has no key.
+#[test]
+fn a_forged_welcome_to_the_wildcard_does_not_make_a_caller_ask_for_untied_ones() {
+    /// The top bit of a hello's `waited`.
+    const UNTIED_AT: usize = 50;
+    in_own_network(|| {
+        let client = builder().bind("0.0.0.0:0").unwrap();
+        let first_hello = || {
+            let (socket, peer) = silent_peer();
+            let (call, mut hello) = (client.call(peer, "echo", "hello"), [0; 200]);
+            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            socket.recv(&mut hello).unwrap();
+            (hello, (socket, call))
+        };
+        let (hello, _open) = first_hello();
+        let mut welcome = [0; 82];
+        welcome[..18].copy_from_slice(&hello[..18]);
+        welcome[0] = 2;
+        let port = client.address().port();
+        send_to_the_wildcard(port, &welcome);
+        // One with another nonce follows it into the same socket, and is counted.
+        welcome[17] ^= 1;
+        silent_peer().0.send_to(&welcome, ("127.0.0.1", port)).unwrap();
+        eventually("both were read", || client.stats().counters.dropped_stray > 0);
+        assert_eq!(first_hello().0[UNTIED_AT] >> 7, 0);
+    });
+}
+
+/// An ordinary socket would put this host's address in its place.
+fn send_to_the_wildcard(port: u16, payload: &[u8]) {
+    let ip = [&[0x45, 0, 0, 0, 0, 0, 0, 0, 64, 17][..], &[0; 10]].concat();
+    let udp = [9, port, 8 + payload.len() as u16, 0].map(u16::to_be_bytes).concat();
+    let raw = net::socket(AddressFamily::INET, SocketType::RAW, Some(ipproto::RAW)).unwrap();
+    let via = SocketAddr::from(([127, 0, 0, 1], 0));
+    net::sendto(raw, &[&ip[..], &udp, payload].concat(), SendFlags::empty(), &via).unwrap();
 }
