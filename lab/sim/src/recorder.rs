@@ -19,6 +19,8 @@ pub(crate) struct Recorder<'a> {
     pub succeeded: usize,
     /// Sessions that are being opened ahead.
     pub connecting: usize,
+    /// When each row's caller stops waiting, if the script checks that.
+    pub deadlines_ns: FxHashMap<usize, u64>,
     trace: &'a [Row],
     payloads: Payloads,
     stand_ins: bool,
@@ -35,6 +37,7 @@ impl<'a> Recorder<'a> {
             stalls: Vec::new(),
             succeeded: 0,
             connecting: 0,
+            deadlines_ns: FxHashMap::default(),
             trace,
             payloads,
             stand_ins: script.options.stand_ins,

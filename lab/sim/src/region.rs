@@ -131,7 +131,7 @@ impl<'a> Region<'a> {
 
     /// Brings the targets of a fault that has just begun or ended into line with all the faults in force.
     fn enforce(&mut self, index: u32) {
-        let Surroundings { script, agenda, network, .. } = &mut self.surroundings;
+        let Surroundings { script, agenda, network, recorder } = &mut self.surroundings;
         let (faults, topology) = (&script.workload.faults, &script.workload.topology);
         let Fault { action, target, .. } = faults[index as usize];
         let own_hosts = self.first_host..self.first_host + self.machines.len();
@@ -145,7 +145,13 @@ impl<'a> Region<'a> {
                 alike.map(|fault| if action.is_outage() { 100.0 } else { fault.value }).fold(0.0, f64::max);
             let (host, in_force) = (Host(number), value > 0.0);
             match action {
-                Action::Kill => self.machines[host.index() - self.first_host].set_dead(in_force, script),
+                Action::Kill => {
+                    let machine = &mut self.machines[host.index() - self.first_host];
+                    if in_force && script.says_goodbye {
+                        machine.close(script, agenda, network, recorder, &mut self.scratch);
+                    }
+                    machine.set_dead(in_force, script);
+                }
                 Action::Pause => self.machines[host.index() - self.first_host].set_paused(in_force, agenda),
                 Action::KillSwitch => network.set_switch(number, in_force),
                 Action::Isolate => network.set_fault(host, PortFault::Isolate, value),

@@ -24,6 +24,10 @@ pub(crate) struct Script<'a> {
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
     pub replay: Option<Replay>,
+    /// A process that is killed closes its endpoint first, unless it is paused.
+    pub says_goodbye: bool,
+    /// All clocks run at the true rate, so no request may be given any time beyond its caller's deadline to start.
+    pub checks_deadlines: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -100,6 +104,8 @@ impl<'a> Script<'a> {
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
             replay: None,
+            says_goodbye: false,
+            checks_deadlines: false,
         }
     }
 

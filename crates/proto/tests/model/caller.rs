@@ -24,6 +24,8 @@ pub struct Caller {
     handshake: Option<(u8, Option<SessionId>)>,
     /// With its next number.
     session: Option<(SessionId, u8)>,
+    /// No call of that session from this number on will run.
+    closed_from: Option<u8>,
 }
 
 impl Caller {
@@ -42,12 +44,21 @@ impl Caller {
             return;
         }
         self.session = Some((session, 0));
-        for call in self.calls.iter_mut().filter(|call| matches!(call, Call::Sent { .. })) {
+        let closed_from = self.closed_from.take();
+        for call in &mut self.calls {
+            let Call::Sent { seq, .. } = *call else { continue };
             *call = match outside.flaw {
                 Some(Flaw::CallMovesToNewSession) => Call::Waiting,
                 Some(Flaw::LostSessionMeansNotExecuted) => Call::Ended(Ending::NotExecuted),
-                _ => Call::Ended(Ending::Unknown),
+                _ => Call::Ended(unless_closed(Ending::Unknown, seq, closed_from)),
             };
+        }
+    }
+
+    pub fn handle_closed(&mut self, session: SessionId, from: u8, outside: &Outside) {
+        if self.session.is_some_and(|(own, _)| own == session || outside.has(Flaw::ClosedSpeaksForAnySession))
+        {
+            self.closed_from = Some(from);
         }
     }
 
@@ -82,7 +93,7 @@ impl Caller {
 
     pub fn end(&mut self, call: u8, ending: Ending, outside: &mut Outside) {
         if let Call::Sent { session, seq, .. } = self.calls[usize::from(call)] {
-            self.calls[usize::from(call)] = Call::Ended(ending);
+            self.calls[usize::from(call)] = Call::Ended(unless_closed(ending, seq, self.closed_from));
             outside.send(Packet::Ack { session, seq });
         }
     }
@@ -90,7 +101,7 @@ impl Caller {
     /// Only a session with no open call is forgotten, but a handshake may be asking after it.
     pub fn forget(&mut self) {
         if !self.calls.iter().any(|call| matches!(call, Call::Sent { .. })) {
-            self.session = None;
+            (self.session, self.closed_from) = (None, None);
         }
     }
 
@@ -99,17 +110,21 @@ impl Caller {
         for call in self.calls.iter_mut().filter(|call| matches!(call, Call::Sent { .. })) {
             *call = Call::Ended(Ending::Unknown);
         }
-        (self.handshake, self.session) = (None, None);
+        (self.handshake, self.session, self.closed_from) = (None, None, None);
         if outside.has(Flaw::NonceRepeatsAfterRestart) {
             self.last_nonce = 0;
         }
     }
 
     /// False for a packet to the caller that can never have an effect, since nonces and numbers do not come back.
-    pub fn may_heed(&self, packet: &Packet) -> bool {
+    pub fn may_heed(&self, packet: &Packet, flaw: Option<Flaw>) -> bool {
         match *packet {
             Packet::Welcome { nonce, .. } => self.handshake.is_some_and(|(open, _)| open == nonce),
             Packet::Answer { session, seq, .. } => self.find(session, seq).is_some(),
+            Packet::Closed { session, .. } if flaw != Some(Flaw::ClosedSpeaksForAnySession) => {
+                self.session.is_some_and(|(own, _)| own == session)
+                    || self.handshake.is_some_and(|(open, _)| open == session.nonce)
+            }
             _ => true,
         }
     }
@@ -118,4 +133,9 @@ impl Caller {
         let is_it = |call| matches!(call, Call::Sent { session: own, seq: number, .. } if (own, number) == (session, seq));
         self.calls.into_iter().position(is_it).map(|index| index as u8)
     }
+}
+
+fn unless_closed(ending: Ending, seq: u8, closed_from: Option<u8>) -> Ending {
+    let will_never_run = closed_from.is_some_and(|from| seq >= from);
+    if ending == Ending::Unknown && will_never_run { Ending::NotExecuted } else { ending }
 }

@@ -11,8 +11,11 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 use self::world::{Flaw, Limits};
 
-const TWO_CALLS: Limits = Limits { calls: 2, hellos: 2, sessions: 2, disasters: 1, flaw: None };
-const ONE_CALL: Limits = Limits { calls: 1, hellos: 3, sessions: 3, disasters: 3, flaw: None };
+const TWO_CALLS: Limits =
+    Limits { calls: 2, hellos: 2, sessions: 2, disasters: 1, closes: false, flaw: None };
+const ONE_CALL: Limits = Limits { calls: 1, hellos: 3, sessions: 3, disasters: 3, closes: false, flaw: None };
+const TWO_CALLS_AND_A_CLOSE: Limits = Limits { hellos: 1, sessions: 1, closes: true, ..TWO_CALLS };
+const ONE_CALL_AND_CLOSES: Limits = Limits { hellos: 2, sessions: 2, disasters: 2, closes: true, ..ONE_CALL };
 
 fn explore(limits: Limits) -> impl Checker<Limits> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
@@ -37,9 +40,16 @@ fn one_call_keeps_the_promises_through_any_three_of_those() {
 }
 
 #[test]
+fn calls_keep_the_promises_when_their_server_closes() {
+    assert_no_counterexample(TWO_CALLS_AND_A_CLOSE);
+    assert_no_counterexample(ONE_CALL_AND_CLOSES);
+}
+
+#[test]
 #[ignore = "takes minutes and gigabytes"]
 fn two_calls_keep_the_promises_in_a_larger_world() {
     assert_no_counterexample(Limits { hellos: 3, sessions: 3, disasters: 2, ..TWO_CALLS });
+    assert_no_counterexample(Limits { closes: true, ..TWO_CALLS });
 }
 
 #[test]
@@ -51,6 +61,9 @@ fn without_any_one_of_the_rules_a_promise_is_broken() {
         (NameRepeatsAfterRestart, ONE_CALL, ONCE),
         (ReplayedHelloRevivesSession, ONE_CALL, ONCE),
         (RequestOpensSession, ONE_CALL, ONCE),
+        (ClosedServerStartsCalls, TWO_CALLS_AND_A_CLOSE, NOT_EXECUTED_IS_FOR_EVER),
+        (ClosedNamesTheFirstGap, TWO_CALLS_AND_A_CLOSE, NOT_EXECUTED_IS_FOR_EVER),
+        (ClosedSpeaksForAnySession, ONE_CALL_AND_CLOSES, NOT_EXECUTED_IS_FOR_EVER),
         (CallMovesToNewSession, ONE_CALL, ONCE),
         (RefusalLeavesNoRecord, ONE_CALL, NOT_EXECUTED_IS_FOR_EVER),
         (RecordGoesWithEntry, ONE_CALL, ONCE),

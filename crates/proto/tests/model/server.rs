@@ -36,6 +36,7 @@ pub struct Server {
     pub opened: u8,
     incarnation: u8,
     count: u8,
+    has_closed: bool,
     sessions: BTreeMap<SessionId, Session>,
 }
 
@@ -73,8 +74,9 @@ impl Server {
         }
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.confirmed = true;
+        let refuses = self.has_closed && !outside.has(Flaw::ClosedServerStartsCalls);
         match frame {
-            Packet::Request { floor, call, .. } => session.request(seq, floor, call, outside),
+            Packet::Request { floor, call, .. } => session.request(seq, floor, call, refuses, outside),
             Packet::Cancel { .. } => session.cancel(seq, outside),
             _ => session.release(seq),
         }
@@ -117,6 +119,19 @@ impl Server {
         }
     }
 
+    pub fn close(&mut self, outside: &mut Outside) {
+        if std::mem::replace(&mut self.has_closed, true) {
+            return;
+        }
+        for (&session, Session { seen, .. }) in &self.sessions {
+            let from = match outside.has(Flaw::ClosedNamesTheFirstGap) {
+                true => (0..).zip(seen).take_while(|&(nth, &seq)| nth == seq).count() as u8,
+                false => seen.last().map_or(0, |last| last + 1),
+            };
+            outside.send(Packet::Closed { session, from });
+        }
+    }
+
     pub fn forget(&mut self, id: SessionId) {
         self.sessions.remove(&id);
     }
@@ -149,13 +164,14 @@ impl Server {
 }
 
 impl Session {
-    fn request(&mut self, seq: u8, floor: u8, call: u8, outside: &Outside) {
+    fn request(&mut self, seq: u8, floor: u8, call: u8, refuses: bool, outside: &Outside) {
         (0..floor).for_each(|ended| self.release(ended));
         if outside.has(Flaw::FloorIsNoRecord) {
             self.seen.retain(|&recorded| recorded >= floor);
         }
         if self.seen.insert(seq) {
-            self.entries.insert(seq, Stage::Arriving { call });
+            let stage = if refuses { Stage::Answered(Ending::NotExecuted) } else { Stage::Arriving { call } };
+            self.entries.insert(seq, stage);
         }
     }
 

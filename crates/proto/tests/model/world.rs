@@ -19,6 +19,8 @@ pub struct Limits {
     pub sessions: u8,
     /// Restarts of either end, and sessions forgotten by either.
     pub disasters: u8,
+    /// Whether a server may close, which it survives for any time.
+    pub closes: bool,
     /// A rule to leave out, and the one promise to check then.
     pub flaw: Option<(Flaw, &'static str)>,
 }
@@ -34,6 +36,12 @@ pub enum Flaw {
     ReplayedHelloRevivesSession,
     /// Rule S3.
     RequestOpensSession,
+    /// Rule S3.
+    ClosedServerStartsCalls,
+    /// Rule S3.
+    ClosedNamesTheFirstGap,
+    /// Rule S3.
+    ClosedSpeaksForAnySession,
     /// Rule O1.
     CallMovesToNewSession,
     /// Rule O2.
@@ -101,6 +109,10 @@ pub enum Packet {
         seq: u8,
         ending: Ending,
     },
+    Closed {
+        session: SessionId,
+        from: u8,
+    },
 }
 
 /// What both ends can touch.
@@ -148,6 +160,7 @@ pub enum Step {
     Sweep(SessionId, u8),
     Run(Job),
     Decline(Job),
+    ServerCloses,
     CallerForgets,
     ServerForgets(SessionId),
     CallerRestarts,
@@ -179,6 +192,7 @@ impl Model for Limits {
             steps.extend([Step::Dispatch, Step::Refuse, Step::Sweep].map(|step| step(session, seq)));
         }
         steps.extend(world.server.jobs.iter().flat_map(|&job| [Step::Run(job), Step::Decline(job)]));
+        steps.extend(self.closes.then_some(Step::ServerCloses));
         if world.disasters < self.disasters {
             steps.extend([Step::CallerForgets, Step::CallerRestarts, Step::ServerRestarts]);
             steps.extend(world.server.sessions().map(Step::ServerForgets));
@@ -195,6 +209,7 @@ impl Model for Limits {
             Step::Deliver(Packet::Answer { session, seq, ending }) => {
                 caller.handle_answer(session, seq, ending, outside)
             }
+            Step::Deliver(Packet::Closed { session, from }) => caller.handle_closed(session, from, outside),
             Step::Deliver(Packet::Hello { nonce, previous }) => server.handle_hello(nonce, previous, outside),
             Step::Deliver(frame) => server.handle_frame(frame, outside),
             Step::SendHello => caller.start_handshake(outside),
@@ -209,6 +224,7 @@ impl Model for Limits {
                 server.answer(job, Ending::Executed { call: job.call }, outside);
             }
             Step::Decline(job) => server.answer(job, Ending::NotExecuted, outside),
+            Step::ServerCloses => server.close(outside),
             Step::CallerForgets => caller.forget(),
             Step::ServerForgets(session) => server.forget(session),
             Step::CallerRestarts => caller.restart(outside),
@@ -219,7 +235,7 @@ impl Model for Limits {
             Step::CallerForgets | Step::ServerForgets(_) | Step::CallerRestarts | Step::ServerRestarts
         ));
         // Worlds that differ only in packets that the caller would ignore for ever are the same world.
-        outside.network.retain(|packet| caller.may_heed(packet));
+        outside.network.retain(|packet| caller.may_heed(packet, outside.flaw));
         (world != *before).then_some(world)
     }
 

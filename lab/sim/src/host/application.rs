@@ -14,6 +14,9 @@ use super::Context;
 use crate::network::address_of;
 use crate::script::Quirk;
 
+/// A deadline travels in whole microseconds, to which each end rounds its own clock.
+const ROUNDING_NS: u64 = 2_000;
+
 /// A call's row, or `None` if it only opens a session.
 pub(super) type Token = Option<usize>;
 
@@ -99,6 +102,10 @@ impl Application {
                 urgent: false,
                 into: None,
             };
+            if script.checks_deadlines {
+                let deadline = call.issued + call.timeout.min(MAX_TIMEOUT);
+                context.recorder.deadlines_ns.insert(row, clock.when(deadline));
+            }
             (call, Some(row))
         });
         protocol.step(now, calls, |row, call| {
@@ -111,6 +118,12 @@ impl Application {
     /// Gives a handler its first poll. Returns its answer if it is done at once. A row's number is the call's method.
     pub fn serve(&mut self, partition: usize, request: &Request, context: &mut Context) -> Option<Answer> {
         let row = request.method.0 as usize;
+        if let Some(deadline_ns) = context.recorder.deadlines_ns.get(&row) {
+            assert!(
+                context.clock.when(request.start_by) <= deadline_ns + ROUNDING_NS,
+                "row {row} may start late"
+            );
+        }
         context.recorder.execute(context.now_ns, (context.host, context.incarnation), row, &request.body);
         match context.script.workload.trace[row].service_ns {
             0 => return Some(answer(row, context)),

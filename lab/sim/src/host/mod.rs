@@ -23,7 +23,7 @@ use self::process::Process;
 use self::processor::{Processor, Schedule};
 pub(crate) use self::thread::ThreadId;
 use crate::agenda::Agenda;
-use crate::network::{Network, Packet};
+use crate::network::{Batch, LaneKind, Network, Packet};
 use crate::recorder::Recorder;
 use crate::script::{Clock, Script};
 
@@ -133,6 +133,37 @@ impl Machine {
         } else if self.process.is_none() {
             self.incarnation += 1;
             self.process = Some(Process::new(self.host, self.incarnation, script));
+        }
+    }
+
+    /// Ends the process's own calls and sends its goodbyes, at no cost. It is killed next.
+    pub fn close(
+        &mut self,
+        script: &Script,
+        agenda: &mut Agenda,
+        network: &mut Network,
+        recorder: &mut Recorder,
+        scratch: &mut Scratch,
+    ) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
+        let now_ns = agenda.now_ns();
+        let now = script.hosts[self.host.index()].clock.read(now_ns);
+        for protocol in process.express.partitions.iter_mut().map(|partition| &mut partition.protocol) {
+            protocol.close(now);
+            assert_eq!(
+                protocol.unfinished_calls(),
+                protocol.unfinished_requests(),
+                "a call outlasts a close"
+            );
+            while let Some(event) = protocol.poll_event() {
+                if let proto::Event::Ended(Some(row), result) = event {
+                    recorder.end(now_ns, row, result);
+                }
+            }
+            while let Some(transmit) = protocol.poll_transmit(now, &mut scratch.buffer) {
+                network
+                    .send(&Batch::new(self.host, LaneKind::Express, transmit, &scratch.buffer[..]), agenda);
+            }
         }
     }
 

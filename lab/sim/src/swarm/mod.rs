@@ -4,6 +4,7 @@
 mod audit;
 mod conditions;
 mod failover;
+mod goodbyes;
 mod paths;
 mod traffic;
 mod trouble;
@@ -28,6 +29,9 @@ pub const FAILOVER_SEEDS: RangeFrom<u64> = 20_000_000_000..;
 
 /// These also draw an uplink of several paths, one of which fails.
 pub const PATH_SEEDS: RangeFrom<u64> = 30_000_000_000..;
+
+/// These draw endpoints that close in place of that uplink, and clocks whose readings come round.
+pub const GOODBYE_SEEDS: RangeFrom<u64> = 40_000_000_000..;
 
 /// A hundred times what a seed usually takes. A world that is still busy then is going round in circles.
 const MAX_EVENTS: usize = 20_000_000;

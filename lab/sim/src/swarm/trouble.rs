@@ -35,7 +35,7 @@ fn how_many(chance: &mut Chance, rarity: u32) -> u64 {
     if chance.one_in(rarity) { chance.spread(1, 4) } else { 0 }
 }
 
-fn fault(action: Action, universe: &Universe, chance: &mut Chance) -> Fault {
+pub(super) fn fault(action: Action, universe: &Universe, chance: &mut Chance) -> Fault {
     let (row, at_ns) = aim(universe, chance);
     let host = chance.pick(&[row.src, row.dst]);
     let number = if action == Action::KillSwitch { universe.workload.topology.rack_of(host) } else { host.0 };

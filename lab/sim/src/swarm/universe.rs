@@ -10,7 +10,10 @@ use lanebreak_proto::{Config, Keys, Rate, Tuning};
 use lanebreak_workload::{Host, MS, SECOND, Topology, US, Workload};
 use rustc_hash::FxHashMap;
 
-use super::{FAILOVER_SEEDS, LATE_SEEDS, PATH_SEEDS, conditions, failover, paths, traffic, trouble};
+use super::{
+    FAILOVER_SEEDS, GOODBYE_SEEDS, LATE_SEEDS, PATH_SEEDS, conditions, failover, goodbyes, paths, traffic,
+    trouble,
+};
 use crate::script::{Clock, HostScript, OneWayCut, Quirk, Replay, Script};
 use crate::{Hosts, Options};
 
@@ -46,6 +49,8 @@ pub(super) struct Universe {
     pub quirks: FxHashMap<usize, Quirk>,
     pub one_way_cuts: Vec<OneWayCut>,
     pub replay: Option<Replay>,
+    pub says_goodbye: bool,
+    pub checks_deadlines: bool,
     pub options: Options,
     has_keys: bool,
 }
@@ -68,6 +73,8 @@ impl Universe {
             quirks: FxHashMap::default(),
             one_way_cuts: Vec::new(),
             replay: None,
+            says_goodbye: false,
+            checks_deadlines: false,
             options: Options {
                 seed,
                 hosts: Hosts::Tuned,
@@ -85,7 +92,9 @@ impl Universe {
         if FAILOVER_SEEDS.contains(&seed) {
             failover::add(&mut universe, chance);
         }
-        if PATH_SEEDS.contains(&seed) {
+        if GOODBYE_SEEDS.contains(&seed) {
+            goodbyes::add(&mut universe, chance);
+        } else if PATH_SEEDS.contains(&seed) {
             paths::add(&mut universe, chance);
         }
         traffic::add_fresh_calls(&mut universe, chance);
@@ -100,6 +109,8 @@ impl Universe {
             quirks: self.quirks.clone(),
             one_way_cuts: self.one_way_cuts.clone(),
             replay: self.replay,
+            says_goodbye: self.says_goodbye,
+            checks_deadlines: self.checks_deadlines,
             ..plain
         }
     }

@@ -51,6 +51,12 @@ fn a_thousand_seeds_with_a_failing_path_break_no_promise() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+#[test]
+fn a_thousand_seeds_with_goodbyes_and_checked_deadlines_break_no_promise() {
+    let tally = swarm::run(swarm::GOODBYE_SEEDS.start..swarm::GOODBYE_SEEDS.start + 1_000, || ());
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 fn assert_pass(seeds: &[u64]) {
     let breach = |&seed: &u64| swarm::try_seed(seed).breaches.first().map(|it| format!("seed {seed}: {it}"));
     assert_none(Vec::from_par_iter(seeds.par_iter().filter_map(breach)));
