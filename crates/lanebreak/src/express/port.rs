@@ -17,7 +17,7 @@ use super::state::Arrival;
 use crate::Lane;
 use crate::lanes::Lanes;
 
-/// The wall clock counts as stepped once it has lost this much against the monotonic one.
+/// The wall clock counts as stepped once it has lost or gained this much against the monotonic one.
 const MIN_STEP: Duration = Duration::from_millis(1);
 
 /// One of the sockets.
@@ -25,8 +25,8 @@ pub(crate) struct Port {
     pub socket: Socket,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
-    /// How far the wall clock was ahead of ours then, at least, in nanoseconds.
-    wall_ahead: AtomicU64,
+    /// How far the wall clock was ahead of ours then, at least and at most, in nanoseconds.
+    wall_ahead: [AtomicU64; 2],
     read_at: AtomicU64,
 }
 
@@ -39,7 +39,7 @@ pub(super) struct Arrivals<'a> {
     since: Time,
     now: Time,
     /// [`Port::wall_ahead`] at the first of them.
-    wall_was_ahead: Duration,
+    wall_was_ahead: [Duration; 2],
 }
 
 impl Port {
@@ -62,7 +62,7 @@ impl Port {
         let open = |socket: Socket| {
             // A refusal is among the socket's fallbacks.
             let _ = socket.stamp_arrivals();
-            Self { socket, emptied_at: 0.into(), wall_ahead: 0.into(), read_at: 0.into() }
+            Self { socket, emptied_at: 0.into(), wall_ahead: Default::default(), read_at: 0.into() }
         };
         Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
     }
@@ -75,15 +75,18 @@ impl Port {
     /// Reads once. `now` is a time just before.
     pub(super) fn read<'a>(&'a self, lanes: &'a Lanes, inbox: &'a mut Inbox, now: Time) -> Arrivals<'a> {
         let since = Time(self.emptied_at.load(Relaxed));
-        let wall_was_ahead = Duration::from_nanos(self.wall_ahead.load(Relaxed));
-        // In this order, a pause between the two readings cannot pass for a step back.
-        let ahead = wall_ahead(SystemTime::now(), lanes.clock.now());
+        let wall_was_ahead = self.wall_ahead.each_ref().map(|ns| Duration::from_nanos(ns.load(Relaxed)));
+        // With a reading of ours on either side, a pause between two readings cannot pass for a step.
+        let wall_clock = SystemTime::now();
+        let ahead = [lanes.clock.now(), now].map(|ours| wall_ahead(wall_clock, ours));
         self.read_at.store(now.0, Relaxed);
         // An error leaves the inbox empty.
         let _ = self.socket.receive(inbox);
         if inbox.emptied_socket() {
             self.emptied_at.store(now.0, Relaxed);
-            self.wall_ahead.store(ahead.as_nanos() as u64, Relaxed);
+            for (bound, ahead) in self.wall_ahead.iter().zip(ahead) {
+                bound.store(ahead.as_nanos() as u64, Relaxed);
+            }
         }
         Arrivals { lanes, socket: &self.socket, inbox, since, now, wall_was_ahead }
     }
@@ -105,14 +108,18 @@ impl Arrivals<'_> {
         }
         let before = self.lanes.clock.now();
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
-        let step_back = self.wall_was_ahead.saturating_sub(wall_ahead(wall_clock, before));
+        let [least, most] = self.wall_was_ahead;
+        let step_back = least.saturating_sub(wall_ahead(wall_clock, before));
+        let step_forward = wall_ahead(wall_clock, now).saturating_sub(most);
         for batch in self.inbox.iter_mut() {
             self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
             // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule S8).
             if batch.to.is_some_and(|to| to.is_unspecified()) {
                 continue;
             }
-            let Some(at) = arrival_across(step_back, batch.arrived, wall_clock, self.since..=now) else {
+            let Some(at) =
+                arrival_across((step_back, step_forward), batch.arrived, wall_clock, self.since..=now)
+            else {
                 continue;
             };
             let arrival = Arrival { from: batch.from, to: self.socket.destination_of(&batch), at };
@@ -127,14 +134,18 @@ fn wall_ahead(wall_clock: SystemTime, now: Time) -> Duration {
     wall_clock.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().saturating_sub(now - Time(0))
 }
 
-/// Like [`arrival_time`], where the wall clock may have taken a `step_back` within that time. If the stamp could be
+/// Like [`arrival_time`], where the wall clock may have taken a step within that time. If the stamp could be
 /// from before the step or after, the packet is best lost: a caller that still waits will send it again.
 fn arrival_across(
-    step_back: Duration,
+    (step_back, step_forward): (Duration, Duration),
     stamp: Option<SystemTime>,
     wall_clock: SystemTime,
     within: RangeInclusive<Time>,
 ) -> Option<Time> {
+    // It may seem older than it is. A server's clock in it would then put deadlines off by as much (rule D4).
+    if step_forward >= MIN_STEP && stamp.is_some_and(|stamp| stamp + step_forward <= wall_clock) {
+        return None;
+    }
     let Some(stamp) = stamp.filter(|_| step_back >= MIN_STEP) else {
         return Some(arrival_time(stamp, wall_clock, within));
     };

@@ -18,7 +18,14 @@ fn a_packet_has_waited_since_its_stamp_but_not_since_before_its_socket_was_empty
 fn a_step_back_of_the_wall_clock_shortens_no_wait() {
     let (wall_clock, now) = (SystemTime::UNIX_EPOCH + 9_000_000 * MS, Time(0) + 5_000 * MS);
     let waited = |step_back, stamp| {
-        Some(now - arrival_across(step_back, Some(stamp), wall_clock, now - 4_000 * MS..=now)?)
+        Some(
+            now - arrival_across(
+                (step_back, Duration::ZERO),
+                Some(stamp),
+                wall_clock,
+                now - 4_000 * MS..=now,
+            )?,
+        )
     };
     let (hour, three_seconds) = (3_600_000 * MS, 3_000 * MS);
     assert_eq!(waited(hour, wall_clock + hour - 3_900 * MS), Some(3_900 * MS));
@@ -26,6 +33,26 @@ fn a_step_back_of_the_wall_clock_shortens_no_wait() {
     // Either 3.9 s ago and before the step, or 0.9 s ago and after it.
     assert_eq!(waited(three_seconds, wall_clock - 900 * MS), None);
     assert_eq!(waited(Duration::ZERO, wall_clock - 900 * MS), Some(900 * MS));
+}
+
+/// Rule D4. The socket has been empty for 20 s.
+#[test]
+fn a_step_forward_of_the_wall_clock_lengthens_no_wait() {
+    let (wall_clock, now) = (SystemTime::UNIX_EPOCH + 9_000_000 * MS, Time(0) + 50_000 * MS);
+    let waited = |step_forward, stamp| {
+        Some(
+            now - arrival_across(
+                (Duration::ZERO, step_forward),
+                Some(stamp),
+                wall_clock,
+                now - 20_000 * MS..=now,
+            )?,
+        )
+    };
+    for step in [3_000 * MS, 3_600_000 * MS] {
+        assert_eq!(waited(step, wall_clock - step - 5 * MS), None);
+        assert_eq!(waited(step, wall_clock - 5 * MS), Some(5 * MS));
+    }
 }
 
 #[test]
