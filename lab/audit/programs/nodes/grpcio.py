@@ -88,7 +88,9 @@ def say_nothing(seed, port):
 
     def wait(rng):
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as connection:
-            while not is_over() and not (select.select([connection], [], [], 0.1)[0] and not connection.recv(1000)):
+            readable = select.poll()
+            readable.register(connection, select.POLLIN)
+            while not is_over() and not (readable.poll(100) and not connection.recv(1000)):
                 pass
         time.sleep(0.1)
 
