@@ -115,22 +115,29 @@ def is_out_of_time(ask):
     return ask.timeout and not ask.ok and ask.end > ask.begin + (0.9 * ask.timeout - SLACK if ask.timed_out else ask.timeout)
 
 
+def drains_after_its_start(record, ask, runs):
+    """A drain lets those in progress finish."""
+    return [it for it in faults(record, ask) if it.how == "drain" and runs and runs[0].begin < it.begin]
+
+
 @rule("exchange.reason", setting(timed_out=False))
 def reason(record):
     """What ends at its timeout, with no fault about, says so."""
     for ask, runs in asks(record):
         is_handlers = ask.is_handlers or ask.ending == "oddly" and runs and runs[0].finished
-        if is_out_of_time(ask) and not (ask.cancelled or ask.forbidden or ask.overloads or is_handlers or is_disturbed(record, ask)):
+        if not is_out_of_time(ask) or ask.cancelled or ask.forbidden or ask.overloads or is_handlers:
+            continue
+        if not is_disturbed(record, ask, ignoring=drains_after_its_start(record, ask, runs)):
             yield ask, not ask.timed_out and f"it ended at its timeout, as {ask.error}"
 
 
 @rule("exchange.needless", setting(ok=False, is_handlers=False, ending="well", timeout=None))
 def needless(record):
-    """A drain lets those in progress finish. A plain call has no time to ride out a pause."""
+    """A plain call has no time to ride out a pause."""
     for ask, runs in asks(record):
         if ask.forbidden or ask.overloads or is_out_of_time(ask):
             continue
-        drains = [it for it in faults(record, ask) if it.how == "drain" and runs and runs[0].begin < it.begin]
+        drains = drains_after_its_start(record, ask, runs)
         if not is_disturbed(record, ask, pause=0 if ask.how == "call" else RIDDEN_OUT, ignoring=drains):
             as_planned = ask.ok or ask.is_handlers or ask.cancelled or ask.ending == "oddly" and runs and runs[0].finished
             yield ask, not as_planned and f"this {ask.how} failed after {ask.end - ask.begin:.2f} s: {ask.error}"
