@@ -41,3 +41,11 @@ which is part of [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md)
 For servers on the C core only. The connection of any cancelled call stays for 0.2 s more, or until a paused server wakes, and a drain waits up to two seconds for that.
 An upload keeps the standby's descriptors for 0.2 s after its end, unless it is answered sooner. If its server is paused until 0.9 s past its deadline, the standby closes its connection,
 which other calls share only when descriptors have run out.
+
+## Review
+
+An independent review cancelled, timed out or killed 1,800 short uploads that had all arrived, half of them in a pause of the server. No handler saw a clean end before its last message.
+
+It found one hole. Any bytes from the server counted as its having read the end, so a server that was more than 0.2 s behind, and sent a window update meanwhile, still had its connection closed.
+Now only the answer to a probe that was sent after the end counts (`caught_up`). `a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things`, in
+`crates/grpc/tests/proxies/cut_messages.rs`, failed before. The plain write where `splice` is forbidden was only read, and nothing was found.

@@ -4,8 +4,8 @@ Found as: an independent review
 
 Status: open
 
-It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out`, a short one of the server, a drain, the death of `proxy out`
-between two messages or in a short one, and a server without compression. What is left is under "What was tried".
+It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
+or of its standby, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio.
 
 ## How it showed
 
@@ -23,8 +23,13 @@ gets nothing and is cancelled. `proxy out` ends a cut upload so, if it had not a
 the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order that the core does not document, which the tests pin.
 
 - **The proxy dies, or is paused past the deadline.** A second process has a copy of each such upload's socket, and writes the cut (`standby.rs`). Either may die alone.
-- **It does so in a write.** A write from one place for a cut to the next goes through a pipe, by `splice`, so the standby finds exactly the rest there (`stage.rs`).
+- **It does so in a write.** Each write goes through a pipe, by `splice`, so the standby finds exactly the rest there (`stage.rs`).
   With messages of 100 bytes at full speed, 11 of 45 kills and 3 of 15 long pauses had looked complete. Now none of 90 and none of 30 did.
+- **It does so within a long message.** A message that takes more than one frame is first copied to shared memory. The standby sends the rest from there, a step after each answer to a probe, and then cuts (`kept.rs`).
+  Uploads of 100 bytes to 9 MB a message were killed, or paused past their deadline, with slow and paused servers and with windows of 64 KiB. Of 100, 23 had looked complete. Now none of 520 did, and no handler got a false byte.
+- **The standby dies.** Another is started within 0.25 s, and is given the uploads. An upload's head is not written before it has been handed over.
+- **There are no descriptors for the standby, or the connection is shared with another upload.** The upload is refused as not executed.
+- **The server stays frozen.** Its connection is kept for as long as its host answers TCP, where it was closed after ten minutes.
 - **The server's own timer** would fail the read too. It is 1.2 s late, so that the cut comes first.
 - **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
 
@@ -36,28 +41,30 @@ The tests hold with grpcio 1.85.0 and 1.86.1, and but for the last case with 1.6
 and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOAWAY`, a closed window or a ping. Its socket was then closed, or reset. The asyncio server
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
-- `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
-- `proxy out` dies, or is paused until 1.2 s past the deadline, within a message that takes more than one write, or one of over 64 KiB. Of uploads that were killed at full speed, 1 of 45 looked
-  complete with messages of 20 KB, and 2 and 3 of 25 with 100 KB and 3 MB. Not built: staging all the frames of a message together, which would serve for those that fit a pipe and HTTP/2's window.
-  Filling a message up instead would deliver false bytes, and keeping the socket open would keep the handler.
+- `proxy out` and its standby both die, as with their container, or no standby can be started. No fix is possible here. Only grpcio can close the case.
+- The standby finishes a message, its step overflows the server's window, and the handler begins a read within the round trip before the cut comes. The core fails that read at once.
+  It takes a handler that has not read for 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now none has, but the race is there.
+  The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
+- `proxy out` dies within a message of over 16 MiB for which the 1 GiB that calls share had no room. No fix is possible in bounded memory, short of failing such calls when nothing is wrong: the rest
+  of the message is not on this host, and any other bytes would reach the handler as a false message.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
   but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
-  deadline for both. The 1.2 s are the same fault, in small. The audit's scene `proxies` can meet this: eight long pauses gave it three times.
+  deadline for both, so no setting mends both. The 1.2 s are the same fault, in small. The audit's scene `proxies` can meet this: eight long pauses gave it three times.
 - Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
   Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike. A server of 1.86 with `grpc.per_message_decompression` off does the same.
   Sending no cut would show a clean end to all their handlers, also those that parse, so this is the lesser harm.
-- grpcio 1.49, on which no ending that was tried works.
-- The server is frozen for over ten minutes, the message was too long to be held, or the upload has no standby, for want of descriptors or because that died.
+- grpcio 1.49, on which every ending that was tried failed.
 
 ## Test
 
 `crates/python/tests/test_proxies.py`: all. The expected failures are:
 
 - `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`
-- `test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_complete`
 - `test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete`
 - `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
 - `test_a_server_that_does_not_decompress_gives_its_handler_no_false_message`
+
+The wait for a frozen server has no test, since that needs a virtual clock in the crate. With one, an hour's freeze closed the connection before, and does not now. Nor has the order of the head and the handover.
 
 Run them with:
 
@@ -67,7 +74,8 @@ Run them with:
 ## Cost
 
 For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
-There is a second process, three more descriptors, and up to four more system calls and a copy for each write, whose time was not measured.
+There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
+waits until the one before it has been written, and is in memory twice until it has been itself. The time for all that was not measured. With few descriptors, uploads are refused where they used to share connections.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).

@@ -71,9 +71,9 @@ def catches(process, signal):
 
 
 class Rig:
-    def __init__(self, stack):
+    def __init__(self, stack, descriptors):
         self.stack, self.upstream, outlet, self.inlet = stack, own_address(), own_address(), own_address()
-        self.far = self.proxy(f"out --listen {outlet} --upstream {self.upstream}")
+        self.far = self.proxy(f"out --listen {outlet} --upstream {self.upstream}", descriptors)
         self.near = self.proxy(f"in --listen {self.inlet} --peer {outlet}")
 
     def spawn(self, *command, **pipes):
@@ -81,8 +81,9 @@ class Rig:
         self.stack.callback(process.kill)
         return process
 
-    def proxy(self, line):
-        process = self.spawn(BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE)
+    def proxy(self, line, descriptors=None):
+        limit = ["sh", "-c", f'ulimit -n {descriptors} && exec "$@"', "sh"] if descriptors else []
+        process = self.spawn(*limit, BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE)
         assert b"listening" in process.stderr.readline()
         return process
 
@@ -101,8 +102,9 @@ class Rig:
         standby = self.standby()
         os.kill(standby, SIGKILL)
         status = Path(f"/proc/{standby}/status")
-        while not ("(zombie)" in (text := status.read_text()) and "Threads:\t1\n" in text):
-            await asyncio.sleep(0.01)
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while not ("(zombie)" in (text := status.read_text()) and "Threads:\t1\n" in text):
+                await asyncio.sleep(0.01)
 
     async def start_server(self, encodings, others="unknown"):
         command = [sys.executable, __file__, self.upstream, encodings, others]
@@ -122,9 +124,9 @@ class Rig:
 
 
 @asynccontextmanager
-async def proxied_server(*options):
+async def proxied_server(*options, descriptors=None):
     with ExitStack() as stack:
-        rig = Rig(stack)
+        rig = Rig(stack, descriptors)
         async with asyncio.timeout(30):
             await rig.start_server(*options)
             async with grpc.aio.insecure_channel(rig.inlet, [("grpc.enable_http_proxy", 0)]) as rig.channel:
@@ -155,11 +157,45 @@ def test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_loo
     async def run():
         async with proxied_server("all") as rig:
             _call = await rig.begin_upload()
+            # So that it starts no other.
+            rig.far.send_signal(SIGSTOP)
+            os.waitpid(rig.far.pid, os.WUNTRACED)
             await rig.kill_standby()
             rig.far.kill()
             return await rig.seen()
 
     assert asyncio.run(run()) == "cut"
+
+
+def test_an_upload_whose_standby_dies_gets_another():
+    def has_upload(rig):
+        with suppress(ValueError, OSError):
+            child = Path(f"/proc/{rig.standby()}")
+            # Until it runs its command it has the proxy's descriptors.
+            is_standby = b"\0standby\0" in (child / "cmdline").read_bytes()
+            return is_standby and any("memfd" in os.readlink(file) for file in (child / "fd").iterdir())
+
+    async def run():
+        async with proxied_server("all") as rig:
+            _call = await rig.begin_upload()
+            await rig.kill_standby()
+            while not has_upload(rig):
+                await asyncio.sleep(0.01)
+            rig.far.kill()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
+def test_an_upload_for_whose_standby_there_are_no_descriptors_is_not_executed():
+    async def run():
+        # The proxy spares 128. An upload takes five, with its connection.
+        async with proxied_server("all", descriptors=128 + 7) as rig:
+            _call = await rig.begin_upload()
+            second = rig.channel.stream_unary("/Test/Upload")(timeout=5)
+            return await second.code(), (await second.trailing_metadata())["lanebreak-outcome"]
+
+    assert asyncio.run(run()) == (grpc.StatusCode.UNAVAILABLE, "not-executed")
 
 
 def test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby():
@@ -287,7 +323,6 @@ def test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_
     assert set(asyncio.run(run())) == {"cut"}
 
 
-@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
 def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_complete():
     async def run():
         async with proxied_server("all") as rig:
@@ -298,7 +333,9 @@ def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_c
             rig.far.kill()
             rig.far.wait()
             rig.server.send_signal(SIGCONT)
-            return await rig.seen()
+            while (seen := await rig.seen()) == "message":
+                pass
+            return seen
 
     assert asyncio.run(run()) == "cut"
 

@@ -22,7 +22,7 @@ const SHARED_BYTES: usize = 1 << 30;
 /// Shorter parts of a message are joined while they are held, so that they pin and cost no more than their length.
 const JOINED_BYTES: usize = 16 << 10;
 /// A flag and a length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 
 /// For all the calls of one proxy.
 pub fn budget() -> Budget {
@@ -63,6 +63,11 @@ impl<B> WholeMessages<B> {
     /// Whether the data so far ends with the end of a message.
     pub fn is_between_messages(&self) -> bool {
         !self.has_released_part && !self.released.iter().any(Frame::is_data)
+    }
+
+    /// The data that comes next without a wait, if it ends with the end of a message.
+    pub fn rest_of_messages(&self) -> Option<impl Iterator<Item = &Bytes>> {
+        (!self.has_released_part).then(|| self.released.iter().filter_map(Frame::data_ref))
     }
 
     /// Whether the trailers stand for a failure.

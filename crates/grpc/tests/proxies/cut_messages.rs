@@ -1,5 +1,8 @@
 //! A response that fails in the middle of a message, and a request that is cancelled before its own.
 
+use std::io::ErrorKind;
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::{FutureExt, stream};
 use http::Response;
@@ -7,7 +10,8 @@ use http_body::Frame;
 use lanebreak_grpc_testbed::Note;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
 use tonic::{Code, Status};
 use tower::Service;
 
@@ -41,10 +45,20 @@ async fn next_of_a_call(socket: &mut TcpStream) -> (u8, u8) {
     }
 }
 
+/// Takes a connection, and reads its first request.
+async fn greet_as_a_c_core(listener: &TcpListener) -> TcpStream {
+    const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
+    let (mut socket, _) = listener.accept().await.unwrap();
+    socket.read_exact(&mut [0; 24]).await.unwrap();
+    let greeting = [frame(SETTINGS, 0, 0, C_CORES_SETTING), frame(SETTINGS, 1, 0, &[])];
+    socket.write_all(&greeting.concat()).await.unwrap();
+    while next_of_a_call(&mut socket).await != (DATA, END_STREAM) {}
+    socket
+}
+
 /// grpcio's asyncio server takes a head and a reset for a whole upload of no messages.
 #[tokio::test]
 async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_its_reset() {
-    const C_CORES_SETTING: &[u8] = b"\xfe\x03\0\0\0\x01";
     const STATUS_200: &[u8] = b"\x88";
     let (listener, address) = listener().await;
     let mut upstream = plain(address);
@@ -53,11 +67,7 @@ async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_
 
     // The first call leaves a connection, on which the second starts at its first poll.
     let serving = async {
-        let (mut socket, _) = listener.accept().await.unwrap();
-        socket.read_exact(&mut [0; 24]).await.unwrap();
-        let greeting = [frame(SETTINGS, 0, 0, C_CORES_SETTING), frame(SETTINGS, 1, 0, &[])];
-        socket.write_all(&greeting.concat()).await.unwrap();
-        while next_of_a_call(&mut socket).await != (DATA, END_STREAM) {}
+        let mut socket = greet_as_a_c_core(&listener).await;
         socket.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200)).await.unwrap();
         socket
     };
@@ -67,4 +77,39 @@ async fn a_whole_request_that_is_cancelled_as_it_starts_reaches_a_c_core_before_
     for expected in [(HEADERS, END_HEADERS), (DATA, END_STREAM), (RST_STREAM, 0)] {
         assert_eq!(soon(next_of_a_call(&mut socket)).await, expected);
     }
+}
+
+/// A call to a server that has the C core's setting, which has read all of the request. The server answers no probe.
+async fn call_a_c_core() -> (impl Future, TcpStream) {
+    let (listener, address) = listener().await;
+    let request = post("/upload").map(|()| tonic::body::Body::new("\0\0\0\0\0".to_string()));
+    let mut call = plain(address).call(request);
+    tokio::select! {
+        _ = &mut call => unreachable!("nobody has answered"),
+        socket = soon(greet_as_a_c_core(&listener)) => (call, socket),
+    }
+}
+
+/// Reads what the proxy has written, and returns whether it has closed the connection.
+fn is_closed(socket: &TcpStream) -> bool {
+    loop {
+        match socket.try_read(&mut [0; 1 << 10]) {
+            Ok(1..) => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+            _ => return true,
+        }
+    }
+}
+
+/// The core notices a closed connection before it has read what came earlier. Only the answer to a probe shows that it has.
+#[tokio::test]
+async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_other_things() {
+    const WINDOW_UPDATE: u8 = 8;
+    let (call, mut socket) = call_a_c_core().await;
+    drop(call);
+    for _ in 0..10 {
+        let _ = socket.write_all(&frame(WINDOW_UPDATE, 0, 0, &[0, 0, 0, 1])).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(!is_closed(&socket));
 }

@@ -27,23 +27,26 @@ use tonic::{Code, Status};
 use tower::BoxError;
 
 use super::connection::{Connection, Probing};
-use super::socket::{Tap, and_reset, data_frame};
-use super::standby::Standby;
+use super::pool::Pool;
+use super::socket::{Hold, Tap, and_reset, data_frame};
+use super::standby::{HANDOVER_DESCRIPTORS, RENEW_INTERVAL, Standby};
 use crate::proxy::data;
-use crate::proxy::frame::StreamId;
+use crate::proxy::frame::{MAX_PAYLOAD_BYTES, StreamId};
 use crate::proxy::whole_messages::WholeMessages;
 use crate::timeout;
 
 /// `GRPC_ALLOW_TRUE_BINARY_METADATA`, which only the core sends.
 const SETTING: u16 = 0xfe03;
 /// A server that answers a probe, and takes nothing of an upload for this long before and after, has no read waiting.
-const STALLED_AFTER: Duration = Duration::from_millis(100);
+pub const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// The client's timer, its cancellation and the cut all come before the server's own timer, even on a busy host, and even
 /// if the server or a proxy is paused for 0.9 s. It is no later, since a handler plans by it.
 const TIMER_LATE_BY: Duration = Duration::from_millis(1_200);
 /// A proxy that has not cut an upload by then is paused, and its standby does. That closes the connection, which other calls may
 /// share, so it waits out any pause that those must survive.
 const STANDBY_LATE_BY: Duration = Duration::from_millis(900);
+/// The most data in a frame, so that a write fits the standby's pipe, with whatever h2 had queued before it.
+const FRAME_BYTES: usize = 32 << 10;
 const ENCODING_KEY: &str = "grpc-encoding";
 /// Every core has them, unless they have been turned off.
 const ENCODINGS: [&str; 2] = ["deflate", "gzip"];
@@ -116,17 +119,36 @@ fn refuses(response: &HeaderMap, encoding: &str) -> bool {
         && says(Status::GRPC_MESSAGE, encoding)
 }
 
-/// Lets `standby` cut the upload on `stream` if this process cannot. Without that the upload still goes on.
-pub fn hand_over(
-    stream: StreamId,
-    deadline: Option<Instant>,
-    tap: &Tap,
-    standby: &Standby,
+/// What an upload needs to be left to a standby. It is taken before the upload starts, which can then still be refused.
+pub struct Reservation {
+    standby: Arc<Standby>,
     descriptors: OwnedSemaphorePermit,
-) {
-    let cut = and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream);
-    let due = deadline.and_then(|deadline| deadline.checked_add(STANDBY_LATE_BY));
-    tap.hand_over(stream, |socket| standby.hand_over(socket, &cut, due, descriptors).ok());
+    hold: Hold,
+    tap: Arc<Tap>,
+}
+
+impl Reservation {
+    pub fn new(standby: Arc<Standby>, pool: &Pool, connection: &Connection) -> Result<Self, BoxError> {
+        let (tap, descriptors) = (connection.tap.clone(), pool.take_descriptors(HANDOVER_DESCRIPTORS));
+        let descriptors = descriptors.ok_or("the proxy has too many uploads; raise its `ulimit -n`")?;
+        let hold = tap
+            .hold()
+            .ok_or("each upload needs a connection; raise the `ulimit -n` of the proxy and the server")?;
+        Ok(Self { standby, descriptors, hold, tap })
+    }
+
+    /// Lets the standby cut the upload on `stream` if this process cannot.
+    pub fn hand_over(self, stream: StreamId, deadline: Option<Instant>) {
+        let Self { standby, descriptors, hold, tap } = self;
+        let cut = and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream);
+        let due = deadline.and_then(|deadline| deadline.checked_add(STANDBY_LATE_BY));
+        hold.hand_over(stream, |socket| standby.hand_over(socket, &cut, due, descriptors).ok());
+        tokio::spawn(async move {
+            while tap.renew(stream, &standby) {
+                sleep(RENEW_INTERVAL).await;
+            }
+        });
+    }
 }
 
 fn false_message(end: [u8; RANDOM_BYTES]) -> Vec<u8> {
@@ -145,7 +167,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
     let has_moved = AtomicBool::new(false);
     let sent = tokio::select! {
         biased;
-        sent = send(&mut body, &mut stream, &wanted, &has_moved) => Some(sent),
+        sent = send(&mut body, &mut stream, &wanted, &has_moved, &tap) => Some(sent),
         () = async { wanted.closed().await; stalled(&has_moved, &tap, &probing).await } => None,
     };
     match sent {
@@ -219,11 +241,20 @@ async fn stalled(has_moved: &AtomicBool, tap: &Tap, probing: &Probing) {
     loop {
         has_moved.store(false, Relaxed);
         sleep(STALLED_AFTER).await;
-        tokio::join!(biased; tap.next_read(), async { probing.probe() });
+        caught_up(tap, probing).await;
         sleep(STALLED_AFTER).await;
         if !has_moved.load(Relaxed) {
             return;
         }
+    }
+}
+
+/// Returns once the server has read all that has been written. One that is far behind may say other things meanwhile.
+async fn caught_up(tap: &Tap, probing: &Probing) {
+    // A probe is sent only when the one before it has been answered.
+    let next_is_answered = probing.sent() + 2;
+    while probing.sent() < next_is_answered && !tap.is_closed() {
+        tokio::join!(biased; tap.next_read(), async { probing.probe() });
     }
 }
 
@@ -234,14 +265,25 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     stream: &mut SendStream<Bytes>,
     wanted: &watch::Sender<()>,
     has_moved: &AtomicBool,
+    tap: &Tap,
 ) -> Result<(), Cut> {
+    let (id, mut sent_bytes, mut begins_message) = (stream.stream_id().as_u32(), 0, true);
     while let Some(Ok(frame)) = poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
         let Ok(bytes) = frame.into_data() else { break };
-        if data::send(bytes, stream).await.is_none() {
-            return Ok(());
+        if begins_message && let Some(rest) = body.rest_of_messages() {
+            let pieces = Vec::from_iter([&bytes].into_iter().chain(rest).cloned());
+            if pieces.len() > 1 || !fits_one_frame(&bytes, stream) {
+                tap.keep(id, sent_bytes, &pieces).await;
+            }
         }
-        has_moved.store(true, Relaxed);
-        if wanted.is_closed() && body.is_between_messages() {
+        for data in bytes.chunks(FRAME_BYTES) {
+            if data::send(bytes.slice_ref(data), stream).await.is_none() {
+                return Ok(());
+            }
+            has_moved.store(true, Relaxed);
+        }
+        (sent_bytes, begins_message) = (sent_bytes + bytes.len() as u64, body.is_between_messages());
+        if wanted.is_closed() && begins_message {
             return Err(Cut);
         }
     }
@@ -250,6 +292,11 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     }
     let _ = stream.send_data(Bytes::new(), true);
     Ok(())
+}
+
+fn fits_one_frame(data: &[u8], stream: &mut SendStream<Bytes>) -> bool {
+    stream.reserve_capacity(data.len());
+    data.len() <= stream.capacity().min(MAX_PAYLOAD_BYTES)
 }
 
 /// h2 discards what it has queued when it is told to reset, so the socket adds the reset.

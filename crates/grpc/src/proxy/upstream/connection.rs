@@ -12,7 +12,7 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -32,11 +32,9 @@ use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::wire::MAX_HEAD_BYTES;
 
 /// A probe may take 1.4 s, which rides out a pause of 0.9 s. With the wait for the next probe that is under two seconds.
-const PROBE_INTERVAL: Duration = Duration::from_millis(350);
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
-/// How long a server that has been given up may take to wake, and still hear how its calls ended.
-pub const LINGER: Duration = Duration::from_secs(600);
 
 /// It closes once this and its calls have been dropped.
 #[derive(Debug)]
@@ -52,6 +50,7 @@ pub struct Connection {
 pub struct Probing {
     is_idle: AtomicBool,
     unanswered_intervals: AtomicU8,
+    sent: AtomicU64,
     asked_for: Notify,
     giving_up: Notify,
 }
@@ -60,6 +59,18 @@ impl Probing {
     /// Sends a probe now, unless one is still unanswered.
     pub fn probe(&self) {
         self.asked_for.notify_one();
+    }
+
+    /// How many probes have been.
+    pub fn sent(&self) -> u64 {
+        self.sent.load(Relaxed)
+    }
+
+    /// h2 refuses while the last `SETTINGS` has not been acknowledged.
+    fn send(&self, driver: &mut h2::client::Connection<Socket>) -> bool {
+        let is_sent = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
+        self.sent.fetch_add(is_sent.into(), Relaxed);
+        is_sent
     }
 
     pub fn is_given_up(&self) -> bool {
@@ -87,6 +98,8 @@ impl Connection {
         socket.set_nodelay(true)?;
         // Each cancelled call closes a connection. In `TIME_WAIT`, 470 a second would take every port from the others.
         SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        // A frozen server is waited for as long as its host is there.
+        SockRef::from(&socket).set_keepalive(true)?;
         let socket = Socket::new(socket);
         let tap = socket.tap.clone();
         let (sender, mut driver) = h2::client::Builder::new()
@@ -139,9 +152,8 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
             () = &mut interval => false,
             () = probing.asked_for.notified() => true,
         };
-        // h2 refuses while the last `SETTINGS` has not been acknowledged.
         let needs_none = !is_asked_for && unanswered == 0 && probing.is_idle.load(Relaxed);
-        if needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok() {
+        if needs_none || probing.send(&mut driver) {
             unanswered = 0;
         } else if is_asked_for {
             continue;
@@ -153,14 +165,11 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
     }
     probing.giving_up.notify_waiters();
     // It may wake just before a call begins to listen for it.
-    let lingering = async {
-        loop {
-            tokio::select! {
-                biased;
-                _ = &mut driver => return,
-                () = probing.asked_for.notified() => drop(driver.set_initial_window_size(STREAM_WINDOW_BYTES)),
-            }
+    loop {
+        tokio::select! {
+            biased;
+            _ = &mut driver => return,
+            _ = timeout(PROBE_INTERVAL, probing.asked_for.notified()) => { probing.send(&mut driver); }
         }
-    };
-    let _ = timeout(LINGER, lingering).await;
+    }
 }

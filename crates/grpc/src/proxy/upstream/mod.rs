@@ -5,6 +5,7 @@
 
 mod c_core;
 mod connection;
+mod kept;
 mod peeked;
 mod pool;
 mod socket;
@@ -33,10 +34,11 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::BoxError;
 
+use self::c_core::Reservation;
 use self::peeked::Peeked;
 use self::pool::{Lease, Pool};
+use self::standby::Standby;
 pub use self::standby::stand_by;
-use self::standby::{HANDOVER_DESCRIPTORS, Standby};
 use super::data::{self, Received};
 use super::frame::StreamId;
 use super::whole_messages::{self, WholeMessages};
@@ -107,17 +109,19 @@ impl Upstream {
             let lease = self.pool.lend().await?;
             let is_c_core = c_core::is_server_of(lease.connection());
             let whole = is_c_core.then(|| body.take_whole()).flatten();
-            if is_c_core && whole.is_none() {
+            let reservation = if is_c_core && whole.is_none() {
                 c_core::prepare(&mut head, deadline, lease.connection()).await?;
+                let reserve = |standby| Reservation::new(standby, &self.pool, lease.connection());
+                self.standby.clone().map(reserve).transpose()?
             } else {
                 timeout::shorten_to(deadline, &mut head.headers);
+                None
+            };
+            let (response, requests) = lease.connection().start(Request::from_parts(head, ()))?;
+            if let Some(reservation) = reservation {
+                reservation.hand_over(requests.stream_id().as_u32(), deadline);
             }
-            Ok::<_, BoxError>((
-                lease.connection().start(Request::from_parts(head, ()))?,
-                lease,
-                is_c_core,
-                whole,
-            ))
+            Ok::<_, BoxError>(((response, requests), lease, is_c_core, whole))
         };
         let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
         let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
@@ -130,11 +134,6 @@ impl Upstream {
         } else if is_c_core {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
-            if let Some(standby) = &self.standby
-                && let Some(descriptors) = self.pool.take_descriptors(HANDOVER_DESCRIPTORS)
-            {
-                c_core::hand_over(id, deadline, &tap, standby, descriptors);
-            }
             let sending =
                 c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
             tokio::spawn(sending.map(|()| drop(upload)));

@@ -5,14 +5,15 @@ use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
+use bytes::Bytes;
 use h2::Reason;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 
-use super::standby::Handover;
+use super::standby::{Handover, Standby};
 use super::written::Written;
 use crate::proxy::frame::{DATA, HEAD_BYTES, Head, RST_STREAM, StreamId};
 use crate::proxy::lock;
@@ -46,6 +47,10 @@ impl Tap {
         let _ = reads.changed().await;
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.reads.has_changed().is_err()
+    }
+
     pub fn has_setting(&self, setting: u16) -> bool {
         let greeting = lock(&self.greeting);
         let count = Head::read(&greeting).map_or(0, |head| head.length / SETTING_BYTES);
@@ -60,16 +65,34 @@ impl Tap {
         is_written
     }
 
-    /// Leaves the upload on `stream` to a standby too, until it is taken back. That is if `handover` succeeds, and
-    /// no other upload is handed over.
-    pub fn hand_over(&self, stream: StreamId, handover: impl FnOnce(BorrowedFd) -> Option<Handover>) {
-        let Some(tcp) = self.tcp.upgrade() else { return };
-        let Tcp { socket, written } = &mut *lock(&tcp);
-        if !written.is_handed_over()
-            && let Some(handover) = handover(socket.as_fd())
-        {
-            written.hand_over(stream, handover);
+    /// Holds all writes until an upload has been handed over, so that its handler cannot start before that. `None` if another
+    /// upload has the standby.
+    pub fn hold(self: &Arc<Self>) -> Option<Hold> {
+        if let Some(tcp) = self.tcp.upgrade() {
+            let tcp = &mut *lock(&tcp);
+            if tcp.held.is_some() || tcp.written.is_handed_over() {
+                return None;
+            }
+            tcp.held = Some(Waker::noop().clone());
         }
+        Some(Hold(self.clone()))
+    }
+
+    /// Returns whether the upload on `stream` is still handed over.
+    pub fn renew(&self, stream: StreamId, standby: &Standby) -> bool {
+        let Some(tcp) = self.tcp.upgrade() else { return false };
+        let Tcp { socket, written, .. } = &mut *lock(&tcp);
+        written.handover_of(stream).map(|handover| standby.renew(socket.as_fd(), handover)).is_some()
+    }
+
+    /// Lets the standby finish the messages in `pieces`, if it has the upload. They follow `sent_bytes` of data on `stream`,
+    /// which it first waits to see written.
+    pub async fn keep(&self, stream: StreamId, sent_bytes: u64, pieces: &[Bytes]) -> Option<()> {
+        let (kept, mut uploaded) = lock(&*self.tcp.upgrade()?).written.kept_of(stream)?;
+        uploaded.wait_for(|&bytes| bytes >= sent_bytes).await.ok()?;
+        let bytes = kept.fill(pieces).await?;
+        lock(&*self.tcp.upgrade()?).written.set_kept(stream, bytes);
+        Some(())
     }
 
     /// Returns once the request on `stream` or a later one has been written to its end, or the socket has closed.
@@ -85,6 +108,25 @@ impl Tap {
 
     pub fn take_back(&self, stream: StreamId) {
         self.tcp.upgrade().inspect(|tcp| lock(tcp).written.take_back(stream));
+    }
+}
+
+pub struct Hold(Arc<Tap>);
+
+impl Hold {
+    /// Leaves the upload on `stream` to a standby too, until it is taken back. That is if `handover` succeeds.
+    pub fn hand_over(self, stream: StreamId, handover: impl FnOnce(BorrowedFd) -> Option<Handover>) {
+        let Some(tcp) = self.0.tcp.upgrade() else { return };
+        let Tcp { socket, written, .. } = &mut *lock(&tcp);
+        if let Some(handover) = handover(socket.as_fd()) {
+            written.hand_over(stream, handover);
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.tcp.upgrade().and_then(|tcp| lock(&tcp).held.take()).into_iter().for_each(Waker::wake);
     }
 }
 
@@ -104,22 +146,33 @@ pub fn and_reset(mut frames: Vec<u8>, stream: StreamId) -> Vec<u8> {
 struct Tcp {
     socket: TcpStream,
     written: Written,
+    /// The writer, while there is a [`Hold`].
+    held: Option<Waker>,
 }
 
 impl Tcp {
     fn poll_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let Self { socket, written } = self;
-        let staged = written.stage(slices);
-        written.write(slices, || {
-            let Some(staged) = &staged else { return Pin::new(socket).poll_write_vectored(context, slices) };
+        let Self { socket, written, held } = self;
+        if let Some(writer) = held {
+            writer.clone_from(context.waker());
+            return Poll::Pending;
+        }
+        let mut staged = written.staged.take().or_else(|| written.stage(slices));
+        let bytes = slices.iter().map(|slice| slice.len()).sum();
+        let taken = written.write(slices, || {
+            let Some(staged) = &mut staged else {
+                return Pin::new(socket).poll_write_vectored(context, slices);
+            };
             loop {
                 ready!(socket.poll_write_ready(context))?;
-                match socket.try_io(Interest::WRITABLE, || staged.write_to(&*socket)) {
+                match socket.try_io(Interest::WRITABLE, || staged.write_to(&*socket, bytes)) {
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                     written => return Poll::Ready(written),
                 }
             }
-        })
+        });
+        written.staged = staged.filter(|staged| !staged.is_written());
+        taken
     }
 }
 
@@ -133,7 +186,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(socket: TcpStream) -> Self {
-        let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new() }));
+        let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
         let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets, tcp: Arc::downgrade(&tcp) });
         Self { tcp, tap, reads, unwritten: Vec::new() }
@@ -187,10 +240,8 @@ impl AsyncWrite for Socket {
                 let _ = written.send(());
                 Poll::Ready(Ok(taken))
             }
-            later => {
-                let before = IoSlice::new(&bytes[..later.map_or(bytes.len(), |(at, _)| at)]);
-                lock(&this.tcp).poll_write(context, &[before])
-            }
+            Some((at, _)) => lock(&this.tcp).poll_write(context, &[IoSlice::new(&bytes[..at])]),
+            None => lock(&this.tcp).poll_write(context, slices),
         }
     }
 

@@ -1,8 +1,9 @@
-//! A pipe through which a short write goes to the socket, so that the [standby](super::standby) can finish it.
+//! A pipe through which a write goes to the socket, so that the [standby](super::standby) can finish it.
 //!
 //! A proxy that is killed or stopped is most often in a write, and nobody would know how much of that the socket took. But `splice` takes
 //! from the pipe just what it gives to the socket. So the pipe has exactly the rest, and then a mark, which tells a write
-//! that has all gone from one that was never staged. Between two writes it is empty.
+//! that has all gone from one that was never staged. The mark says how much of a [kept](super::kept) message the write leaves to be sent.
+//! Between two writes the pipe is empty.
 //!
 //! Whoever takes the mark may write next. So a proxy that wakes and finds it gone writes nothing more.
 
@@ -17,7 +18,7 @@ use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, pipe_with, splice
 
 /// Of a write and its mark. It is the usual size of a pipe.
 const MAX_BYTES: usize = 64 << 10;
-const MARK: &[u8] = b".";
+const MARK_BYTES: usize = size_of::<u32>();
 
 #[derive(Debug)]
 pub struct Stage {
@@ -29,8 +30,10 @@ pub struct Stage {
 }
 
 /// A write that is in the pipe. Dropping this discards what is left of it.
+#[derive(Debug)]
 pub struct Staged {
     stage: Arc<Stage>,
+    /// Those that the socket has yet to take.
     bytes: usize,
 }
 
@@ -53,24 +56,29 @@ impl Stage {
     }
 
     /// All of `slices`, if they fit.
-    pub fn put(self: &Arc<Self>, slices: &[IoSlice]) -> Option<Staged> {
+    pub fn put(self: &Arc<Self>, slices: &[IoSlice], kept_left: u32) -> Option<Staged> {
         let bytes = slices.iter().map(|slice| slice.len()).sum();
-        if bytes == 0 || bytes + MARK.len() > self.room || self.is_taken() {
+        if bytes == 0 || bytes + MARK_BYTES > self.room || self.is_taken() {
             return None;
         }
-        let written = rustix::io::writev(&self.writer, &[slices, &[IoSlice::new(MARK)]].concat()).ok()?;
-        Some(Staged { stage: self.clone(), bytes }).filter(|_| written == bytes + MARK.len())
+        let mark = kept_left.to_be_bytes();
+        let written = rustix::io::writev(&self.writer, &[slices, &[IoSlice::new(&mark)]].concat()).ok()?;
+        Some(Staged { stage: self.clone(), bytes }).filter(|_| written == bytes + MARK_BYTES)
     }
 }
 
 impl Staged {
-    /// Only once with success, since it would then take the mark.
-    pub fn write_to(&self, socket: impl AsFd) -> io::Result<usize> {
-        match splice(&self.stage.reader, None, socket, None, self.bytes, SpliceFlags::NONBLOCK) {
+    pub fn is_written(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// Writes up to `most` bytes more.
+    pub fn write_to(&mut self, socket: impl AsFd, most: usize) -> io::Result<usize> {
+        match splice(&self.stage.reader, None, socket, None, self.bytes.min(most), SpliceFlags::NONBLOCK) {
             Err(_) if rustix::io::ioctl_fionread(&self.stage.reader) == Ok(0) => {
                 Err(io::ErrorKind::TimedOut.into())
             }
-            written => Ok(written?),
+            written => Ok(written.inspect(|bytes| self.bytes -= bytes)?),
         }
     }
 }
@@ -78,15 +86,15 @@ impl Staged {
 /// In one read, so that no death leaves part of the rest.
 impl Drop for Staged {
     fn drop(&mut self) {
-        let left = rustix::io::read(&self.stage.reader, &mut vec![0; self.bytes + MARK.len()][..]);
+        let left = rustix::io::read(&self.stage.reader, &mut vec![0; self.bytes + MARK_BYTES][..]);
         self.stage.is_taken.fetch_or(left.is_err(), Relaxed);
     }
 }
 
-/// Takes over what the proxy had yet to write, if it is in a staged write or died in one.
-pub fn take_rest(reader: impl AsFd) -> Option<Vec<u8>> {
+/// Takes over what the proxy had yet to write, with its mark, if it is in a staged write or died in one.
+pub fn take_rest(reader: impl AsFd) -> Option<(Vec<u8>, u32)> {
     let mut left = vec![0; MAX_BYTES];
     let bytes = rustix::io::read(reader, &mut left[..]).ok()?;
-    left.truncate(bytes.checked_sub(MARK.len())?);
-    Some(left)
+    let (rest, &mark) = left[..bytes].split_last_chunk()?;
+    Some((rest.to_vec(), u32::from_be_bytes(mark)))
 }

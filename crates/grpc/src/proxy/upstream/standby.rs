@@ -3,9 +3,9 @@
 //! for the end of the upload, whatever bytes it had been sent before.
 //!
 //! For each upload the standby has a copy of the socket, and shares a token with the proxy, which is the right to write.
-//! The proxy offers it whenever a cut could be written next, and withdraws it before it writes anything.
-//! So the two never mix their bytes, and a cut never lands within a message. Without the token, the standby
-//! can only take over a write that is [staged](super::stage), and cut after that.
+//! The proxy offers it between two frames, and withdraws it before it writes anything. So the two never mix their bytes.
+//! Without the token, the standby can only take over a write that is [staged](super::stage). Either says how much of a
+//! [kept](super::kept) message must be sent first, so a cut never lands within a message.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -28,18 +28,21 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::connection::LINGER;
+use super::kept::Kept;
 use super::stage::{self, Stage};
+use crate::proxy::frame::Head;
 use crate::proxy::lock;
 
 /// A message to the standby is when a cut is due, and then its bytes.
 const MAX_MESSAGE_BYTES: usize = 128;
-/// With it go the socket, the token and the stage.
-const RIGHTS_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(3))] = [MaybeUninit::uninit(); _];
-/// For uploads that the standby has yet to hear of, as while it starts. One that finds no room goes without it.
+/// With it go the socket, the token, the stage, and the kept messages unless a sandbox forbids those.
+const RIGHTS_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(4))] = [MaybeUninit::uninit(); _];
+/// For uploads that the standby has yet to hear of, as while it starts. One that finds no room is passed again.
 const CHANNEL_BYTES: usize = 4 << 20;
+/// An upload is without a standby for so long at most, when that has died.
+pub const RENEW_INTERVAL: Duration = Duration::from_millis(250);
 /// Those of a [`Handover`].
-pub const HANDOVER_DESCRIPTORS: u32 = 3;
+pub const HANDOVER_DESCRIPTORS: u32 = 4;
 
 /// The proxy's way to its standby, which is started when an upload first needs it, and again if it has died.
 #[derive(Debug)]
@@ -50,13 +53,15 @@ struct Process {
     command: Command,
     /// With the channel to it.
     running: Option<(Child, OwnedFd)>,
+    /// It tells one run from the next.
+    started_at: Instant,
 }
 
 impl Standby {
     pub fn new(mut command: Command) -> Self {
         // What ends the proxy's group does not end it, and nobody waits for it to close their pipe.
         command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
-        Self(Mutex::new(Process { command, running: None }))
+        Self(Mutex::new(Process { command, running: None, started_at: Instant::now() }))
     }
 
     /// The standby writes `cut` to `socket` once the result is dropped or it is `due`, if the token is on offer then or a write is staged.
@@ -72,22 +77,55 @@ impl Standby {
         let due =
             due.map_or(Duration::MAX, |due| host_time() + due.saturating_duration_since(Instant::now()));
         let due = u64::try_from(due.as_nanos()).unwrap_or(u64::MAX).to_be_bytes();
-        let (passed, mut space) = ([socket, token.as_fd(), stage.reader()], RIGHTS_SPACE);
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        rights.push(SendAncillaryMessage::ScmRights(&passed));
-        let (message, flags) =
-            ([IoSlice::new(&due), IoSlice::new(cut)], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-        rustix::net::sendmsg(lock(&self.0).channel()?, &message, &mut rights, flags)?;
-        Ok(Handover { token, is_on_offer: false, stage, _descriptors: descriptors })
+        let (message, kept) = ([&due, cut].concat(), Kept::new().ok().map(Arc::new));
+        let mut handover = Handover {
+            message,
+            passed_to: None,
+            token,
+            is_on_offer: false,
+            stage,
+            kept,
+            _descriptors: descriptors,
+        };
+        let _ = lock(&self.0).pass(socket, &mut handover);
+        Ok(handover)
+    }
+
+    /// Passes `handover` again, if the standby that is running does not have it. One that keeps dying is not started for each upload.
+    pub fn renew(&self, socket: BorrowedFd, handover: &mut Handover) {
+        let mut process = lock(&self.0);
+        if process.started_at.elapsed() >= RENEW_INTERVAL || process.is_running() {
+            let _ = process.pass(socket, handover);
+        }
     }
 }
 
 impl Process {
-    fn channel(&mut self) -> io::Result<&OwnedFd> {
+    fn pass(&mut self, socket: BorrowedFd, handover: &mut Handover) -> io::Result<()> {
+        if self.is_running() && handover.passed_to == Some(self.started_at) {
+            return Ok(());
+        }
+        let (mut passed, mut space) =
+            (vec![socket, handover.token.as_fd(), handover.stage.reader()], RIGHTS_SPACE);
+        passed.extend(handover.kept.as_ref().map(Arc::as_fd));
+        let mut rights = SendAncillaryBuffer::new(&mut space);
+        rights.push(SendAncillaryMessage::ScmRights(&passed));
+        let (message, flags) = ([IoSlice::new(&handover.message)], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        rustix::net::sendmsg(self.channel()?, &message, &mut rights, flags)?;
+        handover.passed_to = Some(self.started_at);
+        Ok(())
+    }
+
+    fn is_running(&mut self) -> bool {
         self.running.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
+        self.running.is_some()
+    }
+
+    fn channel(&mut self) -> io::Result<&OwnedFd> {
         let running = match self.running.take() {
             Some(running) => running,
             None => {
+                self.started_at = Instant::now();
                 let (ours, theirs) = rustix::net::socketpair(
                     AddressFamily::UNIX,
                     SocketType::SEQPACKET,
@@ -107,21 +145,26 @@ impl Process {
 /// The proxy's side of one upload that the standby has.
 #[derive(Debug)]
 pub struct Handover {
+    message: Vec<u8>,
+    /// The run of the standby that has it.
+    passed_to: Option<Instant>,
     token: OwnedFd,
     pub is_on_offer: bool,
     /// Its closing is what the standby waits for.
     pub stage: Arc<Stage>,
+    pub kept: Option<Arc<Kept>>,
     _descriptors: OwnedSemaphorePermit,
 }
 
 impl Handover {
-    pub fn offer(&mut self) {
-        self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &1_u64.to_ne_bytes()).is_ok();
+    pub fn offer(&mut self, kept_left: u32) {
+        let token = u64::from(kept_left) + 1;
+        self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &token.to_ne_bytes()).is_ok();
     }
 
     /// Fails, now and ever after, if the standby has taken the token or a staged write.
     pub fn withdraw(&mut self) -> io::Result<()> {
-        if self.stage.is_taken() || self.is_on_offer && !take(&self.token) {
+        if self.stage.is_taken() || self.is_on_offer && take(&self.token).is_none() {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "the call's deadline passed"));
         }
         self.is_on_offer = false;
@@ -129,8 +172,11 @@ impl Handover {
     }
 }
 
-fn take(token: &OwnedFd) -> bool {
-    rustix::io::read(token, &mut [0; size_of::<u64>()]).is_ok()
+/// Gives what it was offered with.
+fn take(token: &OwnedFd) -> Option<u32> {
+    let mut value = [0; size_of::<u64>()];
+    rustix::io::read(token, &mut value).ok()?;
+    (u64::from_ne_bytes(value) - 1).try_into().ok()
 }
 
 /// An `Instant` means nothing to another process.
@@ -156,28 +202,41 @@ pub async fn stand_by() -> io::Result<()> {
             uploads.join_all().await;
             return Ok(());
         };
-        if let Some(RecvAncillaryMessage::ScmRights(passed)) = rights.drain().next()
-            && let Ok(passed) = Vec::from_iter(passed).try_into()
+        if let Some(RecvAncillaryMessage::ScmRights(mut passed)) = rights.drain().next()
+            && let Ok(always) = Vec::from_iter(passed.by_ref().take(3)).try_into()
         {
-            uploads.spawn(watch(passed, cut.to_vec(), Duration::from_nanos(u64::from_be_bytes(due))));
+            let due = Duration::from_nanos(u64::from_be_bytes(due));
+            uploads.spawn(watch(always, passed.next().map(Kept::from), cut.to_vec(), due));
         }
         while uploads.try_join_next().is_some() {}
     }
 }
 
-async fn watch([socket, token, stage]: [OwnedFd; 3], cut: Vec<u8>, due: Duration) -> io::Result<()> {
+async fn watch(
+    [socket, token, stage]: [OwnedFd; 3],
+    kept: Option<Kept>,
+    cut: Vec<u8>,
+    due: Duration,
+) -> io::Result<()> {
     // A pipe's reader is "writable" only once it has hung up, so no staged write wakes this.
     let stage = pipe::Sender::from_owned_fd_unchecked(stage)?;
-    let take_over = || if take(&token) { Some(Vec::new()) } else { stage::take_rest(&stage) };
+    let take_over =
+        || take(&token).map(|kept_left| (Vec::new(), kept_left)).or_else(|| stage::take_rest(&stage));
     let _ = timeout(due.saturating_sub(host_time()), stage.writable()).await;
     let mut rest = take_over();
     if rest.is_none() {
-        // The upload is over, or the proxy is within a long message. It may yet die after that message.
+        // The upload is over, or the proxy is in a write that is not staged. It may yet die after that.
         stage.writable().await?;
         rest = take_over();
     }
-    let Some(cut) = rest.map(|rest| [rest, cut].concat()) else { return Ok(()) };
-    timeout(LINGER, deliver(&cut, TcpStream::from_std(socket.into())?)).await?
+    let Some((rest, kept_left)) = rest else { return Ok(()) };
+    let mut socket = TcpStream::from_std(socket.into())?;
+    socket.write_all(&rest).await?;
+    if kept_left > 0 {
+        let (kept, head) = kept.zip(Head::read(&cut)).ok_or(io::ErrorKind::NotFound)?;
+        kept.finish(kept_left, head.stream, &mut socket).await?;
+    }
+    deliver(&cut, socket).await
 }
 
 /// Closing resets the connection, so that waits until the server has closed it. Nothing is read, since the proxy may wake.

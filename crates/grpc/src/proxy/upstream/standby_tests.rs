@@ -23,12 +23,12 @@ async fn written_after(dying: fn(&Arc<Stage>, &std::net::TcpStream)) -> String {
     let (left, writer) = io::pipe().unwrap();
     let _ = rustix::pipe::splice(stage.reader(), None, writer, None, 1 << 10, SpliceFlags::NONBLOCK);
     let token = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap();
-    watch([socket.into(), token, left.into()], b"cut".into(), Duration::from_secs(60)).await.unwrap();
+    watch([socket.into(), token, left.into()], None, b"cut".into(), Duration::from_secs(60)).await.unwrap();
     reading.await.unwrap()
 }
 
 fn put(stage: &Arc<Stage>) -> stage::Staged {
-    stage.put(&[b"a mes", b"sage "].map(|part| IoSlice::new(part))).unwrap()
+    stage.put(&[b"a mes", b"sage "].map(|part| IoSlice::new(part)), 0).unwrap()
 }
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn a_write_in_which_the_proxy_dies_is_finished_once_and_then_cut() {
     };
     assert_eq!(written_after(part).await, "a message cut");
     let all = |stage: &Arc<Stage>, socket: &_| {
-        ManuallyDrop::new(put(stage)).write_to(socket).unwrap();
+        ManuallyDrop::new(put(stage)).write_to(socket, usize::MAX).unwrap();
     };
     assert_eq!(written_after(all).await, "a message cut");
 }
@@ -54,7 +54,7 @@ async fn no_cut_follows_a_write_whose_rest_is_not_known() {
 #[test]
 fn a_write_that_could_not_be_spliced_is_not_staged() {
     let socket = std::fs::File::options().append(true).open("/dev/null").unwrap();
-    assert!(Arc::new(Stage::new(socket).unwrap()).put(&[IoSlice::new(b"a message")]).is_none());
+    assert!(Arc::new(Stage::new(socket).unwrap()).put(&[IoSlice::new(b"a message")], 0).is_none());
 }
 
 #[test]
@@ -62,10 +62,10 @@ fn a_proxy_that_wakes_in_a_write_that_was_taken_over_writes_nothing_more() {
     let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
     let descriptors = Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
     let mut handover = standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap();
-    let staged = put(&handover.stage);
-    assert_eq!(stage::take_rest(handover.stage.reader()).unwrap(), b"a message ");
-    assert_eq!(staged.write_to(&socket).unwrap_err().kind(), io::ErrorKind::TimedOut);
-    handover.offer();
+    let mut staged = put(&handover.stage);
+    assert_eq!(stage::take_rest(handover.stage.reader()).unwrap().0, b"a message ");
+    assert_eq!(staged.write_to(&socket, usize::MAX).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    handover.offer(0);
     drop(staged);
     assert!(handover.withdraw().is_err());
 }

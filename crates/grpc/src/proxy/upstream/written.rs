@@ -1,11 +1,13 @@
 //! Where in its frames and messages a connection's socket stands, so that the [standby](super::standby) is offered the cut
-//! of an upload exactly when that could be written next, and so that no reset overtakes the end of a request.
+//! of an upload exactly when it could write that, or finish the message first, and so that no reset overtakes the end of a request.
 
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 use std::task::Poll;
 
 use tokio::sync::watch;
 
+use super::kept::Kept;
 use super::stage::Staged;
 use super::standby::Handover;
 use crate::proxy::frame::{
@@ -19,6 +21,10 @@ pub struct Written {
     place: Place,
     /// Of the place's upload.
     handover: Option<Handover>,
+    /// A write of which the socket has yet to take some. h2 offers the same bytes again.
+    pub staged: Option<Staged>,
+    /// How much of the upload's data has been written.
+    uploaded: watch::Sender<u64>,
     /// The latest stream whose request has been written to its end.
     pub ended: watch::Sender<StreamId>,
 }
@@ -29,14 +35,29 @@ struct Place {
     next_head: Vec<u8>,
     /// The last whole head. Its length is what has yet to be written. h2 pads nothing.
     frame: Head,
-    upload: Option<(StreamId, Boundaries)>,
+    upload: Option<Upload>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Upload {
+    stream: StreamId,
+    messages: Boundaries,
+    bytes: u64,
+    /// How much of what is kept has yet to be written.
+    kept_left: u32,
 }
 
 impl Written {
     pub fn new() -> Self {
         let frame = Head { length: PREFACE_BYTES, ..Head::default() };
         let place = Place { next_head: Vec::new(), frame, upload: None };
-        Self { place, handover: None, ended: watch::Sender::default() }
+        Self {
+            place,
+            handover: None,
+            staged: None,
+            uploaded: watch::Sender::default(),
+            ended: watch::Sender::default(),
+        }
     }
 
     /// One upload at a time is.
@@ -46,17 +67,33 @@ impl Written {
 
     /// Before any of the data of `stream` is written.
     pub fn hand_over(&mut self, stream: StreamId, handover: Handover) {
-        (self.place.upload, self.handover) = (Some((stream, Boundaries::default())), Some(handover));
+        (self.place.upload, self.handover) = (Some(Upload { stream, ..Upload::default() }), Some(handover));
         self.offer_if_a_cut_may_follow();
+    }
+
+    pub fn handover_of(&mut self, stream: StreamId) -> Option<&mut Handover> {
+        self.place.upload_on(stream).and(self.handover.as_mut())
+    }
+
+    /// Where the messages of `stream` are kept, and how much of its data has been written, until it is taken back.
+    pub fn kept_of(&mut self, stream: StreamId) -> Option<(Arc<Kept>, watch::Receiver<u64>)> {
+        Some((self.handover_of(stream)?.kept.clone()?, self.uploaded.subscribe()))
+    }
+
+    /// The next `bytes` of the data of `stream` have been kept.
+    pub fn set_kept(&mut self, stream: StreamId, bytes: u32) {
+        self.place.upload_on(stream).into_iter().for_each(|upload| upload.kept_left = bytes);
     }
 
     /// The server has ended `stream`, or has read how its request ends. Until then the standby must keep the connection open,
     /// and the core ignores a cut that follows an end.
     pub fn take_back(&mut self, stream: StreamId) {
-        if self.place.upload.as_ref().is_some_and(|&(upload, _)| upload == stream)
-            && self.handover.take_if(|handover| handover.withdraw().is_ok()).is_some()
-        {
-            self.place.upload = None;
+        if self.place.upload_on(stream).is_none() {
+            return;
+        }
+        self.staged = None;
+        if self.handover.take_if(|handover| handover.withdraw().is_ok()).is_some() {
+            (self.place.upload, self.uploaded) = Default::default();
         }
     }
 
@@ -65,7 +102,7 @@ impl Written {
         let handover = self.handover.as_ref().filter(|handover| handover.is_on_offer)?;
         let mut after = self.place.clone();
         slices.iter().for_each(|slice| after.follow(slice, |_| {}));
-        after.may_be_cut().then(|| handover.stage.put(slices))?
+        handover.stage.put(slices, after.bytes_before_a_cut()?)
     }
 
     /// Has `write` write some of `slices`, unless the standby has cut the upload.
@@ -75,7 +112,8 @@ impl Written {
         write: impl FnOnce() -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         self.handover.as_mut().map_or(Ok(()), Handover::withdraw)?;
-        let written = write();
+        let (written, was_kept) =
+            (write(), self.place.upload.as_ref().is_some_and(|upload| upload.kept_left > 0));
         let mut left = if let Poll::Ready(Ok(bytes)) = written { bytes } else { 0 };
         for slice in slices {
             let ended = |stream: StreamId| self.ended.send_modify(|latest| *latest = stream.max(*latest));
@@ -83,17 +121,25 @@ impl Written {
             left = left.saturating_sub(slice.len());
         }
         self.offer_if_a_cut_may_follow();
+        if let Some((upload, handover)) = self.place.upload.as_ref().zip(self.handover.as_ref()) {
+            handover.kept.iter().filter(|_| was_kept && upload.kept_left == 0).for_each(|kept| kept.clear());
+            self.uploaded.send_replace(upload.bytes);
+        }
         written
     }
 
     fn offer_if_a_cut_may_follow(&mut self) {
-        if let Some(handover) = self.handover.as_mut().filter(|_| self.place.may_be_cut()) {
-            handover.offer();
+        if let Some((handover, kept_left)) = self.handover.as_mut().zip(self.place.bytes_before_a_cut()) {
+            handover.offer(kept_left);
         }
     }
 }
 
 impl Place {
+    fn upload_on(&mut self, stream: StreamId) -> Option<&mut Upload> {
+        self.upload.as_mut().filter(|upload| upload.stream == stream)
+    }
+
     /// Tells `ended` of each request that ends in `bytes`.
     fn follow(&mut self, mut bytes: &[u8], ended: impl Fn(StreamId)) {
         while !bytes.is_empty() {
@@ -103,10 +149,12 @@ impl Place {
             (part, bytes) = bytes.split_at(wanted.min(bytes.len()));
             if self.frame.length > 0 {
                 self.frame.length -= part.len();
-                if let Some((stream, messages)) = &mut self.upload
-                    && (DATA, *stream) == (self.frame.kind, self.frame.stream)
+                if self.frame.kind == DATA
+                    && let Some(upload) = self.upload_on(self.frame.stream)
                 {
-                    messages.last_in(part);
+                    upload.messages.last_in(part);
+                    upload.bytes += part.len() as u64;
+                    upload.kept_left = upload.kept_left.saturating_sub(part.len() as u32);
                 }
             } else {
                 self.next_head.extend(part);
@@ -122,12 +170,12 @@ impl Place {
         }
     }
 
-    fn may_be_cut(&self) -> bool {
+    /// How much of what is kept must be written before a cut. `None` if the standby could not go on from here.
+    fn bytes_before_a_cut(&self) -> Option<u32> {
         let is_in_block = matches!(self.frame.kind, HEADERS | CONTINUATION) && !self.frame.has(END_HEADERS);
-        self.frame.length == 0
-            && self.next_head.is_empty()
-            && !is_in_block
-            && self.upload.as_ref().is_some_and(|(_, messages)| messages.is_at_one())
+        let is_between_frames = self.frame.length == 0 && self.next_head.is_empty() && !is_in_block;
+        let upload = self.upload.as_ref().filter(|_| is_between_frames)?;
+        if upload.messages.is_at_one() { Some(0) } else { Some(upload.kept_left).filter(|&left| left > 0) }
     }
 }
 
