@@ -158,6 +158,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
 | [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
+| [A third search of the protocol](a-third-search-of-the-protocol.md) | Wire version 2, read for wrong answers: none, but four lesser bugs. The model and the swarm now close servers | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
 | [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
 | [Putting the house in order](putting-the-house-in-order.md) | The public API, the field's words, and which duplicates were merged | |
