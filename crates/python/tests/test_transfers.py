@@ -105,15 +105,20 @@ def test_a_pull_into_memory_can_outlast_its_servers_silence(client, tmp_path, st
 def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(start, tmp_path):
     slowly = "strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=150000"
     server, over = start(*slowly.split(), BINARY, "serve", tmp_path), threading.Event()
+    silences, absences = [], []
 
     def push(name):
         while not over.is_set():
-            with lanebreak.Endpoint() as client:
-                client.push(server.address, name, b"bytes")
+            began = time.monotonic()
+            try:
+                with lanebreak.Endpoint() as client:
+                    client.push(server.address, name, b"bytes")
+            except errors.PeerSilent:
+                silences.append((began, time.monotonic()))
 
     with ThreadPoolExecutor(16) as threads:
         try:
-            pushes, longest_away = [], 0
+            pushes = []
             for number in range(16):
                 pushes.append(threads.submit(push, str(number)))
                 time.sleep(0.02)
@@ -123,10 +128,11 @@ def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(
                 server.process.wait(10)
                 server.process.stderr.close()
                 server.start()
-                longest_away = max(longest_away, time.monotonic() - went)
+                absences.append((went, time.monotonic()))
                 time.sleep(0.3)
         finally:
             over.set()
-    if longest_away > 1.5:
-        pytest.skip(f"only a server that is back within 1.5 s is no error, and it took {longest_away:.1f} s")
     assert [repr(push.exception()) for push in pushes if push.exception()] == []
+    # Only a server that is back within 1.5 s is no error, and a crowded host may take longer.
+    for began, ended in silences:
+        assert any(back - went > 1.5 and went < ended and began < back for went, back in absences)
