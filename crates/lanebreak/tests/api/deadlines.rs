@@ -71,30 +71,39 @@ fn serve_slowly(runtime: &Runtime, served: Arc<AtomicUsize>, midway: impl Fn() +
 
 #[test]
 fn a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow() {
-    let (runtime, client, (_socket, dead)) = (one_thread(), bind(builder()), silent_peer());
-    runtime.spawn(async move {
-        loop {
-            client.call(dead, "echo", "").await.unwrap_err();
-        }
+    let (_socket, dead) = silent_peer();
+    let ahead = slow_requests_ahead(|runtime| {
+        let client = bind(builder());
+        runtime.spawn(async move {
+            loop {
+                client.call(dead, "echo", "").await.unwrap_err();
+            }
+        });
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
     });
-    runtime.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
-    slow_requests_ahead(&runtime).inspect(|&ahead| assert!(ahead < 10, "{ahead} requests went first"));
+    assert!(ahead < 10, "{ahead} requests went first");
 }
 
 #[test]
 fn slow_requests_keep_their_share_of_a_runtime_on_which_no_task_waits_for_a_call() {
-    slow_requests_ahead(&one_thread()).inspect(|&ahead| assert!(ahead >= 10, "only {ahead} had tasks"));
+    let ahead = slow_requests_ahead(|_| ());
+    assert!(ahead >= 10, "only {ahead} had tasks");
 }
 
-/// How many of a burst of slow requests go before a task that is spawned among them. There is no count if the host stood
-/// still for so long that they may have run out of time.
-fn slow_requests_ahead(runtime: &Runtime) -> Option<usize> {
-    let (served, (tell, told), began) = (Arc::<AtomicUsize>::default(), mpsc::channel(), Instant::now());
-    serve_slowly(runtime, served.clone(), move || {
-        let (before, served, tell) = (served.load(SeqCst), served.clone(), tell.clone());
-        tokio::spawn(async move { tell.send((served.load(SeqCst) - before, began.elapsed())) });
-    });
-    told.try_recv().ok().filter(|&(_, took)| took < MAX_TIMEOUT / 2).map(|(ahead, _)| ahead)
+/// How many of a burst of slow requests go before a task that is spawned among them. A burst gives no count if the host
+/// stood still for so long that it may have run out of time, so the first count is the one that is judged.
+fn slow_requests_ahead(prepare: impl Fn(&Runtime)) -> usize {
+    let count = |_| {
+        let runtime = one_thread();
+        prepare(&runtime);
+        let (served, (tell, told), began) = (Arc::<AtomicUsize>::default(), mpsc::channel(), Instant::now());
+        serve_slowly(&runtime, served.clone(), move || {
+            let (before, served, tell) = (served.load(SeqCst), served.clone(), tell.clone());
+            tokio::spawn(async move { tell.send((served.load(SeqCst) - before, began.elapsed())) });
+        });
+        told.try_recv().ok().filter(|&(_, took)| took < MAX_TIMEOUT / 2).map(|(ahead, _)| ahead)
+    };
+    (0..30).find_map(count).expect("no burst was served in time")
 }
 
 /// On a host that stands still for so long, a task is woken by way of its runtime's backlog after all.
