@@ -128,7 +128,7 @@ fn a_late_host_fails_no_page_and_loses_under_a_fiftieth_of_what_it_grants() {
 #[test]
 fn grants_do_not_overflow_a_port_that_is_smaller_than_the_path() {
     let histories = [1, 2, 3, 4].map(|seed| beside_long_messages(4, Some(500 * US), seed));
-    assert_eq!(errors_and_stall_ms(&histories[0]).0, 0);
+    assert_eq!(histories.each_ref().map(|history| errors_and_stall_ms(history).0), [0; 4]);
     expect_failure("bug-grants-overflow-the-port", "drops", || {
         let drops = histories.each_ref().map(|history| history.counters.switch_drops);
         assert!(drops.iter().all(|&drops| drops < 400), "{drops:?} drops");
