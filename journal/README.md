@@ -146,6 +146,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [Tests that failed by chance](tests-that-failed-by-chance.md) | Races in the system and in the tests, two ways for one peer to starve another, and why the tests run one at a time | |
 | [Tests that changed in the second version](tests-that-changed-in-the-second-version.md) | An independent verdict on each | |
 | [Tests that changed for the release](tests-that-changed-for-the-release.md) | An independent review of each, and remedies for the weaker | |
+| [Tests that were replaced](tests-that-were-replaced.md) | An independent verdict on each that the second fixes changed, and on the guides | |
 
 ## Audits and reviews
 

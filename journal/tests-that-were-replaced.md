@@ -1,0 +1,51 @@
+# Tests that were replaced
+
+An independent review, by someone who wrote none of them, read every test that was changed or deleted from 2ef0228 to "Bring the known issues up to date", with the checkers and the generated loads.
+It then compared the guides with those of 416700f and with [the promises](the-promises.md). **Four checks had become weaker, and two conditions had been added to the promises. All six are put right.**
+
+## Weaker
+
+| Check | How | Now |
+|---|---|---|
+| The inputs in `lab/fuzz/kept/insider` | The insider learned new choices, and so read its input differently. Seven of the nine played other attacks than they were kept for | Translated. Each makes the same packets as it did by the old reading, which was checked by their hash. One name of a session had to become another |
+| `test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once` | One restart of over 1.5 s skipped it, whatever had failed, and when | Only a `PeerSilent` of a push that met that restart is excused. It passed 80 of 80, 60 of them on crowded cores, and failed 6 of 6 without its fix. The one failure that had led to the skip did not come back, and its cause is still not known |
+| `a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow`, and its opposite | They passed with no count if a burst took over 950 ms, or was never served | They judge the first burst that gives a count, and fail if none of 30 does. They passed 60 of 60, 40 of them on crowded cores, and each failed with the bound switched the wrong way |
+| The audit's `exchange.needless` | What ends at its timeout for another reason moved to `exchange.reason`, where any drain excused it | A drain that began after the handler excuses neither |
+
+## As strict, or stricter
+
+| Check | Verdict |
+|---|---|
+| `ping_tests.rs` and `link_tests.rs` of transfers | The same two cases and outcomes, through the shared watch |
+| `grants_do_not_overflow_a_port_that_is_smaller_than_the_path` | Its old seed is among the four, with the same limit. That seed alone would now pass, with 326 drops. Errors were counted only on it, and now are on all four |
+| `lab/workload` | A recovery now fails for a broken rule, and a survey for a stall. Seeds under ten million draw what they did. Higher ones have a new meaning, and no test had used them |
+| `test_proxies.py` | Three marks are gone, with their bodies unchanged. The test of a finished upload keeps its case and has two more |
+| `written_tests.rs` | It demanded that the standby let go at an upload's end, which was [the bug](bug-grpcio-lost-the-tail-of-a-finished-upload.md), and now demands the opposite. It calls `take_back` itself, so it no longer shows that the proxy does |
+| `standby_tests.rs`, `cut_messages.rs` | Only new signatures and new cases |
+| The outsider that outruns a first frame | It waits for that frame, where it took the third packet. The bound is the same |
+| The tests of held requests | Moved to `proto/src/tests/deadlines.rs` unchanged |
+| `lab/planted` | Three are reworded for the new code, and plant the same bugs. All apply. They were not run |
+| The other tests of the protocol, the simulator, streams and links | Marks of open bugs are gone, with the same loads, seeds and limits, or only signatures changed |
+| The table of simulated scenarios | A snapshot. `relapse` has 2 errors for 5, but 6,743 drops for 5,831 and a stall of 1,455 ms for 1,304 |
+
+The entries of their bugs have earlier verdicts on the tests of [stopped turns](bug-calls-end-late-when-a-partition-heals.md), [probes](bug-hundreds-of-suspects-are-probed-slowly.md),
+[a stepped clock](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md), [sixty receivers](bug-grants-overflow-the-port.md) and [a stream's timeout](bug-a-stream-that-timed-out-blamed-a-restart.md).
+
+**The simulator's ends of calls** now [pass its backlog](bug-simulated-calls-end-late-behind-a-backlog.md). Its checker and limits are unchanged, and the old order was one that the library no longer has.
+But the library lets up to 30 requests a worker go first, and the model none. So the simulator can no longer show a call that ends late for its runtime's sake. Only `api/deadlines.rs`, `healing.rs` and the audit can.
+
+## The guides
+
+| Was added | Now |
+|---|---|
+| Ends needs "a caller in which a plain timer would fire on time". That would excuse a blocked runtime, which P27 does not | The words of 416700f again |
+| Clocks "need only run at about the same rate" | Gone. Only the new deadline on the server's clock rests on that, as [its cost](bug-a-held-request-starts-after-its-deadline.md#cost) and rule D4 say |
+| Three open bugs read as plain limits: maps on tmpfs, changed weights, and `INTERNAL` for a long message | Each is called an open bug, with a link |
+
+No condition remains for a bug that is mended. These new statements were let stand, as the stated costs of fixes or as bounds where there had been none:
+
+- A handler behind `proxy out` must not block its server's HTTP/2 thread for 1.4 s, since that cannot be told from a frozen server.
+- A transfer gives up after ten minutes in which a crowded path loses most of its packets, and a stream after a minute in which nothing gets through.
+- Without `/proc`, an endpoint cannot start on a port that another has borrowed.
+- A goodbye whose three packets are all lost is a crash to that caller.
+- A new session can be displaced by 2,500 replays a second at one of eight partitions. That corrects a figure, and a session in use is still safe.
