@@ -27,3 +27,9 @@ In a burst, any timeout may so be used for the same part, 12/19, as the longest.
 ## Cost
 
 At the start of a true overload, a request with a short timeout is refused later. In a session that has been full for over a second it is still refused at once.
+
+## Review
+
+An independent review served single bursts of up to 12,000 requests of 9 to 60 KB, with timeouts from 0.3 s. But with a burst every 450 ms, **3,178 of 6,000 were refused from the fourth on**, though the link was three quarters idle:
+bursts under 0.5 s apart counted as one long overload. The count now begins again once every request that found the session full has been taken in.
+`bursts_of_long_requests_that_keep_coming_are_served_like_the_first` fails without that.

@@ -33,3 +33,7 @@ A backlog that needs more than that beyond `memory_bytes` still waits.
 ## Cost
 
 Where memory is short, a waiting message gets a byte every 350 ms or so from the start, and not every 47. The wire is unchanged.
+
+## Review
+
+An independent review ran six other loads of 1,500 to 4,000 messages of 100 to 600 KB, from one to eight peers into 4 to 32 MB, with up to 5% of loss. No call failed, and the longest stall was 455 ms.

@@ -30,6 +30,11 @@ impl DuplicateTable {
         self.recorded.contains(seq.0)
     }
 
+    /// Whether every number up to this one is recorded.
+    pub fn is_recorded_through(&self, seq: Seq) -> bool {
+        self.recorded.first().is_some_and(|range| range.start == 0 && seq.0 < range.end)
+    }
+
     /// Records some numbers. If there is no room to, nothing may be said or done about them.
     pub fn record(&mut self, numbers: Range<Seq>) -> Result<(), Dropped> {
         // Numbers that extend a recorded range make no new gap, so there is always room for them.

@@ -26,7 +26,7 @@ use crate::crypto::{Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
 use crate::timers::{TIMERS_PER_TURN, Timers};
-use crate::units::{SessionId, Time};
+use crate::units::{Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader};
@@ -46,8 +46,8 @@ const GOODBYE_RESETS: usize = 2;
 struct Common {
     tally: Tally,
     draining: bool,
-    /// The few sessions in which long requests find no room: since when, and when one last did.
-    full: Vec<(SessionId, Time, Time)>,
+    /// The few sessions in which long requests find no room: since when, when one last did, and the highest of their numbers.
+    full: Vec<(SessionId, Time, Time, Seq)>,
 }
 
 pub(super) struct Server {
