@@ -364,6 +364,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
 | [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |
 | [Jitter starved a host that was behind, and its messages waited over 500 ms](bug-jitter-starved-a-pressed-host.md) | an independent review |
+| [A sender that only waited for grants stopped giving way to short calls](bug-a-waiting-sender-stopped-giving-way.md) | looking into one slow run of the main job |
 | [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
 | [Transfers that crowded a slow link said that their peer had fallen silent](bug-one-lost-ping-ended-a-transfer.md) | a test that failed by chance |

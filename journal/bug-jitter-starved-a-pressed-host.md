@@ -31,3 +31,7 @@ The load that waited 671 ms is only improved (482 to 720 ms on nine seeds, for 6
 ## Cost
 
 More turns on a long path. In seven runs each of pages on the kernel's rack, the slowest call (0.6 s) and the drops were as before. The wire is unchanged.
+
+## Review
+
+An independent review ran 280 harsher loads, and traced six. It found none that this fix starves, but [three more causes](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) of stalls and errors on the same paths.

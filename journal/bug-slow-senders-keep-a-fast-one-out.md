@@ -14,18 +14,34 @@ Alone it came.
 A receiver has one pace, one cap and one measured rate for all of its senders, as if they shared one bottleneck. Here they follow the slow link. At that rate the
 long message does not fit, so it is deferred, and the eight flows that get credit are all slow ones.
 
+In simulation, with the slow senders behind an uplink of 50 Mbit/s to 1 Gbit/s, 33 of 60 random loads failed so. One slow sender is enough.
+
 ## What was tried
 
-Giving the best deferred message its trial credit, however many flows go before it, changed nothing in 3 runs, and was undone. With that and the pacer
-switched off, by a fixed cap of 4 MiB, the message came in 3 of 3. But the pacer is what keeps short calls from waiting behind bulk.
+One deferred flow at a time is the *scout* (rule B6). It gets a chunk beyond the pace and the cap. If that waits less than half as long as the others' chunks do, it does not share their bottleneck,
+and its credit doubles each round trip for as long as that holds. The pacer is told nothing of it, and so goes on following the slow link.
 
-It needs a pace and a plan for each bottleneck, with one bound on memory for them all. That was not tried.
+| Simulated loads with a failed call | Before | Now |
+|---|---|---|
+| Clean | 33 of 60 | 0 of 80 new ones |
+| With distance, busy cores, loss, jitter, or up to three long messages | 56 of 80 | 4 of 120 new ones |
+
+Giving the best deferred message its trial credit, however many flows go before it, changed nothing. Letting the scout's arrivals count for the pacer overflowed the slow link, and failed more of its calls.
+
+**It stays open for those 4.** Each of those 4 has 2 ms of jitter at the receiver's port, with 1% of loss or fully busy cores. The jitter presumably hides the slow link's queue. There is one scout, so a second fast flow waits for the plan's rate to rise.
+A message that needs over a quarter of `memory_bytes` is no scout.
 
 ## Test
 
-`senders_behind_a_full_link_do_not_hold_up_a_message_from_another` in `crates/lanebreak/tests/links/main.rs`, marked as one that may fail. As root:
-`cargo test -p lanebreak --test links senders_behind`
+`senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one` in `lab/sim/tests/sim/long_messages.rs` fails in all four cases without the scout.
+The first case is `senders_behind_a_full_link_do_not_hold_up_a_message_from_another` in `crates/lanebreak/tests/links/main.rs`, which needs root. It passed in 20 runs of 20, and stays marked as one that may fail, since busy cores are jitter too.
+`senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss` is an expected failure.
+
+    cargo test -p lanebreak-sim --test sim senders_behind
+    cargo test -p lanebreak --test links senders_behind
 
 ## Cost
 
-A needless refusal. The request is not executed.
+While time is short, about a chunk each 10 ms goes to a deferred message, and up to half of the memory may hold such messages' buffers. In 160 simulated overloads as many calls finished as before.
+In the table of scenarios, `uplink-path-loss` uses 16% of its link for 17%.
+On real processes and four cores, pages for 80% of 1.5 to 4 Gbit/s fared as before, within the noise. The wire is unchanged.

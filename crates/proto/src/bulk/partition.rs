@@ -139,9 +139,9 @@ impl Partition {
         self.senders.iter().filter_map(Sender::next_timeout).min()
     }
 
-    /// Whether a message that it sends is running out of time.
+    /// Whether a message that it sends is running out of time while grants wait here (rule B5).
     pub fn is_time_short(&self) -> bool {
-        self.senders.iter().any(|sender| sender.is_laxity_low)
+        self.senders.iter().any(|sender| sender.is_pressed)
     }
 
     /// Whether there is anything for the scheduler.

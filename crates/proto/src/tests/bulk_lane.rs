@@ -12,6 +12,10 @@ pub struct Bulk {
 }
 
 impl Bulk {
+    pub fn is_time_short(&self) -> bool {
+        self.partition.is_time_short()
+    }
+
     /// A lane that takes the buffers for arriving messages from `memory`.
     pub fn new(config: Config, memory: Box<dyn Memory>) -> Self {
         let egress = Arc::new(Egress::new(&config));

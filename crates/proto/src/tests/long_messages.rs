@@ -140,6 +140,19 @@ fn a_mid_size_message_does_not_wait_for_a_wave_that_is_pressed() {
     assert!(wave.iter().all(|&call| network.finish(call).is_ok()));
 }
 
+/// Rule B5. The wave needs a third of its time, but a sender that waits its turn sends too little for its own plan.
+#[test]
+fn a_sender_that_only_waits_for_grants_is_not_short_of_time() {
+    let mut network = Network::new(9);
+    network.port_rate = Rate::from_gbps(0.1);
+    let wave = Vec::from_iter((1..=8).map(|host| network.call(host, 0, SINK, payload(1_000_000))));
+    while !wave.iter().all(|&call| network.has_ended(call)) {
+        network.run(5 * MS);
+        assert!(!network.hosts.iter().any(|host| host.bulk.is_time_short()));
+    }
+    assert!(wave.iter().all(|&call| network.finish(call).is_ok()));
+}
+
 #[test]
 fn messages_wait_for_memory_rather_than_fail() {
     let mut network = Network::with(5, Config { memory_bytes: 3_000_000, ..Config::default() });
@@ -390,5 +403,20 @@ fn a_restart_soon_ends_thousands_of_calls_that_wait_in_the_bulk_lane() {
         network.restart(0);
         network.run(100 * MS);
         assert!(calls.iter().all(|&call| network.has_ended(call)), "after {after:?}");
+    }
+}
+
+/// Rule O7. Each burst is over long before the next.
+#[test]
+fn bursts_of_long_requests_that_keep_coming_are_served_like_the_first() {
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    let page = payload(9_000);
+    for burst in 0..4 {
+        let calls = Vec::from_iter((0..6_000).map(|_| {
+            network.start(1, NewCall { timeout: 600 * MS, ..network.new_call(0, SINK, page.clone()) }).0
+        }));
+        network.run(450 * MS);
+        let failed = calls.into_iter().filter(|&call| network.finish(call).is_err()).count();
+        assert!(failed == 0, "{failed} of burst {burst} failed");
     }
 }

@@ -106,6 +106,44 @@ fn a_long_request_is_let_in_soon_enough_for_its_handler() {
     });
 }
 
+/// So many senders in another rack keep an uplink of `gbps` full with messages of `bytes`. Their backlog of 0.4 s does
+/// not grow. The `long` one is from the receiver's own rack, and needs under 0.2 s of its link.
+fn beside_a_slow_uplink(gbps: f64, senders: u32, bytes: u32, long: u32, is_pull: bool) -> Workload {
+    let mut workload = Workload::new(Topology::new(2, 16, 10.0, gbps));
+    let each_ns = (f64::from(bytes) * 8.0 / gbps) as u64;
+    let starts = (0..2_600 * MS / each_ns).map(|nth| (nth * each_ns).saturating_sub(400 * MS) * 10 / 9);
+    let slow = starts.zip(0..).map(|(at_ns, nth)| call(at_ns / US * US, 16 + nth % senders, bytes, is_pull));
+    workload.trace.extend(slow.chain([call(300 * MS, 1, long, is_pull)]));
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload
+}
+
+/// Rule B6.
+#[test]
+fn senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one() {
+    let cases = [(0.1, 16, 64, false), (0.1, 1, 200, true), (0.05, 4, 32, true), (0.3, 16, 200, false)];
+    judge(&cases, |&(gbps, senders, mb, is_pull)| {
+        let failed = errors(&run(&beside_a_slow_uplink(gbps, senders, 300_000, mb * MB, is_pull), 1));
+        (failed > 0).then(|| format!("{mb} MB beside {senders} behind {gbps} Gbit/s: {failed} failed"))
+    });
+}
+
+/// Rule B6. The jitter at the receiver's port is longer than the slow link's queue.
+#[test]
+fn senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss() {
+    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "calls failed", || {
+        judge(&[(0.05, MB), (0.1, MB), (1.0, MB), (1.0, 300_000)], |&(gbps, bytes)| {
+            let mut workload = beside_a_slow_uplink(gbps, 16, bytes, 200 * MB, true);
+            let lasting = |(action, value)| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
+            workload.faults.extend([(Action::Loss, 1.0), (Action::Jitter, 2_000.0)].map(lasting));
+            let failed = errors(&run(&workload, 1));
+            workload.trace.retain(|row| row.size() > MB);
+            assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: it does not come even alone");
+            (failed > 0).then(|| format!("{failed} calls failed behind {gbps} Gbit/s"))
+        });
+    });
+}
+
 /// The link of 10 Gbit/s carries them all in 0.86 s.
 #[test]
 fn ten_thousand_messages_from_one_sender_all_keep_moving() {
@@ -194,17 +232,8 @@ fn a_sender_that_dies_with_most_of_a_standing_backlog_holds_up_nobody() {
     judge(&cases, backlog_whose_sender_dies);
 }
 
-/// Rule G6.
+/// Rule G6. It dies with a thousand turns unanswered, just after it was last heard.
 #[test]
 fn a_sender_that_dies_when_its_backlog_is_overdue_holds_up_nobody() {
-    lanebreak_test_support::expect_failure(
-        "bug-a-dead-senders-turns-held-up-the-living",
-        "a wait of",
-        || {
-            judge(
-                &[(6_000, 3, 301, 146), (6_000, 3, 310, 206), (8_000, 4, 275, 1_047)],
-                backlog_whose_sender_dies,
-            );
-        },
-    );
+    judge(&[(6_000, 3, 301, 146), (6_000, 3, 310, 206), (8_000, 4, 275, 1_047)], backlog_whose_sender_dies);
 }

@@ -240,12 +240,12 @@ fn thousands_of_messages_at_once_keep_moving_at_a_busy_host_amid_jitter() {
     });
 }
 
-/// Rule G6.
+/// Rules G6 and B1. A round trip is as long as the time between turns, and a few losses leave the windows too small.
 #[test]
 fn thousands_of_messages_at_one_instant_keep_moving_at_a_busy_host_amid_jitter() {
-    let burst =
-        Burst::pulls_across_jitter(Burst::topology(1, 3.0, 1, 2_000_000), 11, (7_454, 30_000, 0), 111);
-    expect_failure("bug-a-pressed-host-amid-jitter-stalls-or-fails-calls", "a stall of", || {
+    for seed in [111, 112] {
+        let burst =
+            Burst::pulls_across_jitter(Burst::topology(1, 3.0, 1, 2_000_000), 11, (7_454, 30_000, 0), seed);
         Burst { busy_percent: 100.0, ..burst }.assert_keeps_moving();
-    });
+    }
 }

@@ -39,6 +39,7 @@ impl Scheduler {
                 self.rebook(tag);
             }
         }
+        self.choose_scout(now, plan.is_laxity_low);
         if !self.waiting_for_memory.is_empty() {
             self.evict_abandoned(now);
             self.offer_memory();

@@ -102,6 +102,10 @@ impl Pacer {
         self.is_pressed = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
     }
 
+    pub fn has_fixed_cap(&self) -> bool {
+        self.fixed_cap_bytes.is_some()
+    }
+
     pub fn packet_bytes(&self) -> usize {
         self.packet_bytes
     }

@@ -35,9 +35,7 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 /// A late turn that has been lost twice is repeated this soon, and so many times in all. They fit into what is left.
 const REPEAT_AFTER: Duration = Duration::from_millis(16);
 const MAX_REPEATS: u32 = 10;
-/// A flow that ignores turns may only be waiting for a core. Once it has been silent for this long, its turns take one
-/// part in so many of the shortest gap.
-const GONE_AFTER: Duration = FAIRNESS_AFTER;
+/// The turns of a flow that is gone take one part in so many of the shortest gap.
 const GONE_PARTS: u32 = 8;
 
 /// Spaces an endpoint's turns.
@@ -149,10 +147,11 @@ impl Scheduler {
     fn next_turn(&mut self, now: Time, starved_by: Time) -> Option<(Tag, Time)> {
         while now >= self.turns.retry_at() {
             let Reverse((_, at, tag)) = self.turns.late.pop()?;
-            if self
-                .messages
-                .get(&tag)
-                .is_some_and(|message| message.turn_at == at && message.progress_at < at)
+            // Only now can it be told whether the sender has gone. If it died with turns in its hands, they all look lost.
+            if let Some(message) = self.messages.get(&tag)
+                && message.turn_at == at
+                && message.progress_at < at
+                && !self.flows[&message.flow].is_gone(now)
             {
                 return Some((tag, at + FAIRNESS_AFTER));
             }
@@ -204,11 +203,13 @@ impl Scheduler {
         let is_unlucky = flow.heard_at > message.unanswered_since && message.unanswered_turns < MAX_REPEATS;
         let late_after = if self.may_be_shut_out { STANDING_ROUND } else { 2 * FAIRNESS_AFTER };
         flow.unanswered_turns += usize::from(!is_probe);
-        let may_answer = is_unlucky || !message.is_absent() && !flow.ignores_turns();
+        let may_answer = is_unlucky || !message.is_absent();
         if !is_probe && now > message.progress_at + late_after && may_answer {
             let is_repeat = message.unanswered_turns > 0 && is_unlucky;
-            let wait =
-                if is_repeat { flow.rtt.upper().clamp(REPEAT_AFTER, FAIRNESS_AFTER) } else { FAIRNESS_AFTER };
+            // On a long path every late turn would otherwise go twice, and its message would pass for absent.
+            let (least, most) =
+                if is_repeat { (REPEAT_AFTER, FAIRNESS_AFTER) } else { (FAIRNESS_AFTER, 2 * FAIRNESS_AFTER) };
+            let wait = flow.rtt.upper().clamp(least, most);
             self.turns.late.push(Reverse((now + wait, now, tag)));
         }
         (message.turn_at, message.unanswered_turns) = (now, message.unanswered_turns + 1);
@@ -247,7 +248,7 @@ impl Scheduler {
         } else if self.may_be_shut_out {
             // Short calls fill the link, and these chunks delay them. So a round is spread over three turns' time.
             (Duration::clamp(spread_over(3 * FAIRNESS_AFTER), gap, 6 * gap), FAIRNESS_BURST)
-        } else if ignoring.is_some_and(|flow| now > flow.heard_at + GONE_AFTER) {
+        } else if ignoring.is_some_and(|flow| flow.is_gone(now)) {
             // The turns of a flow that is gone take none of the link, and the others' wait behind them.
             with_catch_up(shortest_gap(presumed, bytes) / GONE_PARTS)
         } else if has_waited(OVERDUE_AFTER) || ignoring.is_some() {

@@ -125,7 +125,7 @@ impl Window {
         }
     }
 
-    /// Takes a stray loss of what was granted at `issued`, unless that belongs to the latest cut.
+    /// Takes a sign that what was granted at `issued` met no congestion, unless that belongs to the latest cut.
     pub fn resume_slow_start(&mut self, issued: Time) {
         if issued >= self.cut_at {
             self.slow_start_threshold = f64::INFINITY;
