@@ -36,13 +36,13 @@ pub trait RequestExt {
     /// As [`EndpointExt::tally`], of the caller. Only a [heartbeat](HandlerExt::with_heartbeats) has it.
     fn tally(&self) -> Option<Tally>;
 
-    /// Until this its caller surely waits. Whoever starts the application's handler later must look again (rule D2).
-    fn start_by(&self) -> Instant;
+    /// By this its caller has surely given up. Unlike [`Request::deadline`], it counts from the request's arrival (rule D1).
+    fn latest_deadline(&self) -> Instant;
 }
 
 impl RequestExt for Request {
-    fn start_by(&self) -> Instant {
-        self.start_by
+    fn latest_deadline(&self) -> Instant {
+        self.latest_deadline
     }
 
     fn pinned_bytes(&self) -> usize {

@@ -345,6 +345,23 @@ fn a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_st
     assert_eq!(started.load(SeqCst), 0);
 }
 
+#[test]
+fn a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left() {
+    const HELD: Duration = Duration::from_millis(200);
+    let (relay, (tell, told)) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let report = Handler::inline(move |request| (tell.send(request.deadline()), Ok(Bytes::new())).1);
+    let alias = relay.local_addr().unwrap();
+    let (server, client) = (bind(builder().alias(alias).handle("report", report)), bind(builder()));
+    hold_a_request(relay, server.address(), HELD);
+    let _call = client.call(alias, "report", payload(HELD_BYTES));
+    let callers_deadline = Instant::now() + MAX_TIMEOUT;
+    let Ok(deadline) = told.recv_timeout(MAX_TIMEOUT) else {
+        return lanebreak_test_support::skip("the host stood still until the deadline");
+    };
+    let extra = deadline.saturating_duration_since(callers_deadline);
+    assert!(extra < Duration::from_millis(1), "it was told of {extra:?} too much");
+}
+
 /// What the promise allows beyond a call's timeout.
 const SLACK: Duration = Duration::from_millis(100);
 
