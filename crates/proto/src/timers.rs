@@ -9,6 +9,8 @@ use crate::units::Time;
 
 /// Bounds the work in one turn of a lane. What is left stays due.
 pub(crate) const TIMERS_PER_TURN: usize = 32;
+/// A heap gives back the memory that a burst has left, but for room for so many.
+const KEPT_ENTRIES: usize = 1_024;
 
 #[derive(Debug)]
 pub(crate) struct Timers<K>(BinaryHeap<Reverse<(Time, K)>>);
@@ -35,6 +37,9 @@ impl<K: Ord + Copy> Timers<K> {
 
     /// When the first timer is due. `due_of` gives what a key's owner keeps, if it still exists.
     pub fn next(&mut self, due_of: impl Fn(K) -> Option<Time>) -> Time {
+        if self.0.capacity() > KEPT_ENTRIES.max(3 * self.0.len()) {
+            self.0.shrink_to(KEPT_ENTRIES.max(self.0.len() * 3 / 2));
+        }
         while let Some(&Reverse((at, key))) = self.0.peek() {
             if due_of(key) == Some(at) {
                 return at;
