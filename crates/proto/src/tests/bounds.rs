@@ -311,3 +311,27 @@ fn the_partitions_of_an_endpoint_share_one_reserve_for_answers_and_give_it_back(
     network.run(2 * MAX_TIMEOUT);
     assert_eq!((network.hosts[0].express.held_bytes(), fill().0 >> 20), (0, first >> 20));
 }
+
+/// They have gathered while their peer was cut off, and the window does not hold them. To send them all would keep the lane from its timers for milliseconds.
+#[test]
+fn one_welcome_does_not_release_all_of_ten_thousand_calls_at_once() {
+    let mut network = Network::new(2);
+    let step = Vec::from_iter(
+        (0..10_000).map(|_| NewCall { urgent: true, ..network.new_call(1, ECHO, payload(10)) }),
+    );
+    let calls = network.start_step(0, step);
+    let (now, mut buffer) = (network.now, Box::new([0; MAX_BATCH_BYTES]));
+    // The hello, the welcome, and the requests that it releases.
+    for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+        while let Some(transmit) = network.hosts[from].express.poll_transmit(now, &mut buffer) {
+            for packet in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
+                network.hosts[to].express.handle_packet(now, address(from), address(to), packet);
+            }
+        }
+    }
+    let released = network.hosts[1].express.counters().requests_dispatched;
+    assert!((1..2_000).contains(&released), "{released} calls were released");
+    assert!(calls.into_iter().all(|call| network.finish(call).is_ok()));
+    assert!(network.now < now + 50 * MS, "the rest waited for {:?}", network.now - now);
+    network.assert_nothing_is_left();
+}
