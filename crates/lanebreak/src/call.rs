@@ -193,13 +193,16 @@ impl<T> Call<T> {
     }
 
     fn watch_deadline(&mut self) {
-        if !std::mem::replace(&mut self.deadline_is_watched, true) && self.slot.overdue_at() != Time::NEVER {
+        if !std::mem::replace(&mut self.deadline_is_watched, true) && self.slot.deadline != Time::NEVER {
             self.partition.watch_deadline(&self.slot);
         }
     }
 
     fn has_ended(&self) -> bool {
-        self.slot.has_ended() || self.slot.end_if_overdue(self.partition.lanes().clock.now())
+        if !self.slot.has_ended() && self.partition.is_overdue(&self.slot) {
+            self.slot.end_as_overdue();
+        }
+        self.slot.has_ended()
     }
 
     fn summon(&mut self) {

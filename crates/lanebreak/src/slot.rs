@@ -9,7 +9,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::Waker;
-use std::time::Duration;
 
 use bytes::Bytes;
 use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, Time};
@@ -17,10 +16,6 @@ use lanebreak_proto::{CallHandle, Doubt, Failure, Refusal, Time};
 use crate::CallError;
 use crate::callbacks::{self, Guarded};
 use crate::names::Name;
-
-/// A call that the protocol has not ended this long after its deadline is ended without it. That leaves the
-/// waiter as long again to wake within the promised 100 ms.
-const GRACE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Slot {
     ended: AtomicBool,
@@ -107,22 +102,15 @@ impl Slot {
         self.ended.load(Acquire)
     }
 
-    pub fn overdue_at(&self) -> Time {
-        self.deadline + GRACE
-    }
-
     /// Has the call end with `failure`, and not "unknown", if it becomes overdue.
     pub fn foresee(&self, failure: &Failure) {
         self.contents().foreseen = Some(Box::new(failure.clone()));
     }
 
-    /// Returns whether the call has ended, by this or otherwise.
-    pub fn end_if_overdue(&self, now: Time) -> bool {
-        if now >= self.overdue_at() {
-            let foreseen = self.contents().foreseen.as_deref().cloned();
-            self.fill(Err(foreseen.unwrap_or(Failure::Unknown(Doubt::TimedOut))));
-        }
-        self.has_ended()
+    /// Ends the call without the protocol, which is late.
+    pub fn end_as_overdue(&self) {
+        let foreseen = self.contents().foreseen.as_deref().cloned();
+        self.fill(Err(foreseen.unwrap_or(Failure::Unknown(Doubt::TimedOut))));
     }
 
     pub fn take_result(&self) -> Option<Result<Bytes, CallError>> {

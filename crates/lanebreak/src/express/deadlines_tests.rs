@@ -78,6 +78,17 @@ fn assert_in_time(timeout: Duration, wait: impl FnOnce()) {
 }
 
 #[test]
+fn once_the_protocol_has_been_late_waiters_are_left_more_time_to_wake_until_it_has_caught_up() {
+    let (deadlines, at) = (Deadlines::default(), |ms| Time(0) + Duration::from_millis(ms));
+    for (deadline, overdue) in [(100, 150), (200, 220), (2_000, 2_020), (5_000, 5_050)] {
+        let slot = Slot::until(at(deadline));
+        deadlines.watch(Arc::downgrade(&slot));
+        assert_eq!((deadlines.sweep(at(overdue - 1), &|| ()), slot.has_ended()), (at(overdue), false));
+        assert_eq!((deadlines.sweep(at(overdue), &|| ()), slot.has_ended()), (Time::NEVER, true));
+    }
+}
+
+#[test]
 fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     let (server, client, (_socket, dead)) = (endpoint(), endpoint(), silent_peer());
     let [awaited, left] = [(); 2].map(|()| client.call(dead, "echo", ""));

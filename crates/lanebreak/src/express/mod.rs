@@ -217,8 +217,14 @@ impl Lanes {
 impl Partition {
     /// Has the endpoint's own thread see to it that this call ends in time.
     pub fn watch_deadline(&self, slot: &Arc<Slot>) {
-        self.shared().deadlines.watch(Arc::downgrade(slot));
-        self.lanes().express.threads.watchdog.on_deadline(slot.overdue_at());
+        let deadlines = &self.shared().deadlines;
+        deadlines.watch(Arc::downgrade(slot));
+        self.lanes().express.threads.watchdog.on_deadline(deadlines.overdue_at(slot));
         self.leave_signs(presence::VISITED);
+    }
+
+    /// Whether this call is to be ended without waiting for the protocol any longer.
+    pub fn is_overdue(&self, slot: &Slot) -> bool {
+        self.lanes().clock.now() >= self.shared().deadlines.overdue_at(slot)
     }
 }
