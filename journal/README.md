@@ -251,6 +251,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A member got the calls that were addressed to another server, and answered them](bug-a-member-got-another-servers-calls.md) | proto-7 |
 | [A handler started long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | an independent review |
+| [A turn that lost its core took that time from the requests that it then opened](bug-a-held-up-turn-took-time-from-a-request.md) | an independent review |
 | [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |
 | [A response that arrived after a server's goodbye undid it](bug-a-late-response-undid-a-goodbye.md) | proto-10 |
 | [After a server was forked anew, a stalled push destroyed a later one, and a pull mixed two versions](bug-forked-servers-drew-the-same-tickets.md) | python-1 |

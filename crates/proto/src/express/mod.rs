@@ -164,7 +164,8 @@ impl<T> Express<T> {
     }
 
     /// Takes a UDP payload that reached the host at `arrived_at`. That may be after `now`, if the driver was held up in its
-    /// turn. A server's clock must not seem to have been read sooner than it was (rule D4).
+    /// turn. The packet must not seem to have come sooner than it did, or a request would lose time (rule D1), a server's clock
+    /// would seem ahead (rule D4), and a round trip would seem too short.
     pub fn handle_arrival(
         &mut self,
         now: Time,
@@ -173,7 +174,7 @@ impl<T> Express<T> {
         to: SocketAddr,
         packet: &[u8],
     ) {
-        let (shared, waited) = (&mut self.shared, now - arrived_at);
+        let (shared, waited, now) = (&mut self.shared, now - arrived_at, now.max(arrived_at));
         shared.counters.packets_received += 1;
         let handled = match packet.first().copied() {
             Some(kind::FROM_CALLER) => {

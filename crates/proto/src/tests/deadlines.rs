@@ -108,6 +108,25 @@ fn a_request_does_not_start_late_if_its_caller_was_held_up_in_the_turn_that_read
     assert_eq!(network.executed.len(), 2);
 }
 
+/// The same at a server.
+#[test]
+fn a_request_loses_no_time_if_its_server_was_held_up_in_the_turn_that_opened_it() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    let turn_began = network.now;
+    network.hosts[1].frozen = true;
+    network.run(300 * MS);
+    network.sent.clear();
+    let callers_deadline = network.now + 100 * MS;
+    call_within(&mut network, 100 * MS, 10);
+    network.run(MS / 10);
+    let (Packet { from, to, bytes, .. }, server) = (network.sent[0].clone(), &mut network.hosts[1].express);
+    server.handle_arrival(turn_began, network.now, from, to, &bytes);
+    let Some(Event::Request(request)) = server.poll_event() else { panic!("it was not taken") };
+    assert!(request.deadline >= callers_deadline, "it lost {:?}", callers_deadline - request.deadline);
+    assert!(request.start_by + MS > callers_deadline);
+}
+
 #[test]
 fn a_call_that_has_just_the_time_for_a_long_path_succeeds() {
     for (there, back) in [(300, 300), (590, 10), (10, 590)] {
