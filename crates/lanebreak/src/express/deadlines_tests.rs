@@ -227,6 +227,21 @@ fn a_reader_comes_back_for_the_packets_that_it_had_no_time_for_though_the_own_th
 }
 
 #[test]
+fn a_blocking_thread_does_not_sleep_on_the_socket_while_packets_lie_unopened() {
+    let (client, (socket, _)) = (endpoint(), silent_peer());
+    // This partition has no timer, which would wake it too.
+    let (_stopped, server) = (stop_own_thread(&client), client.lanes().servers().next().unwrap());
+    let (leader, began, mut packet) = (server.lead().unwrap(), Instant::now(), [0; 40]);
+    packet[0] = lanebreak_proto::Route::FROM_CALLER;
+    server.hold_lock(|| {
+        socket.send_to(&packet, client.address()).unwrap();
+        while server.read().0 == 0 {}
+    });
+    leader.sleep(HUNG_AFTER / 3);
+    assert!(began.elapsed() < HUNG_AFTER / 3, "it slept through");
+}
+
+#[test]
 fn a_call_ends_on_another_executor_inside_a_full_runtime_though_the_own_thread_has_stopped() {
     struct Tell(mpsc::Sender<()>);
     impl Wake for Tell {

@@ -139,8 +139,8 @@ impl Leader<'_> {
     pub fn sleep(&self, timeout: Duration) {
         let (shared, now) = (self.0.shared(), self.0.lanes().clock.now());
         self.0.leave_signs(ATTENDED | VISITED);
-        // A timer that is due already is waiting for the lock, so there is no use in hurrying.
-        let timeout = timeout.min((shared.due().max(now) - now).max(POLL_FOR));
+        // What is due already is waiting for the lock, so there is no use in hurrying.
+        let timeout = timeout.min((shared.read_due().max(now) - now).max(POLL_FOR));
         lanebreak_udp::wait_to_read([shared.port.socket.as_fd()], self.1, Some(timeout));
     }
 
