@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 use super::Partition;
 use crate::callbacks::{self, Guarded};
 use crate::lanes::Lanes;
-use crate::serve::Spawner;
+use crate::serve::{Spawner, Waiter};
 
 /// A busy worker looks for I/O about as often as it takes two tasks from the global queue, so a short one is no slower.
 const BACKLOG_TASKS: usize = 4;
@@ -118,9 +118,9 @@ impl Relay {
     }
 
     /// A task is about to sleep on a call. Calls that have ended come before those that its worker may go on to start.
-    pub fn before_sleep(&self) {
-        self.spawner.expect_call_to_end();
+    pub fn before_sleep(&self) -> Waiter {
         self.flush();
+        self.spawner.add_waiter()
     }
 
     /// Calls the wakers.

@@ -20,6 +20,6 @@ pub(crate) use self::job::Queue;
 pub(crate) use self::request::Cancellation;
 pub use self::request::{Request, Responder};
 #[cfg(feature = "tokio")]
-pub(crate) use self::spawner::Spawner;
+pub(crate) use self::spawner::{Spawner, Waiter};
 #[cfg(feature = "tower")]
 pub(crate) use self::task::Ready;

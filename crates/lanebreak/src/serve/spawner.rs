@@ -12,15 +12,14 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 
 use super::task::Pending;
-use crate::MAX_TIMEOUT;
 use crate::express::Relay;
 
 /// A request gets its task at once while a worker has fewer unstarted. Each may go to the global queue, which a busy
@@ -29,10 +28,9 @@ const AT_ONCE_PER_WORKER: usize = 2;
 /// Half as many tasks as a worker runs between two looks at its timers.
 const MAX_UNSTARTED_PER_WORKER: usize = 30;
 /// How long a worker's unstarted tasks may take. Tokio runs up to three of its successors with each, so a task that is
-/// woken waits four times as long. Requests then get little of a runtime that is full of other work.
+/// woken waits four times as long. Requests then get little of a runtime that is full of other work, so this
+/// holds only while there is a [`Waiter`].
 const MAX_UNSTARTED_TIME: Duration = Duration::from_micros(500);
-/// So that bound holds only for this long after a task has gone to sleep on a call, whose end may be late.
-const CALL_TIME: Duration = MAX_TIMEOUT.saturating_mul(2);
 /// The time of a first poll is averaged over so many, since on a busy core one in dozens loses a time slice.
 const AVERAGED_POLLS: u64 = 64;
 
@@ -41,9 +39,7 @@ pub(crate) struct Spawner {
     workers: usize,
     /// A moving average of how long a task's first poll takes, by the clock.
     poll_ns: AtomicU64,
-    /// Until when a task may be waiting for a call, counted from `made`.
-    calls_until_ms: AtomicU64,
-    made: Instant,
+    waiters: AtomicUsize,
     state: Mutex<State>,
 }
 
@@ -58,6 +54,9 @@ struct State {
 /// Held by a task until its first poll.
 struct Permit(Option<Arc<Spawner>>);
 
+/// Held by a task from when it goes to sleep on a call until it has the result.
+pub(crate) struct Waiter(Arc<Spawner>);
+
 impl Spawner {
     /// That of the current runtime.
     pub fn current() -> Arc<Self> {
@@ -68,16 +67,17 @@ impl Spawner {
         let known = all.iter().filter_map(Weak::upgrade).find(|spawner| spawner.runtime.id() == runtime.id());
         known.unwrap_or_else(|| {
             let workers = runtime.metrics().num_workers();
-            let ((poll_ns, calls_until_ms, state), made) = (Default::default(), Instant::now());
-            let spawner = Arc::new(Self { runtime, workers, poll_ns, calls_until_ms, made, state });
+            let (poll_ns, waiters, state) = Default::default();
+            let spawner = Arc::new(Self { runtime, workers, poll_ns, waiters, state });
             all.push(Arc::downgrade(&spawner));
             spawner
         })
     }
 
     /// One of the runtime's tasks goes to sleep on a call.
-    pub fn expect_call_to_end(&self) {
-        self.calls_until_ms.store((self.made.elapsed() + CALL_TIME).as_millis() as u64, Relaxed);
+    pub fn add_waiter(self: &Arc<Self>) -> Waiter {
+        self.waiters.fetch_add(1, Relaxed);
+        Waiter(self.clone())
     }
 
     /// Has the next task that begins flush `relay`.
@@ -116,7 +116,7 @@ impl Spawner {
     }
 
     fn max_unstarted(&self) -> usize {
-        if self.made.elapsed() >= Duration::from_millis(self.calls_until_ms.load(Relaxed)) {
+        if self.waiters.load(Relaxed) == 0 {
             return MAX_UNSTARTED_PER_WORKER * self.workers;
         }
         let fit = MAX_UNSTARTED_TIME.as_nanos() as u64 / self.poll_ns.load(Relaxed).max(1);
@@ -125,6 +125,12 @@ impl Spawner {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        self.0.waiters.fetch_sub(1, Relaxed);
     }
 }
 

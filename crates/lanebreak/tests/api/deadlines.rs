@@ -90,6 +90,15 @@ fn slow_requests_keep_their_share_of_a_runtime_on_which_no_task_waits_for_a_call
     assert!(ahead >= 10, "only {ahead} had tasks");
 }
 
+#[test]
+fn slow_requests_keep_their_share_of_a_runtime_whose_calls_have_ended() {
+    let (client, (_socket, dead)) = (bind(builder()).with_timeout(Duration::from_millis(50)), silent_peer());
+    let ahead = slow_requests_ahead(|runtime| {
+        runtime.block_on(runtime.spawn(client.call(dead, "echo", ""))).unwrap().unwrap_err();
+    });
+    assert!(ahead >= 10, "only {ahead} had tasks");
+}
+
 /// How many of a burst of slow requests go before a task that is spawned among them. A burst gives no count if the host
 /// stood still for so long that it may have run out of time, so the first count is the one that is judged.
 fn slow_requests_ahead(prepare: impl Fn(&Runtime)) -> usize {
