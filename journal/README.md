@@ -155,6 +155,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [The promises](the-promises.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
 | [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
 | [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
+| [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
 | [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
 | [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | |

@@ -32,3 +32,7 @@ A larger share of the partition had been tried. It let one member hold 42 MB whe
 ## Cost
 
 An endpoint of eight partitions may hold 224 MiB more by default, once and not for each. That is within the total that `docs/security.md` gave. An answer that fits its session's share does not touch the reserve.
+
+## Review
+
+An independent review read the reserve for an answer that is counted twice, not at all or for ever, and for a long one that gets into it. It found no fault, and wrote no further test.

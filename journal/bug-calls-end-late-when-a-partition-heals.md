@@ -4,7 +4,7 @@ Found as: audit-2
 
 Status: open
 
-The audit's scene now holds. What is open is a caller with twice its load, whose latest call is sometimes up to 25 ms past the promise.
+The audit's scene now holds. What is open is a caller with twice its load, whose latest call is now and then a few milliseconds past the promise.
 
 ## How it showed
 
@@ -49,13 +49,30 @@ These showed no gain, and are gone or were not kept:
 
 **What is left.** The test below makes 25,000 calls a second, all on the runtime. Its latest call was 97 to 317 ms late before the second half of 3 (8 runs), and 80 to 125 after it (8 runs). It allows 100, and as much as a plain timer was late, which was 10 to 14.
 Its workers spent 40% of their time reading replies. Corking calls while the partition is behind, together with the skipped reads, gave 72 to 104 (5 runs), which is too near to tell.
-One welcome still releases all of its peer's waiting calls in one turn (`express/caller/dispatch.rs`). Turns of up to 78 ms remain, and are probably those.
+
+The turns were then timed by the thread's own clock as well, and each worker's wait for a core was read from `schedstat`. After the healing a worker gets a tenth of a core, and waits 20 to 45 ms for it.
+Most long turns had only lost their core. One kind was long in itself: a welcome released all of its peer's waiting calls, in up to 11 ms of a core, and 62 by the clock.
+Nearly every late call had been ended by the deadlines' guard, 50 ms after its deadline, and its task had then waited up to 70 ms. So these are kept too:
+
+5. A welcome releases 1,024 calls in a turn (`express/caller/dispatch.rs`). No turn of over 5 ms of a core was seen since.
+6. Once the guard has had to end a call, it waits 20 ms for the protocol and not 50, until it has not been needed for 1.9 s (`express/deadlines.rs`).
+
+Ten runs each way, in alternation, with the servers on the caller's two cores and one more:
+
+| | The latest call, in ms | Runs that failed | Succeeded, of 200,000 calls (median) | Ended "unknown" |
+|---|---|---|---|---|
+| With 5 | 72 to 202 | 4 | 116,000 | 51,000 |
+| With 5 and 6 | 52 to 114 | 1, by 1 ms | 107,000 | 57,000 |
+
+Eight more runs with both had 51 to 90. A guard that always waits 20 ms had 38 to 67 (6 runs). It was not kept: on any host, one hiccup of 20 ms would turn "not executed" into "unknown".
+To be that early at no such cost, the guard would have to know, without the partition's lock, whether a call has left.
 
 ## Test
 
 What is mended:
 
-    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened comes_back_for figures
+    cargo test -p lanebreak --lib -- asking_for_stats packets_that_have_gathered unopened comes_back_for figures more_time_to_wake
+    cargo test -p lanebreak-proto --lib one_welcome
     cargo test -p lanebreak --test api -- looks_for_io if_they_are_slow keep_their_share
 
 What is left is in `crates/lanebreak/tests/healing.rs`. It depends on timing, so it only reports its result. It needs root and `nft`.
@@ -65,9 +82,9 @@ What is left is in `crates/lanebreak/tests/healing.rs`. It depends on timing, so
 ## Cost
 
 Each turn copies the counters. A request's task reads the clock twice more, and a task that sleeps on a call takes one more lock. Packets that a turn has no time for are copied.
-None of that was measured.
+None of that was measured. With 6, a caller that is behind gives up calls 30 ms sooner whose answers it has yet to open: see the table above.
 
-For 3.8 s after one of a runtime's tasks has slept on a call, handlers whose first poll takes over 17 us have fewer tasks waiting. So they get a smaller share of a runtime that is full of other work.
+While one of a runtime's tasks waits for a call, handlers whose first poll takes over 17 us have fewer tasks waiting. So they get a smaller share of a runtime that is full of other work.
 With a handler of 300 us on one thread, beside tasks that compute for 100 us and yield, this many calls succeeded with that bound and without it (one run each):
 
 | Runtime | Other tasks | Calls a second | With | Without |
@@ -90,3 +107,8 @@ The tests of stopped turns and of slow requests passed 40 and 72 times on crowde
 
 On a machine that was busy with other work, the test of what is left was run ten times each way, in alternation. Its latest call was 66 to 96 ms late with the reader coming back, and 66 to 132 without.
 Other runs with it had up to 222, so the bug stays open. In two runs, releasing the 6,600 to 15,700 calls that waited for one welcome took 0.5 to 17 ms by the clock. So that alone does not explain turns of 78 ms, and it was left as it is.
+
+A second review attacked those three fixes. The triple buffer is sound by reading, and its figures never went back in [a stress](a-third-search-of-the-runtime.md). It mended a hole in each of the other two, with a test that failed:
+
+- A blocking thread that had no time or no lock for its packets still went to sleep on the socket, until a timer fell due. A Tokio task that finds the lock held still leaves them to the holder and the own thread.
+- The bound of 4 held for 3.8 s after a task had slept on a call, however soon that ended. So one ping a second cost a server the loads in the table. It now holds until the task has its result.
