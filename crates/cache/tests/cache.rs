@@ -202,3 +202,29 @@ async fn a_value_loads_without_its_length_and_the_server_counts_what_it_does() {
     let stats = client.stats().await.remove(0).1.unwrap();
     assert_eq!((stats.keys, stats.occupied_bytes, stats.evictions), (0, 0, 1));
 }
+
+#[tokio::test]
+async fn a_timeout_that_is_longer_than_any_call_does_no_harm_in_an_outage() {
+    let server = server("127.0.0.1:0", MB);
+    let options = Options { timeout: Duration::MAX, streams: Some(1) };
+    let client = Client::new(&[server.address().to_string()], options, builder).unwrap();
+    server.drain().wait();
+    for _ in 0..2 {
+        assert!(client.exists(["key"]).await[0].is_err());
+    }
+}
+
+#[test]
+fn a_closed_client_keeps_no_more_file_descriptors_for_having_had_many_streams() {
+    lanebreak_test_support::in_own_process(|| {
+        let open = || std::fs::read_dir("/proc/self/fd").unwrap().count();
+        let closed_with = |streams| {
+            let (before, options) = (open(), Options { streams: Some(streams), ..Options::default() });
+            let client = Client::new(&["127.0.0.1:7400"], options, builder).unwrap();
+            client.close();
+            open().saturating_sub(before)
+        };
+        let (one, eight) = (closed_with(1), closed_with(8));
+        assert!(eight < 2 * one, "{eight} with eight, and {one} with one");
+    });
+}

@@ -4,9 +4,10 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{PoisonError, RwLock};
 use std::time::Duration;
 
-use lanebreak::{Builder, Endpoint};
+use lanebreak::{Builder, Endpoint, MAX_TIMEOUT};
 
 use super::Options;
 use crate::SetupError;
@@ -18,7 +19,7 @@ pub(super) struct Streams {
     pub timeout: Duration,
     /// The first stream, with calls that give up after `timeout`.
     pub short_calls: Endpoint,
-    endpoints: Vec<Endpoint>,
+    endpoints: RwLock<Vec<Endpoint>>,
     turn: AtomicUsize,
 }
 
@@ -42,17 +43,22 @@ impl Streams {
             None => builder().bind(local),
         };
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
-        let short_calls = endpoints[0].with_timeout(options.timeout);
-        Ok(Self { timeout: options.timeout, short_calls, endpoints, turn: AtomicUsize::new(0) })
+        let timeout = options.timeout.min(MAX_TIMEOUT);
+        let short_calls = endpoints[0].with_timeout(timeout);
+        Ok(Self { timeout, short_calls, endpoints: endpoints.into(), turn: AtomicUsize::new(0) })
     }
 
     /// Each in turn.
-    pub fn next(&self) -> &Endpoint {
-        &self.endpoints[self.turn.fetch_add(1, Relaxed) % self.endpoints.len()]
+    pub fn next(&self) -> Endpoint {
+        let endpoints = self.endpoints.read().unwrap_or_else(PoisonError::into_inner);
+        endpoints[self.turn.fetch_add(1, Relaxed) % endpoints.len()].clone()
     }
 
+    /// A closed endpoint keeps its descriptors until it is dropped, and one is enough to refuse calls.
     pub fn close(&self) {
-        self.endpoints.iter().for_each(Endpoint::close);
+        let endpoints = self.endpoints.read().unwrap_or_else(PoisonError::into_inner).clone();
+        endpoints.iter().for_each(Endpoint::close);
+        self.endpoints.write().unwrap_or_else(PoisonError::into_inner).truncate(1);
     }
 }
 
