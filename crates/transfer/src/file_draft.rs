@@ -5,9 +5,10 @@
 //! lock renames or removes it. A commit succeeds only when the file and every folder on its path are on disk.
 
 use std::fs::{File, Metadata};
-use std::io;
+use std::ops::Deref;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::SystemTime;
+use std::{io, process};
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 use rustix::fs::Advice;
@@ -26,8 +27,10 @@ pub(crate) const DRAFT_PREFIX: &str = ".lanebreak-draft-";
 pub(crate) struct FileDraft {
     place: Place,
     hidden_name: String,
-    file: File,
+    file: Locked,
     held: u64,
+    /// What had the name as this was opened. In a served folder it replaces nothing else, since the fence has seen nothing newer.
+    replaces: Option<Version>,
     /// A write may report the loss of earlier ones, which a sync then does not report again.
     has_failed: bool,
     _allowance: Allowance,
@@ -37,7 +40,7 @@ impl FileDraft {
     pub fn open(place: Place, length: u64) -> io::Result<Self> {
         let folder = place.folder()?;
         let _allowance = Allowance::take(&folder)?;
-        place.replaceable_occupant(&folder)?;
+        let replaces = version_if_any(&place.replaceable_occupant(&folder)?)?;
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
             format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
@@ -47,7 +50,7 @@ impl FileDraft {
         };
         let held = file.metadata()?.len().min(length);
         file.set_len(held)?;
-        Ok(Self { place, hidden_name, file, held, has_failed: false, _allowance })
+        Ok(Self { place, hidden_name, file, held, replaces, has_failed: false, _allowance })
     }
 
     /// The folder to which the path leads now, if this draft is still in it.
@@ -94,7 +97,7 @@ impl Draft for FileDraft {
         if self.has_failed {
             return Err(start_again());
         }
-        let allowed = patiently(|| version_if_any(&self.place.occupant(&self.folder()?)?))?;
+        patiently(|| self.folder())?;
         // The kernel's own times are coarse. Only the file's owner may set a finer one.
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
@@ -102,7 +105,7 @@ impl Draft for FileDraft {
         if_found(patiently(|| self.place.sync_folders_above(sync)))?.ok_or_else(start_again)?;
         let new = self.file.metadata()?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
-            wait_out_tick(&self.file, new.mtime(), new.mtime_nsec());
+            wait_out_tick(&*self.file, new.mtime(), new.mtime_nsec());
         }
 
         // That may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
@@ -111,7 +114,7 @@ impl Draft for FileDraft {
             // While the old file is held, the rename does not have to free its blocks, and so is quick.
             Ok((folder.open(".")?.into_std(), self.place.replaceable_occupant(&folder)?, folder))
         })?;
-        if self.place.is_served() && old.is_some() && version_if_any(&old)? != allowed {
+        if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
             return Err(start_again());
         }
         publish(|| folder.rename(&self.hidden_name, &folder, &self.place.name).map(|()| version_of(&new)))?;
@@ -124,7 +127,7 @@ fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {
 }
 
 /// The draft that an earlier attempt left, locked. Anything else that has its name is removed, and never written to.
-fn left_over(folder: &Dir, name: &str) -> io::Result<Option<File>> {
+fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
     let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
     if named.is_file() {
         let open = |to_write| {
@@ -178,8 +181,32 @@ fn create(folder: &Dir, name: &str) -> io::Result<File> {
     }
 }
 
-fn locked(folder: &Dir, name: &str, file: File) -> io::Result<File> {
+/// Closing a file does not unlock it while a child of `fork` has a copy of its descriptor.
+struct Locked {
+    file: File,
+    process: u32,
+}
+
+impl Deref for Locked {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // The child must not unlock what its parent still writes to.
+        if self.process == process::id() {
+            let _ = self.file.unlock();
+        }
+    }
+}
+
+fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
     file.try_lock()?;
+    let file = Locked { file, process: process::id() };
     // Whoever had the lock until now may have made this file the object.
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }

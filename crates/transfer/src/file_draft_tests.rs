@@ -355,3 +355,15 @@ fn a_push_does_not_replace_what_the_servers_own_host_wrote_during_its_last_sync(
     assert!(matches!(copy.start().wait(), Err(TransferError::Superseded)));
     assert_eq!(copy.contents(), "the host's");
 }
+
+/// A child of `fork` has such a copy of every descriptor, for as long as it lives.
+#[test]
+fn a_draft_that_is_closed_is_free_though_a_copy_of_its_descriptor_is_open() {
+    let here = TempDir::new().unwrap();
+    let open = || FileDraft::open(Place::local(&here.path().join("file")).unwrap(), 3);
+    let draft = open().unwrap();
+    let _in_a_child = draft.file.try_clone().unwrap();
+    assert_eq!(open().err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
+    drop(draft);
+    open().expect("it is still locked");
+}

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
+use crate::commit::start_again;
 use crate::pages::allocate;
 use crate::{Draft, Source, Store, Version, lock, publish};
 
@@ -46,6 +47,10 @@ impl Stored {
         let source = Bytes::from_owner(Resident { object: object.clone(), _charge: resident }).into();
         Self { object, source, _charges: [stored, bookkeeping] }
     }
+
+    fn version(&self) -> Version {
+        Version(self.source.version.0)
+    }
 }
 
 /// What an object or a draft has taken from each account.
@@ -66,7 +71,9 @@ impl MemoryStore {
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
         let object = object.into();
-        self.put(name, Stored::new(self.reserve(name, object.len() as u64), object));
+        let new = Stored::new(self.reserve(name, object.len() as u64), object);
+        // It is dropped outside the lock, since freeing a large one takes a while.
+        let _old = lock(&self.0.objects).insert(name.into(), new);
     }
 
     /// An object, if all of it is here.
@@ -86,9 +93,14 @@ impl MemoryStore {
         removed.map(|stored| stored.object)
     }
 
-    /// Returns the old object, to be dropped outside any lock, since freeing a large one takes a while.
-    fn put(&self, name: &str, new: Stored) -> Option<Stored> {
-        lock(&self.0.objects).insert(name.into(), new)
+    /// Exchanges `new` for the old object, if that is the version that it `replaces`, or there is none.
+    fn swap(&self, name: &str, new: &mut Option<Stored>, replaces: Option<Version>) -> io::Result<()> {
+        let mut objects = lock(&self.0.objects);
+        if objects.get(name).is_some_and(|old| Some(old.version()) != replaces) {
+            return Err(start_again());
+        }
+        *new = new.take().and_then(|new| objects.insert(name.into(), new));
+        Ok(())
     }
 
     fn reserve(&self, name: &str, length: u64) -> Reservation {
@@ -128,11 +140,13 @@ impl Store for MemoryStore {
     }
 
     fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        let replaces = self.version(name)?;
         let (reservation, store, name) = (self.reserve_if_free(name, length)?, self.clone(), name.into());
         Ok(if length < MAPPED_FROM_BYTES {
-            Box::new(MemoryDraft { store, name, reservation, held: 0, memory: vec![0; length as usize] })
+            let memory = vec![0; length as usize];
+            Box::new(MemoryDraft { store, name, replaces, reservation, held: 0, memory })
         } else {
-            Box::new(MemoryDraft { store, name, reservation, held: 0, memory: allocate(length)? })
+            Box::new(MemoryDraft { store, name, replaces, reservation, held: 0, memory: allocate(length)? })
         })
     }
 }
@@ -180,6 +194,8 @@ impl AsRef<[u8]> for Resident {
 struct MemoryDraft<M> {
     store: MemoryStore,
     name: String,
+    /// What had the name as this was opened. It replaces nothing else, since the fence has seen nothing newer.
+    replaces: Option<Version>,
     reservation: Reservation,
     held: u64,
     memory: M,
@@ -203,11 +219,9 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for Memory
 
     fn commit(self: Box<Self>) -> io::Result<()> {
         let new = Stored::new(self.reservation, Bytes::from_owner(self.memory));
-        let (version, mut _old) = (Version(new.source.version.0), None);
-        publish(|| {
-            _old = self.store.put(&self.name, new);
-            Ok(version)
-        })
+        // Whichever object is left over is dropped outside every lock.
+        let (version, mut object) = (new.version(), Some(new));
+        publish(|| self.store.swap(&self.name, &mut object, self.replaces).map(|()| version))
     }
 }
 

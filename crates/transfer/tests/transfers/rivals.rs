@@ -317,3 +317,22 @@ fn a_push_that_finds_its_own_bytes_does_not_open_the_way_for_an_earlier_one_than
     resumed(first).unwrap();
     assert!(!second.begin(&site.server));
 }
+
+/// The gate wraps the store's draft, and is slow to pass the commit on, as one that first checks its contents is.
+#[test]
+fn a_push_does_not_replace_what_the_servers_own_host_wrote_after_the_fence_had_looked() {
+    let (there, store, client) = (TempDir::new().unwrap(), store(), bind(builder()));
+    let push_past = |server: Endpoint, gate: Gate, write: &dyn Fn()| {
+        let mut push = client.push(server.address(), "a", "");
+        gate.wait_for_commits_under_way(1);
+        write();
+        gate.open();
+        let result = push.wait();
+        assert!(matches!(result, Err(TransferError::Superseded)), "{result:?}");
+        assert_eq!(client.pull(server.address(), "a").wait().unwrap(), "the host's");
+    };
+    let gate = Gate::shut();
+    push_past(serve(gate.before(store.clone())), gate, &|| store.insert("a", "the host's"));
+    let (gate, path) = (Gate::shut(), there.path().join("a"));
+    push_past(serve(gate.before(folder(&there))), gate, &|| std::fs::write(&path, "the host's").unwrap());
+}
