@@ -25,6 +25,11 @@ The push begins again.
 
 None known.
 
+## The same, as a push begins
+
+A folder that was renamed just after the push had made it gave the same error, and so did a served folder that had been removed. The first push now begins again, and the second is told what has happened.
+The test is `a_push_whose_folder_goes_as_it_begins_is_not_told_that_there_is_no_such_object` in `folders.rs`.
+
 ## Review
 
 An independent review saw the test fail without the fix. It also put a rival's object in place of the removed one: of the same length, of another, and with the same bytes. Each push ended `Superseded`, and the rival's stayed.

@@ -7,14 +7,15 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Buf;
 use cap_std::fs::Dir;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 
-use crate::Version;
+use crate::descriptors::is_shortage;
 use crate::store::if_found;
+use crate::{Version, lock};
 
 const ONLY_TO_LOOK: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
@@ -40,13 +41,20 @@ impl Place {
     }
 
     pub fn local(path: &Path) -> io::Result<Self> {
-        let here = path.is_relative().then(|| Dir::open_ambient_dir(".", cap_std::ambient_authority()));
-        Self::new(Base::Local(here.transpose()?.map(Arc::new)), path)
+        match path.is_relative().then(working_directory).transpose() {
+            Err(error) if is_shortage(&error) => {
+                Self::new(Base::Local(None), &std::env::current_dir()?.join(path))
+            }
+            here => Self::new(Base::Local(here?), path),
+        }
     }
 
     fn new(base: Base, path: &Path) -> io::Result<Self> {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let name = path.file_name().ok_or(io::ErrorKind::IsADirectory)?;
+        // `file_name` overlooks a `/` or a `/.` at the end, and those make it the path of a folder.
+        let last = path.as_os_str().as_encoded_bytes().rsplit(|&byte| byte == b'/').next();
+        let name = path.file_name().filter(|name| Some(name.as_encoded_bytes()) == last);
+        let name = name.ok_or(io::ErrorKind::IsADirectory)?;
         Ok(Self { base, path: parent.into(), name: name.into() })
     }
 
@@ -125,6 +133,22 @@ impl Place {
         ) {
             Ok(target) => File::from(target).metadata().is_ok_and(|target| target.is_file()),
             Err(error) => error == rustix::io::Errno::NOENT,
+        }
+    }
+}
+
+/// Pulls share it. With a descriptor each, those that wait for one to spare could hold them all.
+fn working_directory() -> io::Result<Arc<Dir>> {
+    static LAST: Mutex<Weak<Dir>> = Mutex::new(Weak::new());
+    let here = Dir::open_ambient_dir(".", cap_std::ambient_authority())?;
+    let identity = |folder: &Dir| rustix::fs::fstat(folder).map(|facts| (facts.st_dev, facts.st_ino));
+    let last = lock(&LAST).upgrade();
+    match last {
+        Some(last) if identity(&last) == Ok(identity(&here)?) => Ok(last),
+        _ => {
+            let here = Arc::new(here);
+            *lock(&LAST) = Arc::downgrade(&here);
+            Ok(here)
         }
     }
 }

@@ -254,3 +254,40 @@ fn writes_through_a_memory_map_fail_a_push_and_give_a_pull_one_version() {
         }
     }
 }
+
+#[test]
+fn a_pull_to_a_path_that_can_only_be_a_folder_makes_and_replaces_no_file() {
+    let (here, store, client) = (TempDir::new().unwrap(), store(), bind(builder()));
+    store.insert("a", "new");
+    let server = serve(store);
+    fs::write(here.path().join("file"), "old").unwrap();
+    for path in ["file/", "file/.", "missing/", "missing/./"] {
+        let result = client.pull_to_file(server.address(), "a", here.path().join(path)).wait();
+        assert!(matches!(result, Err(TransferError::Local(_))), "{path}: {result:?}");
+    }
+    assert_eq!(names_in(&here), ["file"]);
+    assert_eq!(fs::read_to_string(here.path().join("file")).unwrap(), "old");
+}
+
+#[test]
+fn a_push_whose_folder_goes_as_it_begins_is_not_told_that_there_is_no_such_object() {
+    let (outer, client) = (TempDir::new().unwrap(), bind(builder()));
+    let [served, archive] = ["served", "archive"].map(|name| outer.path().join(name));
+    [&served, &archive].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    let store = Folder::open(&served).unwrap();
+    let (began, latest) = (Instant::now(), served.join("latest"));
+    let goes_on = || began.elapsed() < Duration::from_millis(200);
+    std::thread::scope(|scope| {
+        let names = (0..).take_while(|_| goes_on()).map(|nth: u64| archive.join(nth.to_string()));
+        scope.spawn(|| names.for_each(|name| drop(fs::rename(&latest, name))));
+        while goes_on() {
+            let kind = store.draft("latest/weights", 1).err().map(|error| error.kind());
+            assert_ne!(kind, Some(std::io::ErrorKind::NotFound));
+        }
+    });
+
+    let server = serve(store);
+    fs::remove_dir_all(served).unwrap();
+    let error = client.push(server.address(), "weights", "new").wait().unwrap_err();
+    assert!(error.to_string().contains("has been removed"), "{error}");
+}

@@ -106,3 +106,37 @@ fn a_commit_waits_for_a_file_descriptor() {
         assert!(there.path().join("step/empty").exists());
     });
 }
+
+#[test]
+fn more_pulls_to_relative_paths_than_there_are_file_descriptors_all_finish() {
+    lanebreak_test_support::in_own_process(|| {
+        let (here, store, gate, builder) =
+            (TempDir::new().unwrap(), store(), Gate::shut(), || builder().lane_threads(1));
+        store.insert("a", "new");
+        let [server, client] = [builder().serve(gate.before(store)), builder()].map(bind);
+        std::env::set_current_dir(&here).unwrap();
+        let open = std::fs::read_dir("/proc/self/fd").unwrap().count();
+        let pull = |nth: usize| client.pull_to_file(server.address(), "a", nth.to_string());
+        let limit_to =
+            |current| setrlimit(Resource::Nofile, Rlimit { current, ..getrlimit(Resource::Nofile) }).unwrap();
+        limit_to(Some(open as u64 + 150));
+        let mut pulls = Vec::from_iter((0..200).map(pull));
+        std::env::set_current_dir("/").unwrap();
+        gate.open();
+        let began = Instant::now();
+        while !pulls.is_empty() {
+            assert!(began.elapsed() < Duration::from_secs(20), "{} still wait", pulls.len());
+            pulls.retain_mut(|pull| pull.try_result().map(Result::unwrap).is_none());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert_eq!(std::fs::read_dir(&here).unwrap().count(), 200);
+
+        // One that begins when there is none at all.
+        std::env::set_current_dir(&here).unwrap();
+        limit_to(Some(0));
+        let mut last = pull(200);
+        limit_to(Some(open as u64 + 150));
+        last.wait().unwrap();
+        assert!(here.path().join("200").exists());
+    });
+}
