@@ -27,3 +27,8 @@ while other transfers recover from lost calls (`transfer/src/waiting.rs`).
 ## Cost
 
 None known.
+
+## Again, by chance
+
+On crowded cores that case once ran past its 50 s. In a trace of it, one piece was *not executed*, and the piece before it then counted as a crowd, which began the 30 s anew.
+A push now subtracts those of its own pieces that may have arrived from the messages that finished. `a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_the_store` in `waiting_tests.rs` shows it.

@@ -5,8 +5,8 @@ use std::fmt;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
@@ -16,6 +16,7 @@ use lanebreak::{Endpoint, Peer};
 use crate::commit::Decision;
 use crate::link::Link;
 use crate::stand_in::{Principal, StandIn};
+use crate::withdrawal::AskedCommit;
 use crate::{TransferError, lock, park};
 
 /// How far a transfer has got.
@@ -69,6 +70,10 @@ pub(crate) struct Controls {
     decision: Mutex<Arc<Decision>>,
     /// Whether a push has asked its peer to commit, in this run or an earlier one.
     pub has_asked_to_commit: AtomicBool,
+    /// Of a push. It outlasts a run that fails, so that a cancellation after that still reaches the peer.
+    pub unanswered_commit: Mutex<Option<AskedCommit>>,
+    /// How many runs have ended because the peer was silent.
+    pub silences: AtomicUsize,
     /// The transfer's thread.
     pub worker: AtomicWaker,
 }
@@ -157,6 +162,9 @@ impl<T> Transfer<T> {
         self.job.controls.cancelled.store(true, SeqCst);
         self.job.controls.decision().withdraw();
         self.job.controls.worker.wake();
+        if let Some(commit) = lock(&self.job.controls.unanswered_commit).take() {
+            commit.withdraw_in_the_background(self.job.endpoint.clone());
+        }
     }
 
     /// Whether [`cancel`](Self::cancel) may have come too late to keep the destination as it was. The result will say.
@@ -198,6 +206,9 @@ impl<T: Send + 'static> Job<T> {
     }
 
     fn end(&self, result: Result<T, TransferError>) {
+        if matches!(result, Err(TransferError::Silent { .. })) {
+            self.controls.silences.fetch_add(1, SeqCst);
+        }
         *self.result() = Some(result);
         self.waiter.wake();
     }

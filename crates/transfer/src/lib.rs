@@ -52,6 +52,7 @@ mod store;
 mod unseen_writes;
 mod uploads;
 mod waiting;
+mod withdrawal;
 mod workload;
 
 use std::path::PathBuf;

@@ -58,9 +58,9 @@ pub(crate) enum Reply {
 }
 
 pub(crate) struct Link<'a> {
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     pub peer: SocketAddr,
-    name: &'a str,
+    pub name: &'a str,
     /// Whether its pieces go to the peer.
     pub is_push: bool,
     pub controls: &'a Controls,
@@ -94,7 +94,8 @@ impl<'a> Link<'a> {
             let reason = format!("an object's name may have at most {MAX_NAME_BYTES} bytes");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, reason).into());
         }
-        let peer = endpoint.resolve(peer).map_err(TransferError::Call)?[0];
+        let addresses = endpoint.resolve(peer).map_err(TransferError::Call)?;
+        let peer = choose(addresses, controls.silences.load(SeqCst), endpoint);
         let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
             watch: Watch::new(&endpoint, peer),
@@ -169,23 +170,6 @@ impl<'a> Link<'a> {
         }
     }
 
-    /// Asks once, though the transfer has been cancelled. `None` if the peer has not answered by `deadline`.
-    pub fn ask_by(
-        &self,
-        method: &str,
-        request: &[u8],
-        deadline: Instant,
-    ) -> Option<Result<Bytes, ServerError>> {
-        let timeout = deadline.checked_duration_since(Instant::now())?;
-        match self.endpoint.urgent().with_timeout(timeout).call(self.peer, method, request.to_vec()).wait() {
-            Ok(answer) => Some(Ok(answer)),
-            Err(CallError { failure: Failure::Executed(Fault::Handler(status)), .. }) => {
-                Some(Err((&status).into()))
-            }
-            Err(_) => None,
-        }
-    }
-
     pub fn find(&mut self) -> Result<Offer, AttemptError> {
         let answer = self.ask(&self.header(Verb::Find, Ticket::default(), 0..0))?;
         Offer::parse(&answer).ok_or_else(|| self.garbled())
@@ -220,7 +204,7 @@ impl<'a> Link<'a> {
             Ok(Reply::Later(_) | Reply::Lost) => _ = self.lost_since.get_or_insert(now),
         }
         let waiting = self.waiting.get_or_insert_with(|| Waiting::new(now, self.is_push));
-        waiting.may_have_delivered = self.is_push && may_have_run;
+        waiting.on_failure(may_have_run);
         if self.lost_since.is_some() {
             waiting.on_loss(now);
         }
@@ -366,6 +350,14 @@ impl<'a> Link<'a> {
     fn refused(&self, reason: String) -> AttemptError {
         TransferError::Refused { peer: self.peer, name: self.name.into(), reason }.into()
     }
+}
+
+/// One of a name's addresses. As with calls, each silence moves it on to the next. A suspect is the last resort.
+fn choose(mut addresses: Vec<SocketAddr>, silences: usize, endpoint: &Endpoint) -> SocketAddr {
+    let count = addresses.len();
+    addresses.rotate_left(silences % count);
+    let suspects = if count > 1 { endpoint.suspects() } else { Vec::new() };
+    *addresses.iter().find(|address| !suspects.contains(address)).unwrap_or(&addresses[0])
 }
 
 /// Whether a lane refused the call's request or its response.

@@ -3,40 +3,33 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
 use crate::buffers::Buffers;
-use crate::error::{AttemptError, ServerError};
+use crate::error::AttemptError;
 use crate::fence::Claim;
 use crate::link::{Link, Pending};
-use crate::message::{METHOD, Offer, Ticket, Verb, WITHDRAW_METHOD};
+use crate::message::{Offer, Ticket, Verb};
 use crate::pass::{self, Direction};
-use crate::{Source, TransferError};
-
-/// How long a push that is cancelled in its commit tries to tell its peer.
-const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
-/// If that is too late, how long it waits for the rest of the commit. The tests of that must not race a clock.
-const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+use crate::withdrawal::AskedCommit;
+use crate::{Source, TransferError, lock};
 
 pub(crate) struct Push {
     source: Source,
     claim: Option<Claim>,
-    /// The last for which it has asked to commit. That may be done with no answer, or be going on even after a `resume`.
-    committed_ticket: Option<Ticket>,
+    last_commit: Option<AskedCommit>,
 }
 
 impl Push {
     pub fn new(source: Source) -> Self {
-        Self { source, claim: None, committed_ticket: None }
+        Self { source, claim: None, last_commit: None }
     }
 
     pub fn run(&mut self, link: &mut Link<'_>) -> Result<(), TransferError> {
         let result = link.persist(TransferError::Restarting { peer: link.peer }, |link| {
             let draft = match self.begin(link) {
-                Err(AttemptError::Failed(TransferError::Superseded)) if self.committed_ticket.is_some() => {
+                Err(AttemptError::Failed(TransferError::Superseded)) if self.last_commit.is_some() => {
                     self.claim_identical_object(link).map_err(again_if_removed)?;
                     self.begin(link)?
                 }
@@ -55,8 +48,8 @@ impl Push {
             }
             self.commit(link, draft.ticket)
         });
-        match (result, self.committed_ticket) {
-            (Err(TransferError::Cancelled), Some(ticket)) => withdraw(link, ticket),
+        match (result, self.last_commit) {
+            (Err(TransferError::Cancelled), Some(commit)) => commit.withdraw(&link.endpoint, link.name),
             (result, _) => result,
         }
     }
@@ -67,8 +60,14 @@ impl Push {
         if link.controls.is_cancelled() {
             return Err(TransferError::Cancelled.into());
         }
-        self.committed_ticket = Some(ticket);
-        link.ask(&link.header(Verb::Commit, ticket, 0..0)).map(drop)
+        self.last_commit = Some(AskedCommit { peer: link.peer, ticket });
+        *lock(&link.controls.unanswered_commit) = self.last_commit;
+        let result = link.ask(&link.header(Verb::Commit, ticket, 0..0));
+        use TransferError::{Call, Silent, Stalled};
+        if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_)))) {
+            *lock(&link.controls.unanswered_commit) = None;
+        }
+        result.map(drop)
     }
 
     fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {
@@ -97,28 +96,6 @@ impl Push {
         }
         self.claim.iter_mut().for_each(|claim| claim.adopt(version));
         Ok(())
-    }
-}
-
-/// The peer may be in a sync of minutes, and would replace the object after it. If it has already, this gives the
-/// result of the commit.
-fn withdraw(link: &Link<'_>, ticket: Ticket) -> Result<(), TransferError> {
-    let ask = |method, request: &[u8], limit| {
-        let deadline = Instant::now() + limit;
-        loop {
-            match link.ask_by(method, request, deadline) {
-                Some(Err(ServerError::Busy)) => std::thread::sleep(ASK_AGAIN_AFTER),
-                answer => break answer,
-            }
-        }
-    };
-    let answer = ask(WITHDRAW_METHOD, &ticket.0.to_le_bytes(), WITHDRAW_WITHIN);
-    let is_too_late = matches!(answer, Some(Ok(in_time)) if *in_time == [0]);
-    match is_too_late.then(|| ask(METHOD, &link.header(Verb::Commit, ticket, 0..0), RESULT_WITHIN)).flatten()
-    {
-        Some(Ok(_)) => Ok(()),
-        Some(Err(ServerError::Unsynced(reason))) => Err(TransferError::Unsynced { reason }),
-        _ => Err(TransferError::Cancelled),
     }
 }
 

@@ -36,7 +36,9 @@ pub(crate) struct Waiting {
     began: Instant,
     is_push: bool,
     /// Whether its latest piece may have reached the peer's store, and failed there.
-    pub may_have_delivered: bool,
+    may_have_delivered: bool,
+    /// How many of its pieces may have, and have not yet been found among the messages that finished.
+    unmatched: u64,
     counts: Option<Counts>,
     span: Option<Span>,
     /// Until when it is taken to wait for its first turns behind others.
@@ -72,6 +74,7 @@ impl Waiting {
             began: now,
             is_push,
             may_have_delivered: false,
+            unmatched: 0,
             counts: None,
             span: None,
             untried_until: None,
@@ -79,6 +82,12 @@ impl Waiting {
             inquiry: None,
             ask_at: now + ASK_AFTER,
         }
+    }
+
+    /// Learns that a call has failed, in any way.
+    pub fn on_failure(&mut self, may_have_run: bool) {
+        self.may_have_delivered = self.is_push && may_have_run;
+        self.unmatched += u64::from(self.may_have_delivered);
     }
 
     /// Learns that a call has run out of time. It then asks at once, since in a crowd the ends have little to count.
@@ -131,8 +140,10 @@ impl Waiting {
     fn judge_path(&mut self, others_recover: bool, tallies: Tallies, now: Instant) -> Option<Advice> {
         let anew = Span { began: now, first: tallies, last: tallies };
         let span = self.span.filter(|span| tallies.since(&span.last).is_some()).unwrap_or(anew);
-        let any_finish = tallies.sender.finished > span.last.sender.finished
-            || tallies.receiver.finished > span.last.receiver.finished;
+        let lately = tallies.since(&span.last)?;
+        let finished = lately.sender.finished.max(lately.receiver.finished);
+        let any_finish = finished > self.unmatched;
+        self.unmatched = self.unmatched.saturating_sub(finished);
         let may_wait = now < self.began + MAX_CROWDED_OUT;
         // Pieces that arrive in vain finish too, and a busy link does not explain those.
         let others_move =

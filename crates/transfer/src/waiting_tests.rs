@@ -67,3 +67,19 @@ fn a_crowd_is_waited_out_only_if_what_is_granted_comes() {
         assert_eq!(advice_at(sender, Tally { finished: 0, ..receiver }), [GoOn, GoOn, GiveUp]);
     }
 }
+
+#[test]
+fn a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_the_store() {
+    for others_finish in [0, 2] {
+        let now = Instant::now();
+        let mut waiting = Waiting::new(now, true);
+        let advice = (0..5).map(|nth| {
+            let finished = nth * (1 + others_finish);
+            let receiver = Tally { chunks_received: nth, finished, ..Tally::default() };
+            waiting.on_failure(nth < 4);
+            waiting.judge(serving(0, 0), Some(Tallies { sender: Tally::default(), receiver }), now)
+        });
+        let expected = if others_finish > 0 { Advice::Crowded } else { Advice::GoOn };
+        assert_eq!(Vec::from_iter(advice)[4], expected);
+    }
+}

@@ -1,4 +1,6 @@
 use std::fs;
+use std::net::ToSocketAddrs;
+use std::process::Command;
 
 use crate::address::own_address;
 use crate::*;
@@ -130,4 +132,24 @@ fn a_restarted_client_resumes_a_pull_with_only_the_bytes_that_are_still_right() 
         assert_eq!(second.progress().resumed_bytes > 0, shares_bytes);
         assert!(fs::read(&path).unwrap() == successor);
     }
+}
+
+#[test]
+fn a_transfer_by_name_moves_on_from_a_dead_address() {
+    lanebreak_test_support::in_own_network(|| {
+        let hosts = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&hosts, "127.0.0.2 two.test\n127.0.0.3 two.test\n").unwrap();
+        let mount = Command::new("mount").arg("--bind").arg(hosts.path()).arg("/etc/hosts").status();
+        assert!(mount.unwrap().success());
+        let Some(second) = "two.test:7400".to_socket_addrs().unwrap().nth(1) else {
+            return lanebreak_test_support::skip("its resolver takes only one line of /etc/hosts for a name");
+        };
+        let (_server, client) = (builder().serve(store()).bind(second).unwrap(), bind(builder()));
+        let mut push = client.push("two.test:7400", "a", "new");
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        push.resume();
+        push.wait().unwrap();
+        eventually("the first address is suspect", || !client.suspects().is_empty());
+        assert_eq!(client.pull("two.test:7400", "a").wait().unwrap(), "new");
+    });
 }

@@ -1,0 +1,73 @@
+//! Taking back a commit that a push has asked for. The peer may be in a sync of minutes, and would replace the object after it.
+
+use std::net::SocketAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use lanebreak::internal::EndpointExt;
+use lanebreak::{CallError, Endpoint, Failure, Fault};
+
+use crate::TransferError;
+use crate::error::ServerError;
+use crate::message::{Header, METHOD, Ticket, Verb, WITHDRAW_METHOD};
+
+/// How long a push that is cancelled in its commit tries to tell its peer.
+const WITHDRAW_WITHIN: Duration = Duration::from_secs(1);
+/// If that is too late, how long it waits for the rest of the commit. The tests of that must not race a clock.
+const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } else { 200 });
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+/// A commit that has been asked for. That may be done with no answer, or be going on after its push has failed or been resumed.
+#[derive(Clone, Copy)]
+pub(crate) struct AskedCommit {
+    /// A push that is resumed may be at another by now.
+    pub peer: SocketAddr,
+    pub ticket: Ticket,
+}
+
+impl AskedCommit {
+    /// If the peer has replaced the object already, this gives the result of the commit.
+    pub fn withdraw(self, endpoint: &Endpoint, name: &str) -> Result<(), TransferError> {
+        let again = Header { verb: Verb::Commit, ticket: self.ticket, range: 0..0, name }.encode();
+        let is_too_late = matches!(self.forbid(endpoint), Some(Ok(in_time)) if *in_time == [0]);
+        match is_too_late.then(|| self.ask(endpoint, METHOD, &again, RESULT_WITHIN)).flatten() {
+            Some(Ok(_)) => Ok(()),
+            Some(Err(ServerError::Unsynced(reason))) => Err(TransferError::Unsynced { reason }),
+            _ => Err(TransferError::Cancelled),
+        }
+    }
+
+    /// For a push that may have no thread any more. The new one keeps the endpoint for as long as it tries.
+    pub fn withdraw_in_the_background(self, endpoint: Endpoint) {
+        let _ = thread::Builder::new().name("lb-withdraw".into()).spawn(move || drop(self.forbid(&endpoint)));
+    }
+
+    fn forbid(self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {
+        self.ask(endpoint, WITHDRAW_METHOD, &self.ticket.0.to_le_bytes(), WITHDRAW_WITHIN)
+    }
+
+    /// `None` if the peer has not answered within `limit`, or only that it is busy.
+    fn ask(
+        self,
+        endpoint: &Endpoint,
+        method: &str,
+        request: &[u8],
+        limit: Duration,
+    ) -> Option<Result<Bytes, ServerError>> {
+        let deadline = Instant::now() + limit;
+        loop {
+            let timeout = deadline.checked_duration_since(Instant::now())?;
+            match endpoint.urgent().with_timeout(timeout).call(self.peer, method, request.to_vec()).wait() {
+                Ok(answer) => return Some(Ok(answer)),
+                Err(CallError { failure: Failure::Executed(Fault::Handler(status)), .. }) => {
+                    match ServerError::from(&status) {
+                        ServerError::Busy => thread::sleep(ASK_AGAIN_AFTER),
+                        error => return Some(Err(error)),
+                    }
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+}

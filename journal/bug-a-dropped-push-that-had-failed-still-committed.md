@@ -1,0 +1,29 @@
+# A push that had failed in its commit, and was then dropped, still replaced its object
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+A push was cut off for two seconds during its server's last sync, and failed as `Silent`. The path healed and the program dropped the push. When the sync ended, the object was replaced.
+
+## Cause
+
+Only a push's own thread withdrew its commit, and that had ended. After `resume` it also told whichever address the name had by then.
+
+## Fix
+
+`cancel`, and so `drop`, withdraws a commit that was never answered, on a thread of its own. Each withdrawal goes to the server that was asked to commit.
+
+## Test
+
+`a_push_that_failed_while_its_commit_went_on_withdraws_that_when_it_is_dropped` in `crates/transfer/tests/transfers/cancels.rs`.
+
+    cargo test -p lanebreak-transfer --test transfers withdraws_that
+
+It needs root and `nft`.
+
+## Cost
+
+That thread keeps the endpoint for up to a second, unless it is closed. Nobody learns whether it was in time.

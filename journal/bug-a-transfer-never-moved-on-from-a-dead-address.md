@@ -1,0 +1,29 @@
+# A transfer never moved on from a name's dead address
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+A name had a dead address and then a live one. Calls [move on](bug-a-name-never-moves-on-from-a-dead-address.md), but a transfer failed as `Silent` each time that it was resumed.
+
+## Cause
+
+It took the first address every time.
+
+## Fix
+
+Each silence moves a transfer on to the next address, and it passes over those that are suspect.
+
+## Test
+
+`a_transfer_by_name_moves_on_from_a_dead_address` in `crates/transfer/tests/transfers/restarts.rs`.
+
+    cargo test -p lanebreak-transfer --test transfers dead_address
+
+It needs root.
+
+## Cost
+
+If the first address was only away for a moment, a dead second one costs another 1.6 s. The commands look a name up once, and still take its first address.
