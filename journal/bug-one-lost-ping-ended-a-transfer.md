@@ -31,6 +31,7 @@ A dead peer leaves up to 16 failed pings in an endpoint's counts, where each tra
 
 On that link the crowd moves less: about 2 MB in 35 s, against 4 to 12 MB just before this fix, and 18 to 21 MB a few commits earlier (before 51a1e13, which changed the express window). Half of the packets are then dropped.
 The link is slower than the least rate that the bulk lane assumes. That the pings' answers used to make the express window hold pieces back is a guess. A random pause of up to 6 s after a lost piece gave 6 MB, and was not kept.
+That is now [a bug of its own](bug-a-crowd-of-transfers-wastes-a-slow-link.md).
 
 ## Review
 

@@ -5,8 +5,15 @@
 //! second of its link. Receivers serve the shortest first, so a transfer with smaller pieces than its rivals'
 //! is quick and grows to match.
 //!
+//! On a long path, or behind a slow sync, no piece is quick however small it is. So a run of pieces that are not slow
+//! wins back a step of what failures have taken, as far as the pace at which every transfer starts.
+//!
 //! A transfer whose smallest pieces are too much sends one at a time. If those go on failing, it sends one that is smaller
 //! than any rival's, and so goes first. So no transfer is starved for as long as [it would take to give up](crate::waiting).
+//!
+//! Enough transfers can overflow a link with one smallest piece each, and then hardly any piece arrives whole. So a transfer
+//! backs off by the time that it has lost. It rests only after a piece has got through slowly, so those that get nothing
+//! through have the link to themselves, and give up no later.
 
 use std::time::Duration;
 
@@ -23,38 +30,73 @@ const PIECES_AT_ONCE: usize = 4;
 const FIRST_PIECE_BYTES: u64 = 128 << 10;
 const QUICK: Duration = Duration::from_millis(150);
 const SLOW: Duration = Duration::from_millis(600);
+/// Well within the time after which a server forgets a push.
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// Less than this is no call that ran out of time, or has worn off.
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pace {
     piece_bytes: u64,
     pub pieces_at_once: usize,
     /// Of the smallest pieces, since the last success.
     failures: usize,
+    /// Pieces in a row that were neither quick nor slow, since the last step back up.
+    steady: usize,
+    /// The time that the smallest pieces have lately spent in vain.
+    backoff: Duration,
 }
 
 impl Pace {
     pub fn new() -> Self {
-        Self { piece_bytes: FIRST_PIECE_BYTES, pieces_at_once: PIECES_AT_ONCE, failures: 0 }
+        Self {
+            piece_bytes: FIRST_PIECE_BYTES,
+            pieces_at_once: PIECES_AT_ONCE,
+            failures: 0,
+            steady: 0,
+            backoff: Duration::ZERO,
+        }
     }
 
     pub fn piece_bytes(&self) -> u64 {
         if self.failures < STARVED_AFTER_FAILURES { self.piece_bytes } else { STARVED_PIECE_BYTES }
     }
 
-    /// Goes by the size of the piece itself, so that several from one window do not compound.
-    pub fn moved(&mut self, bytes: u64, took: Duration) {
+    /// Goes by the size of the piece itself, so that several from one window do not compound. Returns how long to rest.
+    pub fn moved(&mut self, bytes: u64, took: Duration) -> Duration {
         self.failures = 0;
+        let backoff = self.backoff;
+        self.backoff = backoff * 3 / 4;
+        if backoff >= MIN_BACKOFF {
+            return if took > SLOW { backoff } else { Duration::ZERO };
+        }
+        let steady = std::mem::take(&mut self.steady) + 1;
         if took < QUICK {
             self.pieces_at_once = PIECES_AT_ONCE;
             self.piece_bytes = self.piece_bytes.max(2 * bytes).min(MAX_PIECE_BYTES);
         } else if took > SLOW {
             self.limit(bytes / 2);
+        } else if steady < PIECES_AT_ONCE {
+            self.steady = steady;
+        } else if self.pieces_at_once < PIECES_AT_ONCE {
+            self.pieces_at_once += 1;
+        } else {
+            self.piece_bytes = self.piece_bytes.max(FIRST_PIECE_BYTES.min(2 * bytes));
         }
+        Duration::ZERO
     }
 
     pub fn failed(&mut self, bytes: u64) {
+        self.steady = 0;
         self.limit(bytes / 4);
         if bytes <= MIN_PIECE_BYTES {
             (self.pieces_at_once, self.failures) = (1, self.failures + 1);
+        }
+    }
+
+    /// Learns how long a piece that [failed](Self::failed) had taken. A refusal that comes at once has cost the link nothing.
+    pub fn back_off(&mut self, bytes: u64, took: Duration) {
+        if bytes <= MIN_PIECE_BYTES && took > SLOW {
+            self.backoff = MAX_BACKOFF.min(self.backoff + took);
         }
     }
 

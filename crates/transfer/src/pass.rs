@@ -45,7 +45,7 @@ struct Pass<'a, 'b, D> {
     to_do: VecDeque<(Task, Range<u64>)>,
     flights: VecDeque<Flight>,
     pace: Pace,
-    /// When the peer has said that it will have room.
+    /// When the peer has said that it will have room, or a rest is over.
     resume_at: Instant,
 }
 
@@ -116,13 +116,15 @@ impl<D: Direction> Pass<'_, '_, D> {
         let bytes = piece.end - piece.start;
         match self.link.finish(call)? {
             Reply::Answer(answer) => {
-                self.pace.moved(bytes, began.elapsed());
+                let rest = self.pace.moved(bytes, began.elapsed());
+                self.resume_at = self.resume_at.max(Instant::now() + rest);
                 return self.accept(task, piece, &answer);
             }
             Reply::Later(pause) => self.resume_at = Instant::now() + pause,
             Reply::Lost => {}
         }
         self.pace.failed(bytes);
+        self.pace.back_off(bytes, began.elapsed());
         self.to_do.push_front((task, piece));
         Ok(())
     }

@@ -39,25 +39,26 @@ fn a_transfer_waits_out_load_and_ends_when_nothing_gets_through() {
         it_moves_over_a_slow_link,
         it_gets_a_draft_that_a_dead_push_left_with_an_idle_server,
     ];
-    run(&cases);
+    run(&cases, &[]);
 }
 
 /// Apart from the other cases, whose cores these would take.
 #[test]
 fn a_transfer_tells_a_crowd_from_a_broken_path() {
-    run(&named![
+    let cases = named![
         it_ends_if_its_own_path_to_a_crowded_server_is_broken,
         it_ends_if_only_its_own_grants_or_chunks_are_lost_at_a_crowded_server,
         it_waits_for_a_sender_that_is_busy_with_responses_that_are_smaller_than_any_piece,
         it_waits_its_turn_behind_calls_that_are_smaller_than_any_piece,
-    ]);
+    ];
+    run(&cases, &[("bug-a-crowd-of-transfers-wastes-a-slow-link", a_crowd_puts_half_of_a_slow_link_to_use)]);
 }
 
-fn run(cases: &[(&str, fn())]) {
+fn run(cases: &[(&str, fn())], open: &[(&str, fn())]) {
     if ["nft", "tc"].iter().any(|tool| Command::new(tool).arg("-V").output().is_err()) {
         return skip("it needs `nft` and `tc`, which scripts/install-operating-tools installs");
     }
-    side_by_side(prepare_for_faults, cases, &[]);
+    side_by_side(prepare_for_faults, cases, open);
 }
 
 fn prepare_for_faults() {
@@ -269,7 +270,8 @@ fn it_waits_for_a_server_whose_memory_is_taken() {
 }
 
 /// So many pushes from four hosts that most of their calls fail, for longer than one would wait on a broken path.
-fn crowd(server: SocketAddr) {
+/// Returns the bytes that they have moved.
+fn crowd(server: SocketAddr) -> u64 {
     let (bytes, clients) = (object(MB, 1), [(); 4].map(|()| bind(builder())));
     let push = |nth: usize| clients[nth % 4].push(server, &nth.to_string(), bytes.clone());
     let mut pushes: Vec<_> = (0..120).map(push).collect();
@@ -277,6 +279,7 @@ fn crowd(server: SocketAddr) {
     let errors: Vec<_> = pushes.iter_mut().filter_map(|push| push.try_result()?.err()).collect();
     assert!(errors.is_empty(), "{} failed: {}", errors.len(), errors[0]);
     assert!(pushes.iter().any(|push| push.progress().done_bytes > 0));
+    pushes.iter().map(|push| push.progress().done_bytes).sum()
 }
 
 fn it_waits_its_turn_on_a_link_whose_rate_is_known() {
@@ -288,6 +291,13 @@ fn it_waits_its_turn_on_a_link_whose_rate_is_not_known() {
     let server = builder().serve(store()).bind(own_address()).unwrap();
     limit_rate(server.address(), "8mbit");
     crowd(server.address());
+}
+
+fn a_crowd_puts_half_of_a_slow_link_to_use() {
+    let server = builder().serve(store()).bind(own_address()).unwrap();
+    limit_rate(server.address(), "8mbit");
+    let (moved, fits) = (crowd(server.address()), LONG.as_secs() * MB as u64);
+    assert!(moved >= fits / 2, "{moved} bytes moved, where {fits} fit");
 }
 
 fn it_ends_if_its_own_path_to_a_crowded_server_is_broken() {

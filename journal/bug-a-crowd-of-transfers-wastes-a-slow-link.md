@@ -1,0 +1,38 @@
+# A crowd of transfers wastes most of a slow link whose rate is not known
+
+Found as: an independent review
+
+Status: open
+
+## How it showed
+
+120 pushes from four hosts share a link of 8 Mbit/s with a queue of 100 ms. It carries 35 MB in 35 s, of which 2 to 4 MB were pieces that arrived whole, and now 8 to 14 MB are. No push fails.
+It was [18 to 21 MB](bug-one-lost-ping-ended-a-transfer.md) before the express window changed.
+
+## Cause
+
+The link is slower than the least rate that the bulk lane assumes, so its queue overflows. And one smallest piece for each push is two seconds of the link, so most run out of time with a part sent.
+
+## What was tried
+
+A transfer now adds up the time that its smallest pieces lose, up to 8 s. It rests for that long after a piece that took over 600 ms, and each piece that gets through takes a quarter off.
+`pace_tests.rs` has that rule. These were measured, two or three times each:
+
+| Tried | MB | Why it was not kept |
+|---|---|---|
+| A quarter off | 8 to 14 | It was |
+| A half off | 7 to 9 | |
+| An eighth off | 14 to 20 | A lone transfer on a slow link could rest for a minute in all after one outage |
+| Random lengths of rest | 13 to 14 | No gain |
+| A rest after each failure too | 14 to 19 | A broken path would be noticed later, and a starved transfer would wait longer for its smallest piece |
+
+## Test
+
+A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/tests/transfers/patience.rs` may fail. It asks for half of the link, and needs root, `nft` and `tc`.
+
+    cargo test -p lanebreak-transfer --test transfers tells_a_crowd
+
+## Cost
+
+After an outage, a transfer whose smallest pieces take over 600 ms rests for up to four times what it lost, and 32 s at most. Any other sends up to eight more of its smallest pieces before it speeds up.
+200 kB there and back at 500 kbit/s took 21 to 24 s, against 19.
