@@ -156,6 +156,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
 | [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
 | [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
+| [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
 | [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
 | [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | |
@@ -217,6 +218,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
+| [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
 
@@ -370,6 +372,14 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A sender that only waited for grants stopped giving way to short calls](bug-a-waiting-sender-stopped-giving-way.md) | looking into one slow run of the main job |
 | [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
+| [A push replaced what its server's own host had written after the fence looked](bug-a-push-replaced-what-its-servers-host-had-just-written.md) | an independent review |
+| [A push that had failed in its commit, and was then dropped, still replaced its object](bug-a-dropped-push-that-had-failed-still-committed.md) | an independent review |
+| [A pull to `out/` replaced the file `out`](bug-a-pull-to-a-folders-path-replaced-a-file.md) | an independent review |
+| [A child of `fork` kept a draft locked](bug-a-forked-child-kept-a-draft-locked.md) | an independent review |
+| [Pulls to relative paths used up the file descriptors](bug-pulls-to-relative-paths-used-up-the-descriptors.md) | an independent review |
+| [A transfer never moved on from a name's dead address](bug-a-transfer-never-moved-on-from-a-dead-address.md) | an independent review |
+| [A transfer whose pieces were never quick crawled for good after a few failures](bug-a-transfer-crawled-after-failures.md) | an independent review |
+| [A closed cache client kept every stream's descriptors, and an endless timeout made one panic](bug-a-cache-client-kept-descriptors-and-overflowed-its-timeout.md) | an independent review |
 | [Transfers that crowded a slow link said that their peer had fallen silent](bug-one-lost-ping-ended-a-transfer.md) | a test that failed by chance |
 | [Passing requests on in the middle of a long item ended their stream](bug-passing-requests-on-took-back-promised-room.md) | an independent review |
 | [Given a set of keys, the Python cache stored each value under the wrong one](bug-python-cache-paired-a-set-of-keys-at-random.md) | an independent review |
