@@ -219,12 +219,15 @@ fn a_closed_client_keeps_no_more_file_descriptors_for_having_had_many_streams() 
     lanebreak_test_support::in_own_process(|| {
         let open = || std::fs::read_dir("/proc/self/fd").unwrap().count();
         let closed_with = |streams| {
-            let (before, options) = (open(), Options { streams: Some(streams), ..Options::default() });
-            let client = Client::new(&["127.0.0.1:7400"], options, builder).unwrap();
-            client.close();
-            open().saturating_sub(before)
+            let options = Options { streams: Some(streams), ..Options::default() };
+            Client::new(&["127.0.0.1:7400"], options, builder).inspect(Client::close).unwrap()
         };
-        let (one, eight) = (closed_with(1), closed_with(8));
-        assert!(eight < 2 * one, "{eight} with eight, and {one} with one");
+        let (before, _one) = (open(), closed_with(1));
+        let (for_one, _eight, began) = (open() - before, closed_with(8), std::time::Instant::now());
+        // A thread that is ending may still have some.
+        while open() >= before + 3 * for_one {
+            assert!(began.elapsed().as_secs() < 10, "{} for both, and {for_one} for one", open() - before);
+            std::thread::sleep(Duration::from_millis(10));
+        }
     });
 }
