@@ -2,7 +2,7 @@
 
 Found as: known-5
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -10,18 +10,22 @@ It is what remains of [the port that shed half of them](bug-one-overloaded-port-
 
 ## Cause
 
-By reading: a peer that is put on probation by mistake leaves it only by its answers, and its calls wait in one line with those to the overloaded port.
+- One late answer put a peer on probation. Only answers end that, and its calls now waited behind 1.5 s of those to the overloaded port. So all of them were shed.
+- Late answers from such peers came when callers took the full buffer for ambient delay, and sent their backlogs at once. The delay had fallen and risen again, but had not halved twice in a row.
 
-## What was tried
+## Fix
 
-Letting such a call go without a slot, once its turn had come, gained nothing clear. Not tried: a line for each peer, which steps of many peers make hard.
+- Every 50 ms one step may go out of turn, if all that holds it back is a peer that loses little and has no open call (rule R7). It takes a place in the window, so it adds no load.
+- Amid heavy loss, a delay that has once fallen by a third is not ambient, unless it wavers (rule R6).
+
+On sixty seeds no such call fails, and 86 calls to the port end unknown, for 19,719 without the second part. [A shallow port amid much jitter still sheds some](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md).
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`, with its old load and seeds.
 
     cargo test -p lanebreak-sim --test sim calls_that_do_not_cross_a_deep_bottleneck
 
 ## Cost
 
-None.
+Up to twenty steps a second overtake older ones.

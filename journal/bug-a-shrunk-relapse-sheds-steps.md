@@ -30,6 +30,9 @@ Three things then mended the rise. Seeds 21 to 80 now fail 1,997 calls, for 2,99
 
 A least window that grows with the wait did better still, but left 56,906 calls unknown, for 6,057, where eighty callers overload a shallow port.
 
+The later fixes for long paths and jitter change little here: seeds 41 to 56 fail 1,336 calls with them and without. `recovery relapse-switches --scale 0.1` is the same load at twice the size. It stalls for 1.0 to 1.4 s, where 416700f had 586 ms on seed 1, and fails a few calls on some seeds.
+That rise has not been traced.
+
 ## Test
 
 `lab/sim/tests/sim/scenarios.rs`: `a_shrunk_relapse_sheds_no_more_than_it_once_did` holds the twenty seeds to the figures of 416700f. `a_shrunk_relapse_fails_no_call` is an expected failure.

@@ -54,4 +54,4 @@ With the window open again sooner, twenty callers behind 80 ms took their queue 
 The tests whose marks came off have their old loads and limits.
 
 On real processes (`lanebreak lab --tun --warm`), 50 ms of jitter and the rising jitter now fail no call. The old code shed 77% and 88% of them.
-Of 112 generated loads with jitter, loss or pauses, none has an error, and [two have a stall](bug-jitter-at-every-port-stalls-messages.md). Ten thousand seeds of the swarm pass.
+Of 112 generated loads with jitter, loss or pauses, none has an error, and [two had a stall](bug-jitter-at-every-port-stalls-messages.md). Ten thousand seeds of the swarm pass.

@@ -32,6 +32,25 @@ No single part explains `overload-deep-5`.
 | Believing a smooth delay only if seven eighths of it stay; no faster growth during a trial | A TCP neighbour sheds calls again |
 | Ending a trial after ten rounds that are not thin | It gains little, and service is back later amid jitter |
 | Taking back a finding when losses rise | Loss behind 100 ms sheds most calls again |
+| Shedding a step that has too little time left for one repair, while the network is lossy | A half to a third as many calls end unknown, but the first step is shed sooner: `deep-800` at a tenth of its size fails 39,300 calls on four seeds, for 20,513 |
+| A target that grows half as fast with the wait, once the trial is over | Twenty callers leave more unknown |
+
+## Since
+
+A trace of the twenty callers shows the target growing with the wait until it passes the buffer. So the port overflows just when the calls that leave have least time for a repair.
+
+[The fixes for long paths](bug-a-long-path-sheds-calls-after-an-overload.md) moved these figures both ways. Calls that end unknown, on eight new seeds:
+
+| Overload, and the port's buffer | Before | Now |
+|---|---|---|
+| 20 callers, 160 ms | 413 | 405 |
+| The same behind 80 ms | 1,102 | 0 |
+| 5 callers behind 80 ms, 160 ms | 2,835 | 52 |
+| The same, 640 ms | 13,735 | 9,069 |
+| 5 callers behind 30 ms, 40 ms | 11,515 | 98 |
+| 5 callers amid 50 ms of jitter, 160 ms | 5, but the window was shut | 3,377, and twice as many succeed |
+| The same, 640 ms | 0, likewise | 7,035, and half as many again succeed |
+| 20 callers whose only sessions begin behind the queue of 20 others, 160 ms | 5,135 | 12,401: they take it for distance |
 
 ## Test
 

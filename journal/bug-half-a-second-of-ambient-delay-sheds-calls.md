@@ -9,20 +9,39 @@ Status: open
 It is what remains of [the window that stayed shut](bug-ambient-delay-shuts-the-window.md). On idle links, 0 to 250 ms of jitter each way fails 4% of 2,000 calls a second, on 6 seeds of 12, where 77% failed before.
 Two other loads fail calls on 1 seed of 12: 150 ms with 1% of loss, and 100 ms at 200 calls a second.
 
+**Most of that is mended.** It is open from 300 ms of jitter each way, and for a caller with few calls. Calls that fail on eight new seeds, of 96,000 unless said:
+
+| | Before | Now |
+|---|---|---|
+| A steady round trip of 450 ms | 46,843 | 0 |
+| 15% of loss each way behind 40 ms | 30,904 | 0 |
+| Jitter that rises from 50 to 150 ms behind 60 ms, of 144,000. An independent review found it | 52,142 | 0 |
+| 250 ms of jitter each way | 385 | 0 |
+| 300 ms | 43,504 | 177, on two seeds |
+| 350 ms | 53,444 | 15,250, on three |
+| 200 ms at 100 calls a second, of 4,800 | 360 | 212, on two |
+
+Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did.
+
 ## Cause
 
-The trial takes about four round trips, which is then all of a call's time. No more than 400 ms is believed. With few calls in a round trip, jitter can also pass for a cut that worked.
+The trial takes about four round trips, which is then all of a call's time. With few calls in a round trip, jitter can also pass for a cut that worked.
+And with a round trip of 650 ms, a short gap in the answers lets a session lapse (rule S5). Its calls then need a handshake too, and end unknown.
 
 ## What was tried
 
-A least window that grows with the backlog's wait helped the caller with few calls. But where 300 callers overload one port it left 45,625 calls unknown, for 4,405.
+Kept (rule R6): [distance is no queue](bug-a-long-path-sheds-calls-after-an-overload.md#cause), up to 800 ms is believed, and it takes two smooth samples to refute a finding.
+A delay that goes up and down by more than its range, has never fallen by a third and has lost nothing is believed without a cut, once calls have waited for two round trips or would run out of time.
+Without any one of those three conditions, some overload passed for jitter and left thousands of calls unknown.
+
+A floor from the first answer on helped at 300 ms, and harmed at 350. A least window that grows with the backlog's wait helped the caller with few calls. But where 300 callers overload one port it left 45,625 calls unknown, for 4,405.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
 
-    cargo test -p lanebreak-sim --test sim a_third_of_a_second_of_jitter
+    cargo test -p lanebreak-sim --test sim -- a_third_of_a_second_of_jitter jitter_that_rises_on_a_long_path distance_is_no_queue
 
 ## Cost
 
-None.
+None known.

@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,18 +11,22 @@ Both loads fit: in the lab, `tcp-dscp` ended every call of theirs within 0.62 s.
 
 ## Cause
 
-Not traced. The slowest calls of the first seed are one caller's, of 9 bytes to 30 KB, which suggests its window. In the second they are one batch of pulls.
+Both stalls were waits for the caller's window, and neither was the bulk lane's.
 
-## What was tried
+- In the first seed, requests were repeated as the jitter began, and so were the heads of their long responses. Each copy counted as a repair, though the head was already whole. Two such among sixteen answers brought the short target, and a window of one.
+- In the second, the target grew with the backlog's wait, and stopped the cut just above a quarter. So the trial found nothing, and the window grew by one a round trip.
 
-Nothing.
+## Fix
+
+A copy of a head that is whole is no repair (rule R5). And [a delay that wavers is believed without a cut](bug-half-a-second-of-ambient-delay-sheds-calls.md#what-was-tried), once calls have waited for two round trips.
+The longest stall of the forty seeds is now under 400 ms.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`, with its old seeds and limit.
 
     cargo test -p lanebreak-sim --test sim jitter_at_every_port_stalls_no_message
 
 ## Cost
 
-None.
+With all of the window's fixes, two rows of the table of scenarios moved. The goodput of `uplink-path-cut` reads 15%, for 16%. `chaos` has one error fewer, and a peak of 159 KB, for 157.

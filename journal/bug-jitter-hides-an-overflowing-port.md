@@ -2,7 +2,7 @@
 
 Found as: reading the code
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -11,18 +11,23 @@ With 1 ms of jitter one seed in sixty does that, both before and after [the fix 
 
 ## Cause
 
-By reading: a loss counts only if what got through had queued for longer than jitter explains (rule R6). This buffer is shorter than that, so the window never binds.
+A loss counted only if what got through had queued for longer than jitter explains (rule R6). This buffer is shorter than that, so about one loss in ten counted, and the window grew.
+In the end nothing that was sent to the port got an answer, and the window heard only from the other peers.
 
-## What was tried
+## Fix
 
-Nothing. The loss itself would have to be tried by a cut, as delay now is.
+Repairs keep up with a link that is merely lossy, and fall behind at a port that overflows. So when most of a peer's answers show the loss of a call that left over 50 ms ago, jitter explains no loss for the next 500 ms.
+On eight new seeds 722 calls end unknown, for 196,015, and the longest stall is 284 ms. One seed in about twenty still leaves a few thousand.
+
+A trial of the loss by a cut was tried in two forms. Old losses go on showing long after a cut, so it took most overflows for lossy links, and some lossy links for overflows.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`, with its old load and limit.
 
     cargo test -p lanebreak-sim --test sim jitter_does_not_hide_an_overflowing_port
 
 ## Cost
 
-None.
+Repairs also fall behind on a link that loses 30% each way. With 3 ms of jitter, that failed 18,325 of 96,000 calls, and now fails 46,027. With requests of 2 KB, 14,399 of 24,000 fail, for 9,685, but 538 end unknown, for 9,662.
+With 15% each way, or 25% and 1 ms of jitter, none fails, as before.

@@ -31,6 +31,20 @@ Neither the longest timeout nor the budget's trickle is the cause, as the readin
 
 None cures a case, so none was kept. Outages of 0.2 s stall for 245 and 285 ms, and pass.
 
+After an outage it is the window's room for retries that binds. The longest stall in ms, as a mean of seeds 1 and 2:
+
+| | `shallow-400` | `deep-400` |
+|---|---|---|
+| As it is | 613 | 613 |
+| No new call leaves while a retry waits | 608 | 473 |
+| A repair earns four tokens, for two | 679 | 695 |
+| Retries have four times the window, for twice | 487 | 382 |
+
+The last is no cure either: three of eight runs on other seeds still stall for 501 to 590 ms. And where forty callers join an overload, it leaves 25,601 calls unknown, for 9,323.
+
+At `--scale 0.1` a shallow uplink holds 3 KB, which is two packets, for 120 callers. One step of each is more than that, so no window is small enough, and `overload-shallow-2` leaves about 53,000 calls unknown with stalls of 1.9 s.
+`relapse-switches` at that scale is [the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md).
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/fitting.rs`.

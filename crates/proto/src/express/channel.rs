@@ -77,7 +77,7 @@ impl Channel {
             nagle: Nagle::default(),
             clock_due: Time(0),
             secret,
-            least_round_trip_ns: MAX_RTT.as_nanos() as u32,
+            least_round_trip_ns: u32::MAX,
             next_number: 0,
             seen: ReplayWindow::default(),
         }
@@ -90,10 +90,16 @@ impl Channel {
 
     /// Takes note of a time that was at least one round trip.
     pub fn on_round_trip(&mut self, time: Duration) {
-        self.least_round_trip_ns = self.least_round_trip().min(time).as_nanos() as u32;
+        self.least_round_trip_ns = self.path_round_trip().min(time).as_nanos() as u32;
     }
 
+    /// The least round trip, for timers and pacing, which believe no more than [`MAX_RTT`].
     pub fn least_round_trip(&self) -> Duration {
+        self.path_round_trip().min(MAX_RTT)
+    }
+
+    /// The same however long it is, for the window, which would take the rest for a queue.
+    pub fn path_round_trip(&self) -> Duration {
         Duration::from_nanos(self.least_round_trip_ns.into())
     }
 

@@ -162,9 +162,19 @@ fn an_overload_amid_jitter_leaves_no_window_shut() {
 
 #[test]
 fn two_seconds_after_an_overload_on_a_long_path_no_call_is_shed() {
+    let load = passing_overload("overload-behind-80-ms", distant(6, 80), 8_000, 11_000);
+    assert_no_errors(&[Load { is_owed: |row| row.start_ns > 9 * SECOND, ..load }]);
+}
+
+/// The same behind a longer path, with a port of 80 ms. About one seed in four shows it.
+#[test]
+fn two_seconds_after_an_overload_on_a_very_long_path_no_call_is_shed() {
     expect_failure("bug-a-long-path-sheds-calls-after-an-overload", "calls failed", || {
-        let load = passing_overload("overload-behind-80-ms", distant(6, 80), 8_000, 11_000);
-        assert_no_errors(&[Load { is_owed: |row| row.start_ns > 9 * SECOND, ..load }]);
+        let mut load = passing_overload("overload-behind-150-ms", distant(6, 150), 8_000, 11_000);
+        load.topology.port_buffer_bytes = 500_000;
+        assert_each_on(1..17, &[load], |_, workload, history| {
+            errors(workload, history, |row| row.start_ns > 9 * SECOND)
+        });
     });
 }
 
@@ -182,11 +192,9 @@ fn twenty_callers_that_overload_a_port_leave_no_more_calls_unknown_than_they_onc
 /// Every port has 25 ms of jitter. In the lab, TCP ends each of these calls within about 0.6 s.
 #[test]
 fn jitter_at_every_port_stalls_no_message() {
-    expect_failure("bug-jitter-at-every-port-stalls-messages", "stalled for", || {
-        assert_none(Vec::from_par_iter([30_000_003, 30_000_013].into_par_iter().filter_map(|seed| {
-            stall(&simulate(&scenarios::generate(seed), Options { seed, ..COLD }, |_| ()).unwrap())
-        })));
-    });
+    assert_none(Vec::from_par_iter([30_000_003, 30_000_013].into_par_iter().filter_map(|seed| {
+        stall(&simulate(&scenarios::generate(seed), Options { seed, ..COLD }, |_| ()).unwrap())
+    })));
 }
 
 /// A round trip takes up to 0.7 s, on idle links.
@@ -196,6 +204,31 @@ fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
         let load = Load::new("jitter-350-ms", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4));
         assert_no_errors(&[load.with(Action::Jitter, 0..1, 1_000..9_000, 350_000.0)]);
     });
+}
+
+/// Rule R6. A round trip grows to 0.36 s at most, on idle links, before the first trial has ended.
+#[test]
+fn jitter_that_rises_on_a_long_path_sheds_no_call() {
+    let steps = Steps::new(0..6_000, 3_000, 0..1, 1..4).of(4);
+    let load = Load::new("rising-jitter-behind-60-ms", distant(4, 60), steps)
+        .with(Action::Jitter, 0..1, 500..1_200, 50_000.0)
+        .with(Action::Jitter, 0..1, 1_201..9_000, 150_000.0);
+    assert_no_errors(&[load]);
+}
+
+/// Rule R6. A session knows the length of its path, and heavy loss later on does not put that in doubt.
+#[test]
+fn distance_is_no_queue_however_long_or_lossy_the_path() {
+    let steps = Steps::new(0..6_000, 2_000, 0..1, 1..9).of(4);
+    assert_no_errors(&[
+        Load::new("round-trip-450-ms", distant(9, 450), steps.clone()),
+        Load::new("heavy-loss-behind-40-ms", distant(9, 40), steps).with(
+            Action::Loss,
+            0..1,
+            1_000..9_000,
+            15.0,
+        ),
+    ]);
 }
 
 /// Rule R6. To each of eighty callers the others' queue looks ambient. If they all act on that, the queue grows to the
@@ -229,32 +262,43 @@ fn calls_that_do_not_cross_the_bottleneck_go_on() {
     assert_no_errors(&[load("bystanders", 0.0), load("bystanders-jitter", 1_000.0)]);
 }
 
-/// The same with a port that holds 160 ms. About one seed in eight shows it.
+/// Rule R7. The same with a port that holds 160 ms. On a few seeds, some other peer gives a late answer too.
 #[test]
 fn calls_that_do_not_cross_a_deep_bottleneck_go_on_on_any_seed() {
-    expect_failure("bug-a-deep-overloaded-port-now-and-then-sheds-other-calls", "calls failed", || {
-        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(10) };
-        let mut load = Load::new("deep-bystanders", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(10) };
+    let mut load = Load::new("deep-bystanders", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+    load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+    assert_each_on(
+        101..125,
+        &[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)],
+        |_, workload, history| errors(workload, history, |row| row.dst != Host(0)),
+    );
+}
+
+/// The same with ports that hold 4 ms, and 10 ms of jitter, whose bursts now and then overflow the other ports too.
+#[test]
+fn calls_that_do_not_cross_a_shallow_bottleneck_go_on_amid_jitter() {
+    expect_failure("bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls", "calls failed", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
+        let mut load = Load::new("shallow-bystanders", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
         load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
         assert_each_on(
-            101..125,
-            &[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)],
+            1..9,
+            &[load.with(Action::Jitter, 1..10, 0..9_000, 10_000.0)],
             |_, workload, history| errors(workload, history, |row| row.dst != Host(0)),
         );
     });
 }
 
-/// Rule R6. The port holds 4 ms, which jitter could explain, so its losses may never count.
+/// Rule R6. The port holds 4 ms, which jitter could explain, but its repairs fall behind.
 #[test]
 fn jitter_does_not_hide_an_overflowing_port() {
-    expect_failure("bug-jitter-hides-an-overflowing-port", "ended unknown", || {
-        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
-        let mut load = Load::new("hidden", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
-        load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
-        assert_each(&[load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0)], |_, _, history| {
-            let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
-            (unknown > 1_000).then(|| format!("{unknown} calls ended unknown"))
-        });
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
+    let mut load = Load::new("hidden", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
+    load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+    assert_each(&[load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0)], |_, _, history| {
+        let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+        (unknown > 1_000).then(|| format!("{unknown} calls ended unknown"))
     });
 }
 

@@ -6,7 +6,9 @@
 //!
 //! Other callers that keep a queue look the same, and would outbid each other. So there is no such finding once the delay has
 //! been seen to halve or to go, and none for a while after one that made the delay rise. But a queue moves smoothly, so what
-//! jitter does is no such sign.
+//! jitter does is no such sign. And where a delay goes up and down and nothing is lost, calls that wait need not wait for the cut.
+//!
+//! Congestion casts doubt on a finding, unless the whole load has been carried under it. Then a queue only comes on top of it.
 
 use std::time::Duration;
 
@@ -28,10 +30,14 @@ const SMOOTH_SAMPLES: u32 = 2;
 /// A finding needs so many answers in the fullest round, and thin rounds for this long. Amid heavy loss a wrong one costs more.
 const EVIDENCE: (u32, Duration) = (8, Duration::from_millis(100));
 const EVIDENCE_AMID_LOSS: (u32, Duration) = (32, Duration::from_millis(300));
+/// Half of a call's usual time. With less left for the backlog's wait and two round trips, a trial would end too late.
+const LAST_WAIT: Duration = Duration::from_secs(1);
+/// A finding is proven once the window has not bound for this long, nor much been lost.
+const PROVEN_AFTER: Duration = Duration::from_millis(500);
 /// A shorter delay that stays is a shallow buffer which many callers keep full, and does little harm.
 const LEAST_DELAY: Duration = Duration::from_millis(15);
-/// No more is believed, so that a wrong finding leaves a call time for several tries.
-const MOST_DELAY: Duration = Duration::from_millis(400);
+/// No more is believed, so that a wrong finding leaves a call time for a second try.
+const MOST_DELAY: Duration = Duration::from_millis(800);
 /// A finding was wrong if the delay then rises by this much, and there is no other for so long.
 const REFUTING_RISE: Duration = Duration::from_millis(50);
 const REFUTED_FOR: Duration = Duration::from_secs(4);
@@ -45,9 +51,12 @@ const FORGET_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
     pub limit: Option<f32>,
-    pub calls_wait: bool,
+    /// Of the backlog.
+    pub wait: Duration,
     pub is_shallow: bool,
     pub target: Duration,
+    /// The part of a round trip that is known to be distance, and that no cut can lower.
+    pub path: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,6 +64,9 @@ struct Answers {
     count: u32,
     total_rtt: Duration,
     total_fall: Duration,
+    total_rise: Duration,
+    /// The shortest round trip and the longest.
+    range: Option<(Duration, Duration)>,
 }
 
 impl Answers {
@@ -62,6 +74,13 @@ impl Answers {
         self.count += more.count;
         self.total_rtt += more.total_rtt;
         self.total_fall += more.total_fall;
+        self.total_rise += more.total_rise;
+        self.range = self.range.into_iter().chain(more.range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
+
+    /// Whether the delay went up and down more than a queue would that filled and drained.
+    fn wavers(&self) -> bool {
+        self.range.is_some_and(|(least, most)| 2 * self.total_fall.min(self.total_rise) > 3 * (most - least))
     }
 }
 
@@ -75,6 +94,10 @@ struct Trial {
     sample: Answers,
     low_samples: u32,
     smooth_samples: u32,
+    /// A sample of jitter has wavered, a sample has been under two thirds of the peak, and an answer has shown a loss.
+    has_wavered: bool,
+    has_dipped: bool,
+    has_lost: bool,
     /// The delay has turned out to depend on what is sent.
     is_over: bool,
     thin_since: Option<Time>,
@@ -85,6 +108,9 @@ struct Trial {
 pub(super) struct Ambient {
     delay: Duration,
     seen_at: Time,
+    /// What congestion leaves of it, and when there last was any.
+    proven: Duration,
+    troubled_at: Time,
     /// A full buffer loses more than this lets pass.
     baseline: Baseline,
     /// A round lasts until a try that left during it is answered, as in BBR.
@@ -111,8 +137,9 @@ impl Ambient {
         if is_on { self.trial.most_answers as f32 / FLOOR_PARTS } else { 0.0 }
     }
 
+    /// Forgets what has not been proven.
     pub fn forget(&mut self) {
-        self.delay = Duration::ZERO;
+        self.delay = self.proven;
     }
 
     /// A peer has come off probation, so the delay has gone. Without jitter or a finding to explain that, it was a queue.
@@ -126,30 +153,46 @@ impl Ambient {
         if 2 * rtt >= self.delay {
             self.seen_at = now;
         }
-        if now > self.seen_at + FORGET_AFTER || shows_loss && !self.baseline.is_trusted() {
+        self.trial.has_lost |= shows_loss;
+        if window.limit.is_some() || !self.baseline.is_trusted() {
+            self.troubled_at = now;
+        }
+        if now > self.seen_at + FORGET_AFTER {
+            (self.delay, self.proven) = Default::default();
+        } else if shows_loss && !self.baseline.is_trusted() {
             self.forget();
+        } else if now > self.troubled_at + PROVEN_AFTER {
+            self.proven = self.delay;
         }
         let mut sample = None;
         if now - rtt >= self.round_began {
             self.round_began = now;
             sample = self.trial.end_round(now, std::mem::take(&mut self.round), window);
         }
-        let total_fall = std::mem::replace(&mut self.last_rtt, rtt).saturating_sub(rtt);
-        self.round.add(Answers { count: 1, total_rtt: rtt, total_fall });
+        let last_rtt = std::mem::replace(&mut self.last_rtt, rtt);
+        let (total_fall, total_rise) = (last_rtt.saturating_sub(rtt), rtt.saturating_sub(last_rtt));
+        self.round.add(Answers { count: 1, total_rtt: rtt, total_fall, total_rise, range: Some((rtt, rtt)) });
         self.judge(now, sample?, window)
     }
 
     fn judge(&mut self, now: Time, sample: Duration, window: Standing) -> Option<f32> {
-        if self.trial.found_peak.take_if(|peak| sample > *peak + REFUTING_RISE).is_some() {
+        let is_smooth = self.trial.smooth_samples >= SMOOTH_SAMPLES;
+        if self.trial.found_peak.take_if(|peak| is_smooth && sample > *peak + REFUTING_RISE).is_some() {
             (self.trial.is_over, self.refuted_until) = (true, now + REFUTED_FOR);
             self.forget();
         }
         let trial = &mut self.trial;
         let (answers, time) = if window.is_shallow { EVIDENCE_AMID_LOSS } else { EVIDENCE };
         let was_cut = trial.most_answers >= answers && trial.thin_since.is_some_and(|at| now >= at + time);
-        let has_stayed = 3 * sample >= 2 * trial.peak && trial.peak > window.target.max(LEAST_DELAY);
-        let is_full_buffer = window.is_shallow && !self.baseline.is_trusted();
-        if !was_cut || !has_stayed || is_full_buffer || trial.is_over || now < self.refuted_until {
+        // Jitter that has been proven explains the wavering, but not the rest of the delay.
+        let wavers = trial.has_wavered && trial.smooth_samples == 0 && self.proven.is_zero();
+        let is_jitter = wavers && !trial.has_dipped && !trial.has_lost && !window.is_shallow;
+        let cannot_wait = window.wait > (2 * sample).min(LAST_WAIT.saturating_sub(2 * sample));
+        let has_evidence = was_cut || is_jitter && cannot_wait;
+        let has_stayed = trial.has_stayed(sample, window) && trial.peak > window.target.max(LEAST_DELAY);
+        let is_full_buffer =
+            window.is_shallow && (!self.baseline.is_trusted() || trial.has_dipped && !trial.has_wavered);
+        if !has_evidence || !has_stayed || is_full_buffer || trial.is_over || now < self.refuted_until {
             return None;
         }
         self.delay = trial.peak.min(sample + sample / 4).min(MOST_DELAY);
@@ -160,6 +203,11 @@ impl Ambient {
 }
 
 impl Trial {
+    /// Whether two thirds of the peak are still there, distance aside.
+    fn has_stayed(&self, sample: Duration, window: Standing) -> bool {
+        3 * sample + window.path >= 2 * self.peak
+    }
+
     /// Returns a sample of the delay, if this round completes one.
     fn end_round(&mut self, now: Time, round: Answers, window: Standing) -> Option<Duration> {
         let is_shut = self.is_over && !window.is_shallow && window.limit.is_some_and(|it| it < SHUT_TRIES);
@@ -170,7 +218,7 @@ impl Trial {
             *self = Self { most_answers: self.most_answers, ..Self::default() };
         }
         self.most_answers = self.most_answers.max(round.count);
-        let is_thin = window.calls_wait && round.count * THIN_PARTS <= self.most_answers;
+        let is_thin = !window.wait.is_zero() && round.count * THIN_PARTS <= self.most_answers;
         if is_thin && self.thin_since.is_none() {
             // These tries left behind those of a full round, and met their queue.
             (self.thin_since, self.sample) = (Some(now), Answers::default());
@@ -181,14 +229,16 @@ impl Trial {
         if self.sample.count < SAMPLE_ANSWERS {
             return None;
         }
-        let Answers { count, total_rtt, total_fall } = std::mem::take(&mut self.sample);
-        let sample = total_rtt / count;
+        let answers = std::mem::take(&mut self.sample);
+        let sample = answers.total_rtt / answers.count;
         self.peak = self.peak.max(sample);
         self.smooth_samples = self.smooth_samples.saturating_add(1);
-        if total_fall * JITTER_PARTS > sample {
+        if answers.total_fall * JITTER_PARTS > sample {
+            self.has_wavered |= answers.wavers();
             (self.smooth_samples, self.found_peak) = (0, self.found_peak.map(|peak| peak.max(sample)));
         }
-        self.low_samples = if 2 * sample < self.peak { self.low_samples + 1 } else { 0 };
+        self.low_samples = if 2 * sample < self.peak + window.path { self.low_samples + 1 } else { 0 };
+        self.has_dipped |= !self.has_stayed(sample, window);
         self.is_over |= self.low_samples >= LOW_SAMPLES;
         Some(sample)
     }

@@ -1,8 +1,13 @@
 use super::*;
 
 const MS: Duration = Duration::from_millis(1);
-const BOUND: Standing =
-    Standing { limit: Some(10.0), calls_wait: true, is_shallow: false, target: Duration::from_millis(50) };
+const BOUND: Standing = Standing {
+    limit: Some(10.0),
+    wait: MS,
+    is_shallow: false,
+    target: Duration::from_millis(50),
+    path: Duration::ZERO,
+};
 
 struct Rounds {
     ambient: Ambient,
@@ -42,7 +47,7 @@ fn a_cut_that_lowers_no_delay_is_undone_and_the_delay_is_forgotten_once_it_has_g
 
 #[test]
 fn few_answers_show_nothing_while_no_call_waits() {
-    assert_eq!(Rounds::new(Standing { calls_wait: false, ..BOUND }).play(20, 10, 100), None);
+    assert_eq!(Rounds::new(Standing { wait: Duration::ZERO, ..BOUND }).play(20, 10, 100), None);
 }
 
 #[test]
@@ -75,4 +80,23 @@ fn a_smooth_delay_that_has_once_gone_is_a_queue() {
     rounds.play(2, 120, 100);
     rounds.ambient.on_peer_clear();
     assert_eq!(rounds.play(20, 10, 100), None);
+}
+
+#[test]
+fn congestion_leaves_a_finding_under_which_the_whole_load_was_carried() {
+    let [doubted, proven] = [2, 8].map(|calm_rounds| {
+        let mut rounds = Rounds::new(BOUND);
+        assert!(rounds.play(3, 10, 100).is_some());
+        rounds.window = Standing { limit: None, wait: Duration::ZERO, ..BOUND };
+        rounds.play(calm_rounds, 120, 100);
+        rounds.ambient.forget();
+        rounds.ambient.delay()
+    });
+    assert_eq!((doubted, proven), (Duration::ZERO, 100 * MS));
+}
+
+#[test]
+fn a_cut_has_worked_if_it_leaves_only_the_distance() {
+    let mut rounds = Rounds::new(Standing { path: 80 * MS, ..BOUND });
+    assert_eq!(rounds.play(20, 10, 80), None);
 }

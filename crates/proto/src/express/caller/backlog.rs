@@ -17,6 +17,8 @@ use crate::units::Time;
 const OVERLOAD_PARTS: u32 = 16;
 /// An overload is over when the queue is found empty this long after a step was last shed.
 const CALM_AFTER: Duration = Duration::from_millis(500);
+/// No more than one step in this time goes ahead of its turn.
+const SCOUT_EVERY: Duration = Duration::from_millis(50);
 
 /// Steps are numbered in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +39,7 @@ pub(super) struct Backlog {
     /// The longest timeout that has run out here in the present overload. That proves nothing about longer ones.
     expired_timeout: Duration,
     shed_at: Time,
+    scout_due: Time,
 }
 
 impl Backlog {
@@ -57,6 +60,15 @@ impl Backlog {
         self.last_step.0 += 1;
         self.steps.extend(calls.iter().map(|&call| (self.last_step, Entry { call, since: now })));
         self.last_step
+    }
+
+    /// Whether a step may go ahead of its turn now. If so, it is taken to do so.
+    pub fn take_scout(&mut self, now: Time) -> bool {
+        let is_due = now >= self.scout_due;
+        if is_due {
+            self.scout_due = now + SCOUT_EVERY;
+        }
+        is_due
     }
 
     /// Queues a call whose step has been admitted.

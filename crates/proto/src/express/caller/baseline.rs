@@ -2,11 +2,13 @@
 //!
 //! A session that began behind a full buffer has never seen its path empty. To trust its least round trip would hide the
 //! queue, and every loss with it. But a full buffer drops much of what it is offered. So a session earns that trust while
-//! four in five of its answers show no loss, and forfeits it while fewer do.
+//! four in five of its answers show no loss, and forfeits it while fewer do. One that has long lost little has seen its path, and
+//! no later loss changes that.
 
 /// What a loss takes off the credit. Any other answer adds one.
 const LOSS_COST: u32 = 4;
 const TRUSTED_CREDIT: u32 = 32;
+const SETTLED_CREDIT: u32 = 4 * TRUSTED_CREDIT;
 /// One packet carries many calls, so losses come in runs. The credit must outlast several.
 const MAX_CREDIT: u32 = 1_024;
 
@@ -18,6 +20,10 @@ pub(super) struct Baseline {
 impl Baseline {
     pub fn is_trusted(&self) -> bool {
         self.credit >= TRUSTED_CREDIT
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.credit >= SETTLED_CREDIT
     }
 
     pub fn on_answer(&mut self, shows_loss: bool) {

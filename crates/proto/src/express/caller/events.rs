@@ -6,6 +6,7 @@
 
 use super::budget::Earning;
 use super::peers::Overdue;
+use super::window::Signal;
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
 use crate::failure::{Doubt, Failure, Refusal};
@@ -88,7 +89,7 @@ impl<T> Caller<T> {
             let signal = session.signal(now, shows_loss.then_some(flight.timed_out_try_at), is_starved);
             self.window.on_answer(
                 now,
-                signal,
+                Signal { age: flight.age(now), ..signal },
                 &mut session.probation,
                 self.backlog.wait(now, self.peers.first_answering().is_some()),
             );

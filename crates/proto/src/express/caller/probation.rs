@@ -18,6 +18,8 @@ const LOSS_LASTS: u32 = 16;
 const HEAVY_LOSSES: u32 = 2 * LOSS_LASTS;
 /// A port that the window keeps from overflowing loses nothing until its short target is tried again, after half of this.
 const HEAVY_FOR: Duration = Duration::from_secs(4);
+/// Repairs are behind once the answers that show it outnumber the others by this many.
+const BEHIND_LEAD: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Probation {
@@ -25,6 +27,7 @@ pub(super) struct Probation {
     owed: u32,
     answers: u32,
     losses: u32,
+    slow_repairs: u32,
     heavy_until: Time,
 }
 
@@ -47,6 +50,15 @@ impl Probation {
         if is_lost && self.losses > HEAVY_LOSSES {
             self.heavy_until = now + HEAVY_FOR;
         }
+    }
+
+    /// Counts an answer, and returns whether it is one of a majority that show a loss which has long gone unrepaired.
+    pub fn count_repair(&mut self, is_slow: bool) -> bool {
+        self.slow_repairs = match is_slow {
+            true => (self.slow_repairs + 1).min(2 * BEHIND_LEAD),
+            false => self.slow_repairs.saturating_sub(1),
+        };
+        is_slow && self.slow_repairs >= BEHIND_LEAD
     }
 
     pub fn judge(&mut self, shows_congestion: bool, is_quick: bool) {

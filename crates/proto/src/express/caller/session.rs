@@ -137,17 +137,20 @@ impl Session {
 
     /// What the latest answer tells the window.
     pub fn signal(&mut self, now: Time, lost_at: Option<Time>, is_starved: bool) -> Signal {
-        let (rtt, least_rtt) = (self.rtt, self.channel.least_round_trip());
+        let (rtt, least_rtt) = (self.rtt, self.channel.path_round_trip());
         // Frames that were under way together met the same delays, and say nothing of jitter.
         let earlier = (self.timed_at >= self.sampled.0)
             .then(|| std::mem::replace(&mut self.sampled, (now, rtt.into())).1.get());
-        self.baseline.on_answer(lost_at.is_some());
+        if !self.baseline.is_settled() {
+            self.baseline.on_answer(lost_at.is_some());
+        }
         Signal {
             rtt,
             least_rtt,
             is_least_trusted: self.baseline.is_trusted(),
             fall: earlier.map(|earlier| earlier.saturating_sub(rtt)),
             lost_at,
+            age: rtt,
             is_starved,
         }
     }

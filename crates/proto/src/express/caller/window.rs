@@ -1,7 +1,8 @@
 //! The congestion window (rule R6): how many tries may be unanswered at the peers that lie behind a queue.
 //!
 //! **Congestion is a queue.** A loss counts only if what got through had queued for longer than jitter explains, so a
-//! link that is merely lossy shuts no window. **Each peer's own answers say whether it is behind that queue.** One that
+//! link that is merely lossy shuts no window. But a buffer may be shorter than the jitter, so jitter explains nothing while
+//! repairs fall behind. **Each peer's own answers say whether it is behind that queue.** One that
 //! answers much sooner is not, nor is one whose answers show no congestion, and the window does not hold up their calls.
 //!
 //! A step should leave at once, so the window binds only while a good part of the answers show congestion, as DCTCP's
@@ -36,7 +37,12 @@ const WAIT_PARTS: u32 = 8;
 const SHALLOW_WAIT_PARTS: u32 = 28;
 /// Jitter explains a delay of so many mean falls of a round trip. Only falls count, since a growing queue has none.
 const JITTER_FALLS: u32 = 12;
-/// The weight of one fall in that mean, and while the window binds, when its own cuts cause falls too.
+/// A shorter delay is never a queue.
+const LEAST_JITTER: Duration = Duration::from_micros(250);
+/// For so long after repairs were last behind, only that is put down to jitter, or one part in so many of a long path.
+const BEHIND_FOR: Duration = Duration::from_millis(500);
+const PATH_PARTS: u32 = 8;
+/// The weight of one fall in the mean, and while the window binds, when its own cuts cause falls too.
 const FALL_PARTS: [u32; 2] = [128, 512];
 /// What a late answer takes off the window, and what a loss does.
 const LATE_CUT: f32 = 0.5;
@@ -46,6 +52,8 @@ const HALF_CUT_WAIT: Duration = Duration::from_millis(250);
 /// The short target hardly favours a caller that has waited. So under it each such wait adds a try to a round trip's growth,
 /// as in MulTCP, but no more than one in this time: where round trips are short, that would overflow the buffer.
 const GROWTH_PACE: Duration = Duration::from_millis(10);
+/// On a longer path it grows as fast in time as it would on one of this length, as in TCP Hybla.
+const REFERENCE_RTT: Duration = Duration::from_millis(25);
 /// The weight of one answer in the averages.
 const GAIN_PARTS: u32 = 32;
 /// Congestion is this share of answers.
@@ -75,6 +83,8 @@ pub(super) struct Signal {
     pub fall: Option<Duration>,
     /// When a try left that is now known to be lost.
     pub lost_at: Option<Time>,
+    /// How long ago the call left.
+    pub age: Duration,
     /// Retries wait for the budget, which hides losses. They may be another peer's.
     pub is_starved: bool,
 }
@@ -91,6 +101,10 @@ pub(super) struct Window {
     /// The share of recent answers that showed congestion.
     alpha: f32,
     mean_fall: Duration,
+    /// The least round trip to any peer.
+    nearest: Option<Duration>,
+    /// Until then, losses count although jitter could explain their delay.
+    behind_until: Time,
     overflow: Overflow,
     ambient: Ambient,
     /// Its cuts were in vain, so it doubles each round trip until the backlog is gone or it is cut again.
@@ -170,12 +184,15 @@ impl Window {
         probation: &mut Probation,
         backlog: Option<Duration>,
     ) {
-        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, is_starved } = signal;
+        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, age, is_starved } = signal;
         let wait = backlog.unwrap_or_default();
         if let Some(fall) = fall {
             let parts = FALL_PARTS[usize::from(self.limit.is_some())];
             self.mean_fall = (self.mean_fall * (parts - 1) + fall) / parts;
         }
+        // An untried peer that seems much further off than the nearest may as well be behind a deep queue.
+        let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
+        let least_rtt = if is_least_trusted { least_rtt } else { least_rtt.min(nearest.max(TARGET_DELAY)) };
         // A session that began in the queue has never seen its path empty. While that may be so, the path is taken to be short.
         let base_rtt = if is_least_trusted { least_rtt } else { least_rtt.min(SHALLOW_TARGET_DELAY) };
         let base_rtt = base_rtt.max(self.ambient.upper());
@@ -185,8 +202,13 @@ impl Window {
             true => (base_rtt + SHALLOW_TARGET_DELAY, wait / SHALLOW_WAIT_PARTS),
             false => (usual_target, wait / WAIT_PARTS),
         };
-        let jitter = (self.mean_fall * JITTER_FALLS).clamp(SHALLOW_TARGET_DELAY / 8, TARGET_DELAY);
-        let has_queued = rtt >= base_rtt + jitter;
+        let jitter = (self.mean_fall * JITTER_FALLS).clamp(LEAST_JITTER, TARGET_DELAY);
+        let least_jitter = (base_rtt / PATH_PARTS).clamp(LEAST_JITTER, jitter);
+        let is_hidden = lost_at.is_some() && (base_rtt + least_jitter..base_rtt + jitter).contains(&rtt);
+        if probation.count_repair(is_hidden && age > rtt + TARGET_DELAY) {
+            self.behind_until = now + BEHIND_FOR;
+        }
+        let has_queued = rtt >= base_rtt + if now < self.behind_until { least_jitter } else { jitter };
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
         let lost_at = lost_at.filter(|&at| has_queued && (self.limit.is_none() || at >= self.bound_at));
         self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);
@@ -210,7 +232,8 @@ impl Window {
         self.alpha += (f32::from(is_congested) - self.alpha) / GAIN_PARTS as f32;
         self.has_lost |= is_shallow || is_lost;
         if was_behind || probation.is_on() || self.limit.is_none() {
-            let standing = Standing { limit: self.limit, calls_wait: !wait.is_zero(), is_shallow, target };
+            let path = if is_least_trusted { least_rtt } else { Duration::ZERO };
+            let standing = Standing { limit: self.limit, wait, is_shallow, target, path };
             if let Some(tries) = self.ambient.on_answer(now, rtt, signal.lost_at.is_some(), standing) {
                 self.undo_cuts(tries);
             }
@@ -233,7 +256,7 @@ impl Window {
         let increase = if binds { 0.0 } else { self.increase(rtt, is_quick, room_to, wait) };
         let is_pressed = is_shallow && !is_congested;
         let weight = wait.div_duration_f32(HALF_CUT_WAIT).min(rtt.div_duration_f32(GROWTH_PACE));
-        let weight = if is_pressed { weight.max(1.0) } else { 1.0 };
+        let weight = if is_pressed { weight.max(rtt.div_duration_f32(REFERENCE_RTT)).max(1.0) } else { 1.0 };
         let floor = backlog.map_or(0.0, |_| trial_floor);
         self.move_ceiling(is_congested, backlog.is_some());
         self.limit = match self.limit {

@@ -2,8 +2,15 @@ use super::*;
 
 const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
-const GOOD: Signal =
-    Signal { rtt: US, least_rtt: US, is_least_trusted: false, fall: None, lost_at: None, is_starved: false };
+const GOOD: Signal = Signal {
+    rtt: US,
+    least_rtt: US,
+    is_least_trusted: false,
+    fall: None,
+    lost_at: None,
+    age: US,
+    is_starved: false,
+};
 const LATE: Signal = Signal { rtt: Duration::from_millis(80), ..GOOD };
 /// Behind the same queue as the late ones, but within the target.
 const QUEUED: Signal = Signal { rtt: Duration::from_millis(45), ..GOOD };

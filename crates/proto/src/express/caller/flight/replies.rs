@@ -33,6 +33,8 @@ impl Flight {
     ) -> Option<Earning> {
         let was_retried = self.probes > u32::from(self.is_parked());
         let earning = match says {
+            // A copy of a head that is whole repairs nothing.
+            Says::Response { .. } if matches!(self.reply, Reply::InBulk { .. }) => None,
             Says::Response { piece: Piece { again: true, .. }, .. } => {
                 (was_retried || !self.is_repaired).then_some(Earning::Repair)
             }
