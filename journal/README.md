@@ -106,6 +106,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [A third search of Python](a-third-search-of-python.md) | Wrong KV, a cut stream, and what was found sound | |
 | [Returning a lent buffer](returning-a-lent-buffer.md) | Why `call_into` can end late, and a partial cure | |
 | [Lending Python's buffers to the lanes](python-buffers.md) | Sending from an array without the GIL | |
 | [Who held the GIL](who-held-the-gil.md) | Late results that were the test's own doing | |
@@ -366,6 +367,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
 | [The shutdown of an event loop made a stream that it cut look complete](bug-a-loops-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
 | [A closed `Cache` kept its descriptors until it was dropped](bug-a-closed-cache-kept-its-descriptors.md) | a test that failed by chance |
+| [A transfer took two drains of its server for one long one, and failed](bug-two-drains-were-taken-for-one.md) | a test that failed by chance |
 | [An engine with new weights loaded the KV of the old ones](bug-engines-shared-kv-across-weights.md) | an independent review |
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |
 | [`Config::validate` accepted partitions that cannot work](bug-impossible-partitions-were-valid.md) | an independent review |

@@ -41,6 +41,8 @@ const STORE_GRACE: Duration = Duration::from_millis(500);
 const RESTART_GRACE: Duration = PING_TIMEOUT;
 /// How long to wait when the peer gives no hint.
 const PAUSE: Duration = Duration::from_millis(50);
+/// A peer that is shutting down says so after each [`PAUSE`]. In a gap of several it may have restarted, unnoticed.
+const LONGEST_GAP_IN_A_DRAIN: Duration = PAUSE.saturating_mul(5);
 /// A transfer ends after this many attempts that get no further than an earlier one, once they have taken
 /// [`STALLED_AFTER`] too.
 const MAX_ATTEMPTS: usize = 16;
@@ -78,8 +80,8 @@ pub(crate) struct Link<'a> {
     furthest_at: Instant,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
-    /// Since when the peer has been saying that it is shutting down.
-    draining_since: Option<Instant>,
+    /// From when to when the peer has kept saying that it is shutting down.
+    draining: Option<Range<Instant>>,
 }
 
 impl<'a> Link<'a> {
@@ -111,7 +113,7 @@ impl<'a> Link<'a> {
             waiting: None,
             furthest_at: Instant::now(),
             storeless_since: None,
-            draining_since: None,
+            draining: None,
         })
     }
 
@@ -319,9 +321,7 @@ impl<'a> Link<'a> {
                     }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a memory store or a folder (`serve_memory`, `serve_folder`)".into()));
                 }
-                Failure::NotExecuted(Refusal::Draining)
-                    if self.draining_since.get_or_insert_with(Instant::now).elapsed() < RESTART_GRACE =>
-                {
+                Failure::NotExecuted(Refusal::Draining) if self.on_draining() < RESTART_GRACE => {
                     return Ok(Reply::Later(PAUSE));
                 }
                 _ => return Err(TransferError::Call(error).into()),
@@ -330,8 +330,15 @@ impl<'a> Link<'a> {
         if has_just_come {
             self.watch.on_answer();
         }
-        (self.storeless_since, self.draining_since) = (None, None);
+        (self.storeless_since, self.draining) = (None, None);
         Ok(reply)
+    }
+
+    /// Returns how long this drain is known to have lasted.
+    fn on_draining(&mut self) -> Duration {
+        let now = Instant::now();
+        let same = self.draining.take().filter(|said| now - said.end < LONGEST_GAP_IN_A_DRAIN);
+        now - self.draining.insert(same.map_or(now, |said| said.start)..now).start
     }
 
     fn on_server_error(&self, error: ServerError) -> Result<Reply, AttemptError> {

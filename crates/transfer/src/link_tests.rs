@@ -77,6 +77,18 @@ fn a_peer_that_is_shutting_down_is_waited_for_but_only_as_long_as_a_silent_one()
     assert!(matches!(link.judge(Err(error), true), Ok(Reply::Later(_))));
 }
 
+#[test]
+fn a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again() {
+    let (key, controls) = (Key::generate(), Controls::default());
+    let client = endpoint(&key);
+    let mut link = Link::new(&client, &client.address().to_string(), "object", &controls).unwrap();
+
+    let began = Instant::now() - RESTART_GRACE;
+    link.draining = Some(began..began + PAUSE);
+    let refusal = CallError { peer: None, failure: Failure::NotExecuted(Refusal::Draining) };
+    assert!(matches!(link.judge(Err(refusal), true), Ok(Reply::Later(_))));
+}
+
 /// How many attempts are made, of at most a hundred, if the nth gets as far as `done_bytes(n)` and each takes long.
 fn attempts(done_bytes: impl Fn(u64) -> u64, each_takes: Duration) -> u64 {
     let (endpoint, controls, mut attempts) = (endpoint(&Key::generate()), Controls::default(), 0);
