@@ -51,7 +51,13 @@ pub struct Trial {
 
 /// Runs one seed. A broken invariant inside the protocol panics.
 pub fn try_seed(seed: u64) -> Trial {
-    let universe = Universe::draw(seed);
+    try_again(seed, seed)
+}
+
+/// Runs the world that `seed` invents, with another draw of what is left to chance, such as which packets are lost.
+pub fn try_again(seed: u64, draw: u64) -> Trial {
+    let mut universe = Universe::draw(seed);
+    universe.options.seed = draw;
     let script = universe.script();
     let mut pool = vec![0; Payloads::pool_bytes(&universe.workload.trace)];
     Payloads::fill(&mut pool, seed);

@@ -1,6 +1,7 @@
 //! A few thousand seeds, and every seed that has ever failed. `lanebreak swarm --seeds N --out DIR` shows one.
 
 use lanebreak_sim::swarm;
+use lanebreak_test_support::expect_failure;
 use rayon::prelude::*;
 
 use crate::loads::assert_none;
@@ -66,6 +67,14 @@ fn assert_pass(seeds: &[u64]) {
 #[test]
 fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call() {
     assert_pass(&[10_020_173_235]);
+}
+
+#[test]
+fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call_whichever_packets_are_lost() {
+    expect_failure("bug-a-lossy-caller-beside-a-neighbour-sheds-a-call", "may not be not_executed", || {
+        let breach = |draw: u64| swarm::try_again(10_020_173_235, draw).breaches.into_iter().next();
+        assert_none(Vec::from_par_iter((1..=20_u64).into_par_iter().filter_map(breach)));
+    });
 }
 
 #[test]
