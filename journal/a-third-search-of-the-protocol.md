@@ -24,9 +24,9 @@ Neither has an outsider or a rewritten address, so the tied WELCOME rests on its
 
 ## New seeds
 
-    lanebreak swarm --seeds 47310000000..47310150000
+    lanebreak swarm --seeds 47310000000..47310250000
 
 | Seeds from | How many | On | Failed |
 |---|---|---|---|
 | 7,310,000,000, and the same in each of the next three ranges | 100,000 in all | the code as it was | none |
-| 47,310,000,000 | 150,000 | the mended protocol, with assertions | none |
+| 47,310,000,000 | 250,000 | the mended protocol, with assertions | none |
