@@ -29,6 +29,9 @@ Each result was checked against the handlers' record, each deadline that a handl
 | Run | Results | Faults found |
 |---|---|---|
 | 30 s | 1.8 million | none. The latest call was 66 ms late |
+| 60 s, with the process stopped 22 times for up to 3 s | 2.5 million | none. Lateness was not judged |
+
+The crate's own tests were also run at least six times beside other work, two of them beside six busy loops on three cores, and none failed. `siege` was run twice.
 
 ## An idle peer's memory
 
