@@ -2,12 +2,14 @@
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
 Of the simulated seeds `30000000..30000040`, two have a stall of over 500 ms: 961 ms in 30000003, and 633 ms in 30000013. Both have about 25 ms of jitter at every port. No call fails.
 Both loads fit: in the lab, `tcp-dscp` ended every call of theirs within 0.62 s. Before [the fix for ambient delay](bug-ambient-delay-shuts-the-window.md) they stalled for 1,709 and 878 ms, and seven of the forty seeds had an error or such a stall.
+
+**Those two are mended.** But of the 200 seeds from 30000500, two still stall: 598 ms in 30000576, and 748 ms in 30000673. Before the fixes they had 735 and 696. No call fails.
 
 ## Cause
 
@@ -16,16 +18,21 @@ Both stalls were waits for the caller's window, and neither was the bulk lane's.
 - In the first seed, requests were repeated as the jitter began, and so were the heads of their long responses. Each copy counted as a repair, though the head was already whole. Two such among sixteen answers brought the short target, and a window of one.
 - In the second, the target grew with the backlog's wait, and stopped the cut just above a quarter. So the trial found nothing, and the window grew by one a round trip.
 
-## Fix
+In the two that are left, a caller with few calls is cut to a window of 1 to 3 by answers that are only a little late, and then makes a burst of calls. With so few answers, `alpha` and the trial both take half a second.
+
+## What was tried
 
 A copy of a head that is whole is no repair (rule R5). And [a delay that wavers is believed without a cut](bug-half-a-second-of-ambient-delay-sheds-calls.md#what-was-tried), once calls have waited for two round trips.
 The longest stall of the forty seeds is now under 400 ms.
 
+For the rest: growing while `alpha` is high, and sparing a window of under eight tries while the delay is under twice the target, both only if nothing has been lost. Together they leave 451 and 458 ms, but each alone leaves one seed over 800 ms,
+and the second alone left seven times as many calls unknown where twenty callers overload a port. That looks like chance, so neither was kept.
+
 ## Test
 
-In `lab/sim/tests/sim/fitting.rs`, with its old seeds and limit.
+In `lab/sim/tests/sim/fitting.rs`, with its old seeds and limit. The two later seeds are an expected failure.
 
-    cargo test -p lanebreak-sim --test sim jitter_at_every_port_stalls_no_message
+    cargo test -p lanebreak-sim --test sim jitter_at_every_port_stalls_no
 
 ## Cost
 

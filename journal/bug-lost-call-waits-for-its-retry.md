@@ -41,6 +41,7 @@ After an outage it is the window's room for retries that binds. The longest stal
 | Retries have four times the window, for twice | 487 | 382 |
 
 The last is no cure either: three of eight runs on other seeds still stall for 501 to 590 ms. And where forty callers join an overload, it leaves 25,601 calls unknown, for 9,323.
+Giving that room only until a loss has counted spares that overload, but leaves 684 and 572 ms.
 
 At `--scale 0.1` a shallow uplink holds 3 KB, which is two packets, for 120 callers. One step of each is more than that, so no window is small enough, and `overload-shallow-2` leaves about 53,000 calls unknown with stalls of 1.9 s.
 `relapse-switches` at that scale is [the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md).

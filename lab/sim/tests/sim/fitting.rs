@@ -197,6 +197,16 @@ fn jitter_at_every_port_stalls_no_message() {
     })));
 }
 
+/// The same, where a caller with few calls under way then makes a burst of them.
+#[test]
+fn jitter_at_every_port_stalls_no_burst_of_a_quiet_caller() {
+    expect_failure("bug-jitter-at-every-port-stalls-messages", "stalled for", || {
+        assert_none(Vec::from_par_iter([30_000_576, 30_000_673].into_par_iter().filter_map(|seed| {
+            stall(&simulate(&scenarios::generate(seed), Options { seed, ..COLD }, |_| ()).unwrap())
+        })));
+    });
+}
+
 /// A round trip takes up to 0.7 s, on idle links.
 #[test]
 fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
