@@ -11,7 +11,8 @@ A short call that does not cross the neighbour's queue ends "not executed" after
 
 ## Cause
 
-Not traced. Probably the neighbour's queue binds the caller's one window, and the loss keeps the other peer from counting as clear of it (rule R6).
+One failing run was traced (rule R6). Early losses amid 3 ms of jitter bring the short target and bind the window, and its trial ends at a peak of 5 ms. The caller has so few answers that `alpha` stays high, and the window never lets go.
+A second later the delay rises to 130 ms, and the window falls to one try. The trial is over, so there is neither a floor nor a finding, and no new trial begins while the short target lasts. That is 1.3 s more.
 
 ## What was tried
 
