@@ -155,6 +155,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 |---|---|---|
 | [The promises](the-promises.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
 | [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
+| [A third search of streams and gRPC](a-third-search-of-streams.md) | A reading, and a stress with an oracle under kills, pauses and loss | |
 | [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
 | [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
 | [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
@@ -309,6 +310,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A server whose log had gone died at SIGHUP, and did not drain at SIGTERM](bug-server-died-with-its-log.md) | storage-13 |
 | [A restarted cache stored a value under another's key](bug-cache-value-under-anothers-key.md) | storage-14 |
 | [`proxy in` dropped a client's connection, and a retry ran a handler twice](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md) | streams-1 |
+| [A stream whose handler never began was called *executed*](bug-a-stream-whose-handler-never-began-was-called-executed.md) | an independent review |
 | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md) | streams-2 |
 | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md) | streams-3 |
 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md) | streams-4 |

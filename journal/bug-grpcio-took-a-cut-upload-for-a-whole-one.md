@@ -26,7 +26,7 @@ the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order 
 - **It does so in a write.** Each write goes through a pipe, by `splice`, so the standby finds exactly the rest there (`stage.rs`).
   With messages of 100 bytes at full speed, 11 of 45 kills and 3 of 15 long pauses had looked complete. Now none of 90 and none of 30 did.
 - **It does so within a long message.** A message that takes more than one frame is first copied to shared memory. The standby sends the rest from there, a step after each answer to a probe, and then cuts (`kept.rs`).
-  Uploads of 100 bytes to 9 MB a message were killed, or paused past their deadline, with slow and paused servers and with windows of 64 KiB. Of 100, 23 had looked complete. Now none of 520 did, and no handler got a false byte.
+  Uploads of 100 bytes to 9 MB a message were killed, or paused past their deadline, with slow and paused servers and with windows of 64 KiB. Of 100, 23 had looked complete. Now none of 1,700 did, some of which were cancelled instead, and no handler got a false byte. Of those, 360 went to grpcio 1.62 and 1.76.
 - **The standby dies.** Another is started within 0.25 s, and is given the uploads. An upload's head is not written before it has been handed over.
 - **There are no descriptors for the standby, or the connection is shared with another upload.** The upload is refused as not executed.
 - **The server stays frozen.** Its connection is kept for as long as its host answers TCP, where it was closed after ten minutes.
@@ -75,7 +75,7 @@ Run them with:
 
 For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
 There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
-waits until the one before it has been written, and is in memory twice until it has been itself. The time for all that was not measured. With few descriptors, uploads are refused where they used to share connections.
+waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).

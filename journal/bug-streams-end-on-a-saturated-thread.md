@@ -28,7 +28,8 @@ With both ends and both endpoints on **one** core of a busy machine, the test st
 In those that were traced, the client's task got the answer 1.3 s after it had left, and its first ping came too late.
 
 - Holding the `Pull`s of a client with many streams for up to 1.3 s did not help: 7 runs of 12 failed. The burst of `Open`s is the overload. It was not kept.
-- The server could keep a new stream while its client's others live. But a client that had restarted would then keep its predecessor's handlers for over two seconds.
+- The server kept a new stream for up to 1.9 s more while others of the same run of its client lived. That did not help, and was not kept. With and without it, 2 runs of 6 failed beside one busy loop on the same core,
+  all 6 beside two, and none alone.
 - Refusing streams once calls are late would come too late, since the whole burst has been sent by then.
 
 ## Test

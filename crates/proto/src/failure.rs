@@ -109,6 +109,11 @@ pub enum Doubt {
          peer's port and the next, and that the peer's runtime is not blocked"
     )]
     Stalled,
+    #[error(
+        "the stream was broken off: its sender was dropped unfinished, or the server dropped its first answer, as in an \
+         overload or a shutdown"
+    )]
+    BrokenOff,
 }
 
 /// A server's last word on a call that gets no response.

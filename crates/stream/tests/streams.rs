@@ -269,7 +269,7 @@ async fn dropping_either_half_or_a_timeout_drops_the_handler() {
     sender.send("hang").await.unwrap();
     let mut responses = pair.client().open(requests).await.unwrap();
     drop(sender);
-    assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Executed(Fault::Interrupted));
+    assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::BrokenOff));
 
     let error = pair.client().with_timeout(LONG).call("hang").await.unwrap_err();
     assert_eq!((error.failure, pair.counts.begun.load(SeqCst)), (Failure::Unknown(Doubt::TimedOut), 3));

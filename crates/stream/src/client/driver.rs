@@ -1,14 +1,14 @@
 //! The task that moves a stream after its first call.
 //!
 //! One `Push` and one `Pull` are out at a time, which is what keeps the order. One that fails is sent again, as long or
-//! as short as its [`Pace`] says, and the server knows a repeat by its offset. The handler has started by now, so no
+//! as short as its [`Pace`] says, and the server knows a repeat by its offset. The handler may have started by now, so no
 //! failure here is "not executed", whatever became of the single call that met it.
 
 use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanebreak::{Doubt, Failure, Fault};
+use lanebreak::{Doubt, Failure};
 use tokio::time::{Instant, sleep};
 
 use super::contact::Contact;
@@ -50,7 +50,8 @@ impl Driver {
                 biased;
                 () = responses.closed() => return,
                 () = self.deadline.passes() => Failure::Unknown(Doubt::TimedOut),
-                () = cut_short(unsent) => Failure::Executed(Fault::Interrupted),
+                // The server answers an `Open` before its handler's task has run.
+                () = cut_short(unsent) => Failure::Unknown(Doubt::BrokenOff),
                 Err(failure) = self.push_all(unsent) => failure,
                 Err(failure) = self.pull_all(responses) => failure,
                 failure = self.ping_when_idle() => failure,

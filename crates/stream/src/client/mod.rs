@@ -152,7 +152,8 @@ impl Opened {
         if let Some(address) = call.peer() {
             self.client.peer = Target::Address(address);
         }
-        let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted)?;
+        let answer = answer.inspect_err(|error| self.ended = error.outcome() == Outcome::NotExecuted);
+        let answer = answer.map_err(|error| CallError { failure: of_stream(error.failure), ..error })?;
         let chunk = self.with_peer(Chunk::decode(&answer).map_err(|malformed| self.error(malformed.into()))?);
         self.ended = chunk.end.is_some();
         match chunk.end {
@@ -177,6 +178,16 @@ impl Drop for Opened {
             let Client { endpoint, peer, method, .. } = &self.client;
             endpoint.send(peer, *method, Ask::Close.encode(self.id));
         }
+    }
+}
+
+/// That an `Open` has run does not show that its stream's handler has. The answer that was lost may have been a refusal.
+fn of_stream(failure_of_open: Failure) -> Failure {
+    match failure_of_open {
+        Failure::Executed(Fault::Interrupted | Fault::Panicked | Fault::ResponseRefused) => {
+            Failure::Unknown(Doubt::BrokenOff)
+        }
+        other => other,
     }
 }
 

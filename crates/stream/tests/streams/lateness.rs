@@ -98,3 +98,34 @@ async fn a_late_answer_does_not_hide_a_cut() {
     sleep(Duration::from_millis(1)).await;
     responses.recv().now_or_never().expect("the stream has ended").unwrap_err();
 }
+
+/// The server's runtime answers the `Open`, and is then held up before it has come to the handler.
+#[tokio::test]
+async fn a_stream_that_is_cancelled_before_its_handler_has_begun_is_not_said_to_have_run() {
+    let late = tokio::runtime::Builder::new_current_thread().global_queue_interval(1).enable_all().build();
+    let (late, begun) = (late.unwrap(), Arc::<AtomicU64>::default());
+    let counted = begun.clone();
+    let server = Server::new(move |_| std::future::ready(Ok(_ = counted.fetch_add(1, SeqCst))));
+    let endpoint = builder().handle("talk", server.handler_on(late.handle().clone())).bind("127.0.0.1:0");
+    let (endpoint, queue) = (endpoint.unwrap(), late.metrics());
+    let (client, (sender, requests)) = (Client::new(&endpoint, endpoint.address(), "talk"), channel());
+    let opening = tokio::spawn(async move { client.open(requests).await });
+    eventually(|| queue.global_queue_depth() > 0).await;
+    let (_holding, held) = std::sync::mpsc::channel::<()>();
+    let holder = late.spawn(async move { held.recv() });
+    std::thread::spawn(move || late.block_on(holder));
+
+    let mut responses = opening.await.unwrap().unwrap();
+    drop(sender);
+    let outcome = responses.recv().await.unwrap_err().outcome();
+    assert_eq!((outcome, begun.load(SeqCst)), (Outcome::Unknown, 0));
+}
+
+/// As when the server's runtime shuts down between the two.
+#[tokio::test]
+async fn an_open_that_was_begun_and_dropped_does_not_show_that_its_streams_handler_ran() {
+    let dropping = Handler::deferred(|_, responder| drop(responder)).for_streams();
+    let endpoint = builder().handle("talk", dropping).bind("127.0.0.1:0").unwrap();
+    let error = Client::new(&endpoint, endpoint.address(), "talk").call("").await.unwrap_err();
+    assert_eq!(error.outcome(), Outcome::Unknown);
+}

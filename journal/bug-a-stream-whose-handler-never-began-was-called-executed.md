@@ -1,0 +1,33 @@
+# A stream whose handler never began was called *executed*
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+In [a stress of 140,000 streams](a-third-search-of-streams.md), one client dropped its `Sender` just after the stream had opened, and was told *executed*. The handler never began. It breaks P16.
+
+## Cause
+
+The client took the fate of the `Open` for that of the handler. But the server answers an `Open` before the handler's task has run, and a `Close` or a crash can come first.
+Likewise an `Open` that ended *executed* without its answer: the server's runtime may have shut down before the handler began, and an answer that was refused in an overload may itself have said that the server is full.
+
+## Fix
+
+Both end *unknown*, with `Doubt::BrokenOff`. The `Open` cannot wait for the handler instead, since one that holds its thread would then hold the answer.
+
+## Test
+
+In `crates/stream/tests/streams/lateness.rs`. Both failed before:
+
+- `a_stream_that_is_cancelled_before_its_handler_has_begun_is_not_said_to_have_run`
+- `an_open_that_was_begun_and_dropped_does_not_show_that_its_streams_handler_ran`
+
+`dropping_either_half_or_a_timeout_drops_the_handler` asserted the old outcome, and now asserts the new one.
+
+    cargo test -p lanebreak-stream --test streams -- said_to_have_run begun_and_dropped
+
+## Cost
+
+Such streams are *unknown* also when the handler did run. In gRPC, a first answer that is refused is `UNKNOWN`, where it was `INTERNAL`.
