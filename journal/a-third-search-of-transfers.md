@@ -13,13 +13,21 @@ Everything that it found came from reading, and was then shown by a test. The st
 
 ## Found sound
 
-The stress programs were not kept. They ran with the first of these fixes in place.
+The stress programs were not kept. These runs had all of the fixes above. With the fence's comparison taken out, the same check found 44 stale pushes.
 
-- **Transfers**, for 90 s on ext4 with slow and failing syncs, and 90 s on a tmpfs that was filled 18 times. Two servers shared the folder, and were killed, drained or stopped 112 times. Six pushers and three pullers used five names, by the library
-  and by `cp`, with cancels, resumes and signals. One name's folder was moved away all the while. There were 1,832 confirmed pushes and 49,174 reads, with every byte checked. None was torn, and none showed a push after a later one had been seen.
+- **Transfers**, for 90 s on ext4 with slow and failing syncs, and 90 s on a tmpfs that was filled 20 times. Two servers shared the folder, and were killed, drained or stopped 179 times. Twelve pushers and three pullers used five names, by the library
+  and by `cp`, with cancels, resumes and signals. One name's folder was moved away all the while. There were 1,360 confirmed pushes and 74,941 reads, with every byte checked. None was torn, and none showed a push after a later one had been seen.
   No push that had not asked to commit appeared, nor one that was cancelled at a healthy server. No failed `pull_to_file` changed its file, and nothing hung.
-- **The cache**, for 190 s: three servers that evict, 161 such faults on two of them, and batches that were dropped part of the way. Of 63,967 hits none was torn, another key's, or older than a confirmed store or delete. The third server's keys had no error.
+- **The cache**, for 90 s: three servers that evict, 70 such faults on two of them, and batches that were dropped part of the way. Of 49,982 hits none was torn, another key's, or older than a confirmed store or delete. The third server's keys had no error.
 - By reading: the fence across restarts and two servers, late and repeated requests, the stand-in's races with `resume`, windows into a pull's buffer, and the cache's tickets and leases.
+
+## Failures by chance
+
+The two tests in `patience.rs` ran on three cores beside busy loops. With two copies at once, all 12 runs passed. With up to six copies and a load average of 150, these came:
+
+- A push to a slow store [took its own piece for a crowd](bug-a-push-took-its-own-pieces-for-a-crowd.md#again-by-chance), and ended late. That is mended.
+- A case ended as `Silent`, in 1 run of 15. In the two such endings that were traced, under still more load, the express lane's threads had waited for a core for about 20 s of the 22, and had run for under 70 ms.
+  So the peer really was silent, or its answers went unread. Nothing was changed.
 
 ## Seen and left
 

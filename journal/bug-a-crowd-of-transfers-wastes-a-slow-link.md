@@ -6,7 +6,7 @@ Status: open
 
 ## How it showed
 
-120 pushes from four hosts share a link of 8 Mbit/s with a queue of 100 ms. It carries 35 MB in 35 s, of which 2 to 4 MB were pieces that arrived whole, and now 8 to 14 MB are. No push fails.
+120 pushes from four hosts share a link of 8 Mbit/s with a queue of 100 ms. It carries 35 MB in 35 s, of which 2 to 4 MB were pieces that arrived whole, and now 8 to 15 MB are. No push fails.
 It was [18 to 21 MB](bug-one-lost-ping-ended-a-transfer.md) before the express window changed.
 
 ## Cause
@@ -20,7 +20,7 @@ A transfer now adds up the time that its smallest pieces lose, up to 8 s. It res
 
 | Tried | MB | Why it was not kept |
 |---|---|---|
-| A quarter off | 8 to 14 | It was |
+| A quarter off | 8 to 15 | It was |
 | A half off | 7 to 9 | |
 | An eighth off | 14 to 20 | A lone transfer on a slow link could rest for a minute in all after one outage |
 | Random lengths of rest | 13 to 14 | No gain |
