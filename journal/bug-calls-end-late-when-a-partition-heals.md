@@ -4,7 +4,7 @@ Found as: audit-2
 
 Status: open
 
-The audit's scene now holds. What is open is a caller with twice its load, whose latest call is now and then a few milliseconds past the promise.
+The audit's scene now holds. What is open is a caller with twice its load, whose latest call is now and then up to 40 ms past the promise.
 
 ## How it showed
 
@@ -64,7 +64,7 @@ Ten runs each way, in alternation, with the servers on the caller's two cores an
 | With 5 | 72 to 202 | 4 | 116,000 | 51,000 |
 | With 5 and 6 | 52 to 114 | 1, by 1 ms | 107,000 | 57,000 |
 
-Eight more runs with both had 51 to 90. A guard that always waits 20 ms had 38 to 67 (6 runs). It was not kept: on any host, one hiccup of 20 ms would turn "not executed" into "unknown".
+Of 28 more runs with both, on a machine whose other cores were busy, four failed, with 111 to 141. A guard that always waits 20 ms had 38 to 67 (6 runs). It was not kept: on any host, one hiccup of 20 ms would turn "not executed" into "unknown".
 To be that early at no such cost, the guard would have to know, without the partition's lock, whether a call has left.
 
 ## Test
