@@ -25,3 +25,7 @@ Four pieces in a row that take up to 600 ms add one to the pieces under way. Wit
 ## Cost
 
 In a crowd, pieces may now grow until they take 600 ms. Pieces that always take longer than that still stay small.
+
+## Review
+
+An independent review [met it on real processes](audit-after-the-second-fixes.md#whole-programs), behind slow syncs. A pull that restarts had slowed to 51 s now takes 3.6, and the audit's scene holds.

@@ -8,6 +8,7 @@ Status: open
 
 `lab/blackbox/run.py tuned-overload` finished under 85% of what fitted in 4 floods of 10, and 5 of 8 at worst. In the simulator, 7 of 40 floods finish 4 shards where 5 fit, or 5 where 6 do.
 The older figure, half of what fits, did not show there.
+In [a later audit](audit-after-the-second-fixes.md#the-black-box) it was 3 floods of 10, and 7 of 10 with plain hosts, which finished 80% at worst.
 
 ## Cause
 
