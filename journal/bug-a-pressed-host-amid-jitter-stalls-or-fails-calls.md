@@ -31,7 +31,7 @@ Traces show a round trip of about 50 ms, which is as long as the time between tu
 | With a stall of 500 ms | 23 | 15 | 14 |
 | Mean drops | 2,206 | 2,470 | 2,912 |
 
-Nearly all that are left have 25 ms of jitter. Startup takes 0.6 s on such a path, and then overflows the port or the socket, which loses turns too. Most of those with errors also have random loss or a port of 100 KB.
+That was measured with the first version of the scout. Nearly all that are left have 25 ms of jitter. Startup takes 0.6 s on such a path, and then overflows the port or the socket, which loses turns too. Most of those with errors also have random loss or a port of 100 KB.
 In the worst, the caller's requests left at only about 150 a second, and the bulk lane was idle.
 
 ## What was tried

@@ -18,30 +18,34 @@ In simulation, with the slow senders behind an uplink of 50 Mbit/s to 1 Gbit/s, 
 
 ## What was tried
 
-One deferred flow at a time is the *scout* (rule B6). It gets a chunk beyond the pace and the cap. If that waits less than half as long as the others' chunks do, it does not share their bottleneck,
+One deferred flow at a time is the *scout* (rule B6). It gets a chunk beyond the pace and the cap. If that waits less than half as long as the others' chunks do, and hardly at all in the network, it does not share their bottleneck,
 and its credit doubles each round trip for as long as that holds. The pacer is told nothing of it, and so goes on following the slow link.
 
 | Simulated loads with a failed call | Before | Now |
 |---|---|---|
-| Clean | 33 of 60 | 0 of 80 new ones |
-| With distance, busy cores, loss, jitter, or up to three long messages | 56 of 80 | 4 of 120 new ones |
+| Clean | 33 of 60 | 0 of 60 new ones |
+| With distance, busy cores, loss, jitter, or up to three long messages: 100 new ones | 51 | 16 |
 
 Giving the best deferred message its trial credit, however many flows go before it, changed nothing. Letting the scout's arrivals count for the pacer overflowed the slow link, and failed more of its calls.
 
-**It stays open for those 4.** Each of those 4 has 2 ms of jitter at the receiver's port, with 1% of loss or fully busy cores. The jitter presumably hides the slow link's queue. There is one scout, so a second fast flow waits for the plan's rate to rise.
+A first version let the scout meet half of the others' delay, and left only 4 of 120 noisy loads failing. **But it took the link from senders with jitter of their own**, for a message that could not fit:
+of 200 such loads 56 failed calls that were on time, for 29 with no scout. So its delay must be under a sixteenth of theirs, and it ends if its message is still deferred after 47 ms.
+
+**It stays open for those 16.** Twelve have 2 ms of jitter at the receiver's port, which hides the slow link's queue. In two the long messages came, and 4 or 6 calls of the slow senders failed instead.
+There is one scout, so a second fast flow waits for the plan's rate to rise.
 A message that needs over a quarter of `memory_bytes` is no scout.
 
 ## Test
 
 `senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one` in `lab/sim/tests/sim/long_messages.rs` fails in all four cases without the scout.
 The first case is `senders_behind_a_full_link_do_not_hold_up_a_message_from_another` in `crates/lanebreak/tests/links/main.rs`, which needs root. It passed in 20 runs of 20, and stays marked as one that may fail, since busy cores are jitter too.
-`senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss` is an expected failure.
+`senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss` is an expected failure. `a_message_that_cannot_fit_does_not_take_the_link_from_senders_with_jitter` fails with the first version.
 
     cargo test -p lanebreak-sim --test sim senders_behind
     cargo test -p lanebreak --test links senders_behind
 
 ## Cost
 
-While time is short, about a chunk each 10 ms goes to a deferred message, and up to half of the memory may hold such messages' buffers. In 160 simulated overloads as many calls finished as before.
-In the table of scenarios, `uplink-path-loss` uses 16% of its link for 17%.
-On real processes and four cores, pages for 80% of 1.5 to 4 Gbit/s fared as before, within the noise. The wire is unchanged.
+While time is short, about a chunk each 10 ms goes to a deferred message, and up to half of the memory may hold such messages' buffers. Of 300 new loads beside messages that cannot fit, 45 fail other calls too, for 43.
+In the table of scenarios, `uplink-path-loss` uses 16% of its link for 17%, and `uplink-path-cut` 15% for 16%, with a stall of 235 ms for 189.
+With the first version, on real processes and four cores, pages for 80% of 1.5 to 4 Gbit/s fared as before, within the noise. The wire is unchanged.

@@ -128,6 +128,21 @@ fn senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one() {
     });
 }
 
+/// Rule B6. Three messages that cannot fit share the link with those that do. They wait less only because the others'
+/// senders have jitter.
+#[test]
+fn a_message_that_cannot_fit_does_not_take_the_link_from_senders_with_jitter() {
+    judge(&[(14, 3, true), (14, 3, false), (17, 1, false)], |&(count, senders, is_pull)| {
+        let mut workload = Workload::new(Topology::new(1, 12, 0.3, 10.0));
+        workload.trace.extend((0..count).map(|row| call(0, 1 + row % senders, 48 * MB / count, is_pull)));
+        workload.trace.extend((9..12).map(|peer| call(0, peer, 100 * MB, is_pull)));
+        let jitter = |host| Fault { value: 3_000.0, ..Fault::outage(0, Action::Jitter, host, 3 * SECOND) };
+        workload.faults.extend((1..=senders).map(jitter));
+        let failed = errors(&run(&workload, 1)) - 3;
+        (failed > 0).then(|| format!("{failed} of {count} failed"))
+    });
+}
+
 /// Rule B6. The jitter at the receiver's port is longer than the slow link's queue.
 #[test]
 fn senders_behind_a_slow_uplink_keep_out_no_message_amid_jitter_and_loss() {

@@ -14,10 +14,19 @@ use super::flow::FlowKey;
 use super::inbound::Inbound;
 use super::pacer::RoundTrip;
 use crate::MAX_BATCH_BYTES;
+use crate::bulk::fairness::FAIRNESS_AFTER;
 use crate::bulk::plan::Class;
 use crate::units::Time;
 use crate::wire::Transmit;
 use crate::wire::bulk::BARE_BYTES;
+
+/// The scout may meet one part in so many of the others' delay, or the second. Theirs may be jitter of their own, before
+/// a bottleneck that it does share. Its queue there then stays well within the pacer's margin.
+const DELAY_PARTS: u32 = 16;
+const LEAST_DELAY: Duration = Duration::from_micros(100);
+/// A scout whose message is still deferred after this long only takes what others need. Then none follows for the second.
+const FUTILE_AFTER: Duration = FAIRNESS_AFTER;
+const REST: Duration = FUTILE_AFTER.saturating_mul(6);
 
 #[derive(Debug, Default)]
 pub(super) struct Scout {
@@ -29,6 +38,7 @@ pub(super) struct Scout {
     /// How long the other flows' chunks have waited lately: anywhere, and in the network.
     others_waited: Duration,
     others_queued: Duration,
+    rests_until: Time,
 }
 
 impl Scout {
@@ -43,11 +53,11 @@ impl Scout {
 
     /// Takes any flow's round trip. Time in hosts counts, since a sender keeps its grants while its own link is full,
     /// and since a receiver that is short of cores is a bottleneck that all share.
-    pub fn on_round_trip(&mut self, key: FlowKey, trip: RoundTrip, is_queue: bool) {
+    pub fn on_round_trip(&mut self, key: FlowKey, trip: RoundTrip) {
         let waited = trip.whole.saturating_sub(trip.base);
         if self.is(key) {
-            self.is_apart =
-                2 * waited < self.others_waited && (!is_queue || 2 * trip.queued < self.others_queued);
+            self.is_apart = 2 * waited < self.others_waited
+                && trip.queued < LEAST_DELAY.max(self.others_queued / DELAY_PARTS);
         } else {
             self.others_waited = (7 * self.others_waited + waited) / 8;
             self.others_queued = (7 * self.others_queued + trip.queued) / 8;
@@ -69,12 +79,15 @@ impl Scout {
 impl Scheduler {
     /// After a plan. A scout stays while it and others want credit. The next is the deferred flow that was one longest ago.
     pub(super) fn choose_scout(&mut self, now: Time, is_laxity_low: bool) {
-        if !self.candidates.is_empty() && self.scouts_message().is_some() {
-            return;
+        if let Some(message) = self.scouts_message().filter(|_| !self.candidates.is_empty()) {
+            if message.class != Class::Deferred || now < self.flows[&message.flow].scouted_at + FUTILE_AFTER {
+                return;
+            }
+            self.scout.rests_until = now + REST;
         }
         let last = self.scout.flow.take();
         last.into_iter().for_each(|key| self.relist_flow(key));
-        if !is_laxity_low || self.pacer.has_fixed_cap() {
+        if !is_laxity_low || now < self.scout.rests_until || self.pacer.has_fixed_cap() {
             return;
         }
         // The best of all is served whatever its class.
