@@ -1,7 +1,9 @@
 //! Loads of short calls that fit get no errors, and no message is starved (promise 5).
 
+use std::ops::Range;
+
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::{expect_failure, may_fail};
 use lanebreak_workload::{Action, Host, MS, Outcome, SECOND, Topology, US, recovery, scenarios};
 use rayon::prelude::*;
 
@@ -300,15 +302,77 @@ fn calls_that_do_not_cross_a_shallow_bottleneck_go_on_amid_jitter() {
     });
 }
 
-/// Rule R6. The port holds 4 ms, which jitter could explain, but its repairs fall behind.
-#[test]
-fn jitter_does_not_hide_an_overflowing_port() {
+/// Host 0's port holds 4 ms, and is offered three times what it carries.
+fn overflow_amid_jitter(jitter_us: f64) -> Load {
     let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
     let mut load = Load::new("hidden", topology, Steps::new(0..5_000, 2_000, 1..10, 1..10));
     load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
-    assert_each(&[load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0)], |_, _, history| {
+    load.with(Action::Jitter, 1..10, 0..9_000, jitter_us)
+}
+
+fn assert_few_end_unknown(seeds: Range<u64>, load: Load) {
+    assert_each_on(seeds, &[load], |_, _, history| {
         let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
         (unknown > 1_000).then(|| format!("{unknown} calls ended unknown"))
+    });
+}
+
+/// Rule R6. Jitter could explain the port's delay, but its repairs fall behind.
+#[test]
+fn jitter_does_not_hide_an_overflowing_port() {
+    assert_few_end_unknown(1..4, overflow_amid_jitter(3_000.0));
+}
+
+/// About one seed in sixty shows it, and any change may move it to another.
+#[test]
+fn jitter_hides_an_overflowing_port_on_no_seed() {
+    may_fail("bug-jitter-hides-an-overflowing-port", || {
+        assert_few_end_unknown(8_032..8_033, overflow_amid_jitter(2_000.0));
+    });
+}
+
+/// A caller on idle links loses so many packets each way, from 1 s on.
+fn loss_amid_jitter(percent: f64, jitter_us: f64) -> Load {
+    Load::new("loss-amid-jitter", rack(4), Steps::new(0..6_000, 2_000, 0..1, 1..4).of(4))
+        .with(Action::Jitter, 0..1, 0..9_000, jitter_us)
+        .with(Action::Loss, 0..1, 1_000..9_000, percent)
+}
+
+/// Rule R6. Repairs fall behind here too, but what gets through has met no full buffer.
+#[test]
+fn heavy_loss_amid_a_little_jitter_is_not_taken_for_an_overflow() {
+    assert_no_errors(&[loss_amid_jitter(30.0, 3_000.0)]);
+}
+
+#[test]
+fn heavy_loss_amid_more_jitter_is_not_taken_for_an_overflow() {
+    expect_failure("bug-heavy-loss-amid-jitter-passes-for-an-overflow", "calls failed", || {
+        assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
+    });
+}
+
+/// The port holds 640 ms. Before the window stayed open amid jitter, none did.
+#[test]
+fn an_overload_amid_jitter_leaves_few_calls_unknown() {
+    expect_failure("bug-an-overload-leaves-more-calls-unknown", "ended unknown", || {
+        let mut load = passing_overload("deep-overload-amid-jitter", rack(6), 8_000, 11_000);
+        load.topology.port_buffer_bytes = 4_000_000;
+        assert_few_end_unknown(1..5, load.with(Action::Jitter, 0..1, 500..15_000, 50_000.0));
+    });
+}
+
+/// Twenty callers join twenty that keep a port of 160 ms full, and so never see their path empty.
+#[test]
+fn sessions_that_begin_behind_a_deep_queue_leave_few_calls_unknown() {
+    expect_failure("bug-an-overload-leaves-more-calls-unknown", "ended unknown", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(41) };
+        let steps = |span_ms, calls_per_s, callers| Steps {
+            request_bytes: 2_048,
+            ..Steps::new(span_ms, calls_per_s, callers, 0..1)
+        };
+        let mut load = Load::new("deep-latecomers", topology, steps(0..3_000, 5_000, 1..21));
+        load.steps.push(steps(2_000..7_000, 6_000, 21..41));
+        assert_few_end_unknown(1..9, Load { options: COLD, ..load });
     });
 }
 

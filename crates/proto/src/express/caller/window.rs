@@ -1,7 +1,7 @@
 //! The congestion window (rule R6): how many tries may be unanswered at the peers that lie behind a queue.
 //!
 //! **Congestion is a queue.** A loss counts only if what got through had queued for longer than jitter explains, so a
-//! link that is merely lossy shuts no window. But a buffer may be shorter than the jitter, so jitter explains nothing while
+//! link that is merely lossy shuts no window. But a buffer may be shorter than the jitter, so jitter explains less while
 //! repairs fall behind. **Each peer's own answers say whether it is behind that queue.** One that
 //! answers much sooner is not, nor is one whose answers show no congestion, and the window does not hold up their calls.
 //!
@@ -39,7 +39,8 @@ const SHALLOW_WAIT_PARTS: u32 = 28;
 const JITTER_FALLS: u32 = 12;
 /// A shorter delay is never a queue.
 const LEAST_JITTER: Duration = Duration::from_micros(250);
-/// For so long after repairs were last behind, only that is put down to jitter, or one part in so many of a long path.
+/// For so long after repairs were last behind, jitter explains only half as much, or one part in so many of a long path.
+/// Most answers over a link that is merely lossy still come sooner than that.
 const BEHIND_FOR: Duration = Duration::from_millis(500);
 const PATH_PARTS: u32 = 8;
 /// The weight of one fall in the mean, and while the window binds, when its own cuts cause falls too.
@@ -203,12 +204,12 @@ impl Window {
             false => (usual_target, wait / WAIT_PARTS),
         };
         let jitter = (self.mean_fall * JITTER_FALLS).clamp(LEAST_JITTER, TARGET_DELAY);
-        let least_jitter = (base_rtt / PATH_PARTS).clamp(LEAST_JITTER, jitter);
-        let is_hidden = lost_at.is_some() && (base_rtt + least_jitter..base_rtt + jitter).contains(&rtt);
-        if probation.count_repair(is_hidden && age > rtt + TARGET_DELAY) {
+        let usual_jitter = (jitter / 2).max(base_rtt / PATH_PARTS).clamp(LEAST_JITTER, jitter);
+        let may_have_overflowed = lost_at.is_some() && rtt >= base_rtt + usual_jitter;
+        if probation.count_repair(may_have_overflowed && age > rtt + TARGET_DELAY) {
             self.behind_until = now + BEHIND_FOR;
         }
-        let has_queued = rtt >= base_rtt + if now < self.behind_until { least_jitter } else { jitter };
+        let has_queued = rtt >= base_rtt + if now < self.behind_until { usual_jitter } else { jitter };
         // What was lost before the window bound, as in an outage, is no reason to shrink it further (RFC 6582).
         let lost_at = lost_at.filter(|&at| has_queued && (self.limit.is_none() || at >= self.bound_at));
         self.overflow.on_answer(now, lost_at, rtt > base_rtt + TARGET_DELAY);
