@@ -197,7 +197,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 |---|---|
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
 | [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | known-3 |
-| [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
@@ -222,6 +221,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
+| [Heavy loss amid jitter passes for an overflow, and calls are shed](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) | an independent review |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
@@ -231,6 +231,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 
 | Entry | Found as |
 |---|---|
+| [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [With 1 to 3% of loss across 10 ms, short calls wait most of a second at their caller](bug-loss-across-a-distance-holds-calls-back.md) | audit-5 |
 | [In a burst of 12,000 responses, messages go up to a second without a byte](bug-burst-of-responses-waits-for-late-threads.md) | audit-6 |
 | [Steady shorter traffic starves a long message until it is refused](bug-steady-shorter-traffic-starves-a-long-message.md) | bulk-1 |

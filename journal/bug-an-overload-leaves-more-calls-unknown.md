@@ -54,10 +54,16 @@ A trace of the twenty callers shows the target growing with the wait until it pa
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+Three expected failures in `lab/sim/tests/sim/fitting.rs`.
 
-    cargo test -p lanebreak-sim --test sim twenty_callers_that_overload_a_port
+    cargo test -p lanebreak-sim --test sim -- twenty_callers_that_overload_a_port few_calls_unknown
 
 ## Cost
 
 None.
+
+## Review
+
+An independent review ran the table's last three rows on new seeds, and gave two of them tests.
+Amid jitter it is worse than the table says: behind 160 ms, four seeds of twelve leave over 1,000 calls unknown, and one 14,437. Without the proven finding none does, but a quarter more calls fail, and behind 640 ms over three times as many end unknown. So that stays.
+Latecomers leave thousands unknown on some seeds with those fixes or without: three such loads on twelve seeds have 37,665 with them, and 38,466 without. Believing no more than 50 ms of an untrusted session leaves 32,779, which is within chance.

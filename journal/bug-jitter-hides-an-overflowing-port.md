@@ -2,7 +2,7 @@
 
 Found as: reading the code
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -14,20 +14,33 @@ With 1 ms of jitter one seed in sixty does that, both before and after [the fix 
 A loss counted only if what got through had queued for longer than jitter explains (rule R6). This buffer is shorter than that, so about one loss in ten counted, and the window grew.
 In the end nothing that was sent to the port got an answer, and the window heard only from the other peers.
 
-## Fix
+## What was tried
 
-Repairs keep up with a link that is merely lossy, and fall behind at a port that overflows. So when most of a peer's answers show the loss of a call that left over 50 ms ago, jitter explains no loss for the next 500 ms.
-On eight new seeds 722 calls end unknown, for 196,015, and the longest stall is 284 ms. One seed in about twenty still leaves a few thousand.
+Kept: repairs keep up with a link that is merely lossy, and fall behind at a port that overflows. So when most of a peer's answers show the loss of a call that left over 50 ms ago, and are slower than half of what jitter explains, only that half counts as jitter for the next 500 ms.
+
+**That mends nearly all of it.** Calls that end unknown, of 42,000 on each seed:
+
+| Jitter | Before, the mean of 8 seeds | Now, the mean of 60 | The worst of those |
+|---|---|---|---|
+| 2 ms | 20,405 | 126 | 2,194. No other has over 1,000 |
+| 3 ms | 24,020 | 35 | 263 |
+| 6 ms | 21,795 | 39 | 152 |
+
+That one seed keeps the bug open. It has not been traced.
 
 A trial of the loss by a cut was tried in two forms. Old losses go on showing long after a cut, so it took most overflows for lossy links, and some lossy links for overflows.
 
 ## Test
 
-In `lab/sim/tests/sim/fitting.rs`, with its old load and limit.
+In `lab/sim/tests/sim/fitting.rs`. One has its old load and limit, and the other is marked, for that seed.
 
-    cargo test -p lanebreak-sim --test sim jitter_does_not_hide_an_overflowing_port
+    cargo test -p lanebreak-sim --test sim an_overflowing_port
 
 ## Cost
 
-Repairs also fall behind on a link that loses 30% each way. With 3 ms of jitter, that failed 18,325 of 96,000 calls, and now fails 46,027. With requests of 2 KB, 14,399 of 24,000 fail, for 9,685, but 538 end unknown, for 9,662.
-With 15% each way, or 25% and 1 ms of jitter, none fails, as before.
+[A link that loses a quarter of its packets amid jitter can pass for an overflow](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md).
+
+## Review
+
+An independent review found that the first form of this fix left thousands unknown on about one seed in twenty: the slowest answers, which show the overflow best, counted against it. They now count for it.
+That form also put only 250 µs down to jitter, which nearly every answer over a lossy link exceeds. With 30% of loss each way and 3 ms of jitter, it failed 29,570 of 96,000 calls on eight seeds where none had failed. Now 512 of 720,000 fail, on one seed of sixty.

@@ -351,7 +351,7 @@ fn heavy_loss_amid_more_jitter_is_not_taken_for_an_overflow() {
     });
 }
 
-/// The port holds 640 ms. Before the window stayed open amid jitter, none did.
+/// The port holds 640 ms, so that a call which is lost there has little time for a repair.
 #[test]
 fn an_overload_amid_jitter_leaves_few_calls_unknown() {
     expect_failure("bug-an-overload-leaves-more-calls-unknown", "ended unknown", || {
