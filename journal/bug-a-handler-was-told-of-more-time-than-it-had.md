@@ -2,7 +2,7 @@
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -13,20 +13,27 @@ A handler that passed its time on to other calls gave them too much.
 
 A server knows two bounds of its caller's deadline. One counts from the request's arrival, and is late by the way there (rule D1). The other is stated on the server's clock, and is early by the way back (rule D4).
 Only the decision to start a handler used the second.
+The server cannot tell which is nearer the truth. A request that was held looks the same to it as one whose caller got the server's clock late.
 
-## Fix
+## What was tried
 
-Handlers are shown the stated deadline.
+Handlers were shown the stated deadline, and still stopped by the later one. That was undone after the review below.
 
-A handler that runs is still stopped by the later bound, and `is_cancelled` goes by that. The stated one can be far too early, and to stop by it would fail calls that can succeed.
-For that reason a stream's `Exchange::deadline` stays the later one too: the gRPC server enforces it.
+These were not built:
+
+- To stop handlers by the stated deadline too. It is far too early if the server's clock was held up on its way, so calls that can succeed would fail.
+- To do that, and have a caller that still waits state a better deadline in its polls, as it does for a long request. That could mend it, but a call would then depend on polls that it can now lose.
 
 ## Test
 
-`crates/lanebreak/tests/api/deadlines.rs`: `a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left`.
+`crates/lanebreak/tests/api/deadlines.rs`: `a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left`. It depends on timing, so it only reports its result.
 
     cargo test -p lanebreak --test api as_if_it_were_left
 
-## Cost
+## Review
 
-If the server's reading of its clock was held up on its way to the caller, handlers are shown that much less time than they have, until the next reading.
+An independent review found that showing the stated deadline broke rule D3, and the audit's rule `handler.stop` with it. A handler ran on past the deadline that it had been shown by a whole round trip, with `is_cancelled` false.
+With a request held for 600 ms it still ran 300 ms after. By reading, a handler that passed its time on could also fail calls that had the time, if the stated deadline was early.
+Too much time fails no call, so the old bug was the lesser. `the_handler_of_a_request_that_was_held_on_its_way_is_dropped_at_the_deadline_that_it_was_shown` fails with that fix.
+
+In two runs of the audit's scene `heal`, handlers were shown up to 79 and 183 ms too much.

@@ -34,7 +34,7 @@ Having the server track the least `arrival - stamp` was not built. It cannot tel
 - Wire version 2. A request's frame and a welcome each have 4 more bytes, and a session's answers 13 more every 100 ms.
 - A caller whose clock has stood still pays a round trip, once. If it stood for just under a call's timeout, that call has only the rest in which to start.
 - Clocks are now compared by their rates. A server whose clock is slower by 100 parts in a million can start a handler about 0.3 ms late, and one whose clock has stood still, later by that time, until it is next heard.
-- `Request::deadline` was still the later one, and [has been mended since](bug-a-handler-was-told-of-more-time-than-it-had.md).
+- `Request::deadline` is [still the later one](bug-a-handler-was-told-of-more-time-than-it-had.md).
 - The table of simulated scenarios moved as any change of a packet's length moves it. The worst: the short calls' P99 went from 181 to 199 us in `shuffle` and from 38 to 41 ms in `saturate`, the peak port from 6 to 50 KB in the two `uplink-path` scenarios, and `steps-kill` has 267 errors for 266.
 
 ## Review

@@ -36,13 +36,13 @@ pub trait RequestExt {
     /// As [`EndpointExt::tally`], of the caller. Only a [heartbeat](HandlerExt::with_heartbeats) has it.
     fn tally(&self) -> Option<Tally>;
 
-    /// By this its caller has surely given up. Unlike [`Request::deadline`], it counts from the request's arrival (rule D1).
-    fn latest_deadline(&self) -> Instant;
+    /// Until this its caller surely waits. Whoever starts the application's handler later must look again (rule D2).
+    fn start_by(&self) -> Instant;
 }
 
 impl RequestExt for Request {
-    fn latest_deadline(&self) -> Instant {
-        self.latest_deadline
+    fn start_by(&self) -> Instant {
+        self.start_by
     }
 
     fn pinned_bytes(&self) -> usize {

@@ -64,8 +64,8 @@ impl Deadline {
         Self(timeout.and_then(|timeout| now.checked_add(timeout)))
     }
 
-    /// At the server. The `Open` was given as much of the `timeout` as a call can have, and its latest deadline counts the
-    /// time that it has waited here. Its stated one also counts the time on its way.
+    /// At the server. The `Open` was given as much of the `timeout` as a call can have, and its deadline counts the time
+    /// that it has waited here. Its `start_by` also counts the time on its way.
     pub fn of_stream(timeout: Option<Duration>, open_deadline: Instant) -> Self {
         Self::after(timeout.map(|timeout| timeout.saturating_sub(lanebreak::MAX_TIMEOUT)), open_deadline)
     }

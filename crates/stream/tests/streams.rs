@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use lanebreak::internal::{EndpointExt, HandlerExt, RequestExt};
+use lanebreak::internal::{EndpointExt, HandlerExt};
 use lanebreak::{
     Builder, Bytes, CallError, Doubt, Endpoint, Failure, Fault, Handler, HandlerError, Key, Outcome, Refusal,
     Status,
@@ -143,8 +143,7 @@ impl Pair {
     ) -> Endpoint {
         let (onward, server) = (self.calling.for_streams(), self.serving.address());
         let pass_on = Handler::deferred(move |request, responder| {
-            let (kind, time_left) =
-                (request.body()[0], request.latest_deadline() - std::time::Instant::now());
+            let (kind, time_left) = (request.body()[0], request.deadline() - std::time::Instant::now());
             let call = (!refuses(kind))
                 .then(|| onward.with_timeout(time_left).call(server, "obey", request.into_body()));
             let lose = loses(kind);

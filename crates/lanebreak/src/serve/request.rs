@@ -49,9 +49,8 @@ pub struct Request {
     pub(super) peer: SocketAddr,
     pub(super) body: Bytes,
     pub(super) metadata: Option<Box<Bytes>>,
-    /// The caller gives up between these two (rules D4 and D1).
-    pub(super) start_by: Instant,
-    pub(crate) latest_deadline: Instant,
+    pub(super) deadline: Instant,
+    pub(crate) start_by: Instant,
     pub(super) cancellation: Arc<Cancellation>,
     /// Only a heartbeat has it, with the time of its arrival.
     pub(crate) ledger: Option<(Arc<Ledger>, Time)>,
@@ -88,16 +87,16 @@ impl Request {
         self.metadata.as_deref().map_or(&[], |metadata| metadata)
     }
 
-    /// When the caller stops waiting. It is never late, however long the request was held on its way. It is early by about
-    /// the time that an answer needs.
+    /// When the caller stops waiting, at the latest: this does not count the time that the request spent on its way. Whether
+    /// the handler may start does.
     pub fn deadline(&self) -> Instant {
-        self.start_by
+        self.deadline
     }
 
-    /// Whether the caller has cancelled, or its time has surely run out. A long-running handler should look now and
+    /// Whether the caller has cancelled, or its time has run out. A long-running handler should look now and
     /// then.
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_set() || Instant::now() >= self.latest_deadline
+        self.cancellation.is_set() || Instant::now() >= self.deadline
     }
 }
 

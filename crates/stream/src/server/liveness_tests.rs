@@ -34,7 +34,7 @@ impl Conversation {
         let handler = Handler::tokio(move |call| {
             let (serving, (_, ask)) = (serving.clone(), Ask::decode(call.body().clone()).unwrap());
             let (lost, answered) = (matches!(ask, Ask::Close), is_answered(&ask));
-            let _ = seen.send((ask, Instant::from(call.latest_deadline()) - Instant::now()));
+            let _ = seen.send((ask, Instant::from(call.deadline()) - Instant::now()));
             async move {
                 let answer = if lost { pending().await } else { serving.answer(call).await };
                 if answered { answer } else { pending().await }
@@ -97,7 +97,7 @@ async fn an_open_that_was_taken_up_late_does_not_keep_a_dead_clients_handler_for
     });
     let (serving, (seen, mut deadlines)) = (Arc::new(server.clone()), mpsc::unbounded_channel());
     let late = Handler::tokio(move |call| {
-        let (serving, _) = (serving.clone(), seen.send(Instant::from(call.latest_deadline())));
+        let (serving, _) = (serving.clone(), seen.send(Instant::from(call.deadline())));
         async move {
             sleep(Duration::from_millis(400)).await;
             serving.answer(call).await

@@ -159,10 +159,11 @@ impl Server {
         };
         let (arrived, whole, place) = (Instant::now(), first.end.is_some(), Arc::new(place));
         let (deadline, requests, responses) =
-            (Deadline::of_stream(time_left, latest(call)), Pipe::default(), Pipe::default());
+            (Deadline::of_stream(time_left, call.deadline().into()), Pipe::default(), Pipe::default());
         requests.write(first);
         // That is when the client was last known to live, however long its `Open` has waited here.
-        let came_at = arrived.min(latest(call) - time_left.map_or(SILENCE, |left| left.min(SILENCE)));
+        let came_at =
+            arrived.min(Instant::from(call.deadline()) - time_left.map_or(SILENCE, |left| left.min(SILENCE)));
         // However this ends, even by being dropped, whoever holds an end of the pipes learns of it.
         let stream = Stream::new(key.client, requests.clone(), responses.clone(), came_at, place.clone());
         let (last_write, last) = oneshot::channel();
@@ -174,13 +175,14 @@ impl Server {
             requests: Receiver::new(requests),
             responses: Sender::of_handler(responses.clone(), last_write),
         });
-        let start_by = Deadline::of_stream(time_left, call.deadline().into());
+        let start_by = Deadline::of_stream(time_left, call.start_by().into());
         let (handler, has_responses) =
             Run { handler, responses: responses.clone(), last, start_by, place }.spawn();
 
         // A client with more to send needs its answer first.
         if whole {
-            let _ = timeout(first_hold(time_left, latest(call) - arrived), has_responses).await;
+            let _ =
+                timeout(first_hold(time_left, Instant::from(call.deadline()) - arrived), has_responses).await;
         }
         let answer = responses.take_first();
         if answer.end.is_none() {
@@ -191,14 +193,9 @@ impl Server {
     }
 }
 
-/// When a call's client has surely given it up, counted from the call's arrival.
-fn latest(call: &Request) -> Instant {
-    call.latest_deadline().into()
-}
-
 /// When the client of any call but an `Open` last knew that both ways worked.
 fn heard_at(call: &Request) -> Instant {
-    latest(call) - SILENCE - Lag::decode(call.metadata()).0
+    Instant::from(call.deadline()) - SILENCE - Lag::decode(call.metadata()).0
 }
 
 /// Finding a stream renews it.
