@@ -196,6 +196,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | Entry | Found as |
 |---|---|
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
+| [A handler is told of more time than it has](bug-a-handler-was-told-of-more-time-than-it-had.md) | an independent review |
 | [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | known-3 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
@@ -259,7 +260,8 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Healthy servers with slow handlers were hedged far beyond the budget](bug-slow-servers-were-hedged-beyond-the-budget.md) | proto-6 |
 | [A member got the calls that were addressed to another server, and answered them](bug-a-member-got-another-servers-calls.md) | proto-7 |
 | [A handler started long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
-| [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | an independent review |
+| [Endpoints that closed each other from inline handlers hung](bug-endpoints-that-closed-each-other-hung.md) | an independent review |
+| [A thread that stopped while it read the stats held up others](bug-a-stopped-reader-of-stats-held-up-others.md) | an independent review |
 | [A turn that lost its core took that time from the requests that it then opened](bug-a-held-up-turn-took-time-from-a-request.md) | an independent review |
 | [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |
 | [A response that arrived after a server's goodbye undid it](bug-a-late-response-undid-a-goodbye.md) | proto-10 |

@@ -15,10 +15,10 @@ It found no wrong byte, misplaced response, double run, false outcome or hang.
 
 The turn and its mail, unopened packets, the triple buffer, the relay, the spawner, slots and their guard, the watchdog, lent buffers, arrivals, names, hedges, close and drain. The crate forbids `unsafe`.
 
-Seen, and left:
+Seen, and since shown by tests and mended:
 
-- A thread that stops while it reads the stats holds up others who read them, though no turn.
-- If two endpoints close each other from inline handlers at the same moment, each own thread waits for the other.
+- A thread that stopped while it read the stats [held up others](bug-a-stopped-reader-of-stats-held-up-others.md) who read them.
+- Two endpoints that closed each other from inline handlers at the same moment [hung](bug-endpoints-that-closed-each-other-hung.md).
 
 ## What it ran
 

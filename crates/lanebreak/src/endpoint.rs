@@ -228,6 +228,7 @@ impl Endpoint {
 
     /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,
     /// [`drain`](Self::drain) first. On one of the endpoint's own threads, as in an inline handler, it only begins that.
+    /// The same holds for one of two endpoints that close each other there.
     pub fn close(&self) {
         self.inner.lanes.close();
     }

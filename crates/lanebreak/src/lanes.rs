@@ -10,6 +10,7 @@ use lanebreak_udp::Inert;
 use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
+use crate::crew::Crew;
 use crate::express::{Command, ExpressLane, Port};
 use crate::names::out_of_reach;
 use crate::serve::{Accounting, Queue, Routes};
@@ -27,6 +28,7 @@ pub(crate) struct Lanes {
     pub address: SocketAddr,
     pub settings: Settings,
     pub clock: Clock,
+    pub crew: Crew,
     pub express: ExpressLane,
     pub bulk: BulkLane,
     pub source_ports: Arc<SourcePorts>,
@@ -54,7 +56,7 @@ impl Lanes {
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
         let accounting = Arc::new(Accounting::new(&settings.config));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock);
-        let way_back = Arc::new(OnceLock::new());
+        let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
         let source_ports = Arc::new(SourcePorts::new(address, settings.offloads));
         let bulk = BulkLane::start(
@@ -62,6 +64,7 @@ impl Lanes {
             source_ports.clone(),
             &settings,
             clock,
+            crew,
             workers.clone(),
             move |report| reports.pass_on(report),
         )?;
@@ -69,6 +72,7 @@ impl Lanes {
             address,
             settings,
             clock,
+            crew,
             express,
             bulk,
             source_ports,
@@ -134,15 +138,16 @@ impl Lanes {
         self.express.threads.is_stopping()
     }
 
-    /// Returns once every call has ended and the ports are free. A lane's own thread waits for no other, since that
-    /// one may be closing the endpoint too.
+    /// Returns once every call has ended and the ports are free. A thread that the lanes' threads wait for, or that is one
+    /// of them, only begins that.
     pub fn close(&self) {
         self.express.threads.ask_to_stop();
-        if self.express.threads.include_this_one() || self.bulk.has_this_thread() {
-            self.bulk.ask_to_stop();
-        } else {
+        let join = || {
             self.express.threads.join();
             self.bulk.close(&self.inert);
+        };
+        if !self.crew.try_join(join) {
+            self.bulk.ask_to_stop();
         }
         self.source_ports.close(&self.inert);
     }

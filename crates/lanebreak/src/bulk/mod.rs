@@ -16,7 +16,7 @@ use std::thread::{JoinHandle, ThreadId};
 
 use crossbeam_utils::CachePadded;
 use lanebreak_proto::{
-    Egress, Ledger, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address,
+    Counters, Egress, Ledger, PARTITION_BYTE, Partition, Scheduler, ToBulk, ToExpress, bulk_address,
 };
 use lanebreak_udp::{Fallback, Inert, Options, Socket, Sorting};
 
@@ -27,6 +27,8 @@ use self::parking::Parking;
 use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
+use crate::crew::Crew;
+use crate::latest::Latest;
 use crate::memory::BulkMemory;
 use crate::source_ports::SourcePorts;
 use crate::workers::Workers;
@@ -61,6 +63,8 @@ struct Shared {
     source_ports: Arc<SourcePorts>,
     outlets: Arc<Outlets>,
     scheduler: Mutex<Scheduler>,
+    /// Set only while the scheduler is held.
+    scheduler_stats: Latest<Stats>,
     timer: CachePadded<Timer>,
     egress: Arc<Egress>,
     /// What the express lane has put on the link since a bulk thread last looked.
@@ -85,8 +89,7 @@ struct Shard {
     /// The port is free once the thread has ended.
     sockets: Weak<[Socket]>,
     data_sockets: Weak<DataSockets>,
-    /// The thread never waits for this lock. If it is held, the thread publishes its numbers later.
-    stats: Mutex<Stats>,
+    counters: Latest<Counters>,
 }
 
 impl BulkPort {
@@ -124,6 +127,7 @@ impl BulkLane {
         source_ports: Arc<SourcePorts>,
         settings: &Settings,
         clock: Clock,
+        crew: Crew,
         workers: Workers,
         report: impl Fn(ToExpress) + Send + Sync + 'static,
     ) -> Result<Self, BindError> {
@@ -145,7 +149,7 @@ impl BulkLane {
                 parking: Parking::default(),
                 sockets: Arc::downgrade(sockets),
                 data_sockets: Arc::downgrade(data_sockets),
-                stats: Mutex::default(),
+                counters: Latest::default(),
             })
         };
         let config = settings.config.clone();
@@ -162,12 +166,14 @@ impl BulkLane {
             source_ports,
             outlets: Arc::new(Outlets::new(control.local_addr().ip())),
             scheduler: Mutex::new(Scheduler::new(&config, sockets.len())),
+            scheduler_stats: Latest::default(),
             timer: Timer { due: u64::MAX.into(), keeper: 0.into(), is_pressed: false.into() }.into(),
             egress: Arc::new(Egress::new(&config)),
             express_wire_bytes: CachePadded::default(),
             failed_sends: 0.into(),
             has_loans: false.into(),
         });
+        shared.publish(&shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner));
         let (mut lane, report) = (
             Self { shared: shared.clone(), handles: Mutex::default(), threads: Vec::new() },
             Arc::new(report),
@@ -176,6 +182,7 @@ impl BulkLane {
             let thread = Thread::new(shared.clone(), report.clone(), index, sockets, control.clone());
             let shared = CloseAfter(shared.clone());
             let handle = std::thread::Builder::new().name("lb-bulk".into()).spawn(move || {
+                crew.enlist_this_thread();
                 (shared.0.settings.on_thread_start)(Role::Bulk(index));
                 lanebreak_udp::tighten_timers();
                 thread.run();
@@ -221,18 +228,19 @@ impl BulkLane {
 
     /// What the lane has done so far.
     pub fn stats(&self) -> Stats {
-        let mut sum = Stats { failed_sends: self.shared.failed_sends.load(Relaxed), ..Stats::default() };
+        let mut sum = Stats {
+            failed_sends: self.shared.failed_sends.load(Relaxed),
+            ..self.shared.scheduler_stats.get()
+        };
         for shard in &self.shared.shards {
-            sum += &shard.stats.lock().unwrap_or_else(PoisonError::into_inner);
+            shard.counters.read(|counters| sum.counters += counters);
             sum.kernel_drops +=
                 shard.sockets.upgrade().map_or(0, |sockets| sockets.iter().map(Socket::kernel_drops).sum());
         }
-        let scheduler = self.shared.scheduler.lock().unwrap_or_else(PoisonError::into_inner);
-        sum.counters += scheduler.counters();
-        Stats { held_bytes: scheduler.held_bytes(), credit_cap_bytes: scheduler.cap_bytes(), ..sum }
+        sum
     }
 
-    pub fn has_this_thread(&self) -> bool {
+    fn has_this_thread(&self) -> bool {
         self.threads.contains(&std::thread::current().id())
     }
 
@@ -295,6 +303,15 @@ impl Shared {
         self.shards[order.partition(self.shards.len())].mailbox.post(Mail::Order(order));
     }
 
+    fn publish(&self, scheduler: &Scheduler) {
+        self.scheduler_stats.set(Stats {
+            counters: scheduler.counters().clone(),
+            held_bytes: scheduler.held_bytes(),
+            credit_cap_bytes: scheduler.cap_bytes(),
+            ..Stats::default()
+        });
+    }
+
     /// Whether no thread has data waiting at an `outlet`.
     fn is_link_idle(&self, outlet: usize) -> bool {
         self.shards
@@ -307,3 +324,7 @@ impl Shared {
         self.shards.iter().for_each(|shard| shard.mailbox.close());
     }
 }
+
+#[cfg(test)]
+#[path = "stats_tests.rs"]
+mod tests;

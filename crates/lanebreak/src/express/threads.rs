@@ -1,6 +1,5 @@
 //! Starts, wakes and stops the express lane's own threads. If one of them ends, all do, and the endpoint closes.
 
-use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -13,8 +12,6 @@ use super::own_thread::OwnThread;
 use super::watchdog::Watchdog;
 use crate::Role;
 use crate::lanes::Lanes;
-
-thread_local!(static BELONGS_TO: Cell<*const Threads> = const { Cell::new(std::ptr::null()) });
 
 pub(crate) struct Threads {
     /// One for each thread that there may ever be, made when it starts.
@@ -85,10 +82,6 @@ impl Threads {
         self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
     }
 
-    pub fn include_this_one(&self) -> bool {
-        BELONGS_TO.get() == self
-    }
-
     /// Returns once the threads have ended. None of them may call this.
     pub fn join(&self) {
         // A thread that panicked has said so already.
@@ -113,7 +106,7 @@ fn spawn(lanes: &Arc<Lanes>, number: usize) -> io::Result<JoinHandle<()>> {
     }
     let (lanes, _) = (lanes.clone(), lanes.express.threads.doorbells[number].set(Doorbell::new()?));
     thread::Builder::new().name("lb-express".into()).spawn(move || {
-        BELONGS_TO.set(&lanes.express.threads);
+        lanes.crew.enlist_this_thread();
         let _close = CloseAfter(lanes.clone(), number);
         (lanes.settings.on_thread_start)(Role::Express(number));
         lanebreak_udp::tighten_timers();

@@ -356,7 +356,10 @@ fn a_request_that_was_held_on_its_way_and_then_waits_for_its_runtime_does_not_st
 
 #[test]
 fn a_handler_is_not_told_of_the_time_that_its_request_spent_on_its_way_as_if_it_were_left() {
-    lanebreak_test_support::may_fail("bug-a-handler-was-told-of-more-time-than-it-had", ask_a_held_requests_deadline);
+    lanebreak_test_support::may_fail(
+        "bug-a-handler-was-told-of-more-time-than-it-had",
+        ask_a_held_requests_deadline,
+    );
 }
 
 fn ask_a_held_requests_deadline() {

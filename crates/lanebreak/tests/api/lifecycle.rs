@@ -1,4 +1,4 @@
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use lanebreak::{BindError, Doubt, Failure, Refusal, Responder};
 
@@ -126,6 +126,47 @@ fn close_frees_the_ports_though_two_threads_call_it() {
             assert!(frees() & other.join().unwrap(), "`close` returned while a port was still bound");
         });
     }
+}
+
+/// Each of a ring of endpoints closes the next from an inline handler, once all are in theirs.
+fn close_in_a_ring(count: usize) {
+    let ring = Vec::from_iter((0..count).map(|_| bind(builder())));
+    let (client, together) = (bind(builder()), Arc::new(std::sync::Barrier::new(count)));
+    let (tell, told) = mpsc::channel();
+    for (endpoint, next) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+        let (next, together, tell) = (next.clone(), together.clone(), tell.clone());
+        let close = Handler::inline(move |_| {
+            together.wait();
+            next.close();
+            (tell.send(()), Ok(Bytes::new())).1
+        });
+        endpoint.handle("close", close);
+    }
+    ring.iter().for_each(|endpoint| drop(client.call(endpoint.address(), "close", "").detached()));
+    if (0..count).any(|_| told.recv_timeout(Duration::from_secs(20)).is_err()) {
+        // To drop them would hang too.
+        std::mem::forget(ring);
+        panic!("{count} endpoints wait for each other");
+    }
+    ring.iter().for_each(Endpoint::close);
+}
+
+#[test]
+fn endpoints_may_close_each_other_from_inline_handlers() {
+    [2, 3, 1].into_iter().for_each(close_in_a_ring);
+}
+
+#[test]
+fn an_inline_handler_that_closes_another_endpoint_finds_its_ports_free() {
+    let (other, client) = (builder().bind(own_address()).unwrap(), bind(builder()));
+    let (tell, told) = mpsc::channel();
+    let close = Handler::inline(move |_| {
+        other.close();
+        (tell.send(UdpSocket::bind(other.address())), Ok(Bytes::new())).1
+    });
+    let server = bind(builder().handle("close", close));
+    let _call = client.call(server.address(), "close", "");
+    told.recv_timeout(Duration::from_secs(20)).unwrap().unwrap();
 }
 
 #[test]

@@ -1,0 +1,57 @@
+//! Which endpoint a lane's thread belongs to, and which others it waits for.
+//!
+//! A close waits for the endpoint's threads. Those run the application's code, which may close any endpoint. What must
+//! stay true: no thread waits for a crew that waits for its own, directly or through others.
+
+use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// The threads of one endpoint's two lanes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Crew(u64);
+
+thread_local!(static OURS: Cell<Option<Crew>> = const { Cell::new(None) });
+
+/// A thread of the first waits for the second to end.
+type Wait = (Crew, Crew);
+
+impl Crew {
+    pub fn new() -> Self {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        Self(MADE.fetch_add(1, Relaxed))
+    }
+
+    pub fn enlist_this_thread(self) {
+        OURS.set(Some(self));
+    }
+
+    /// Calls `join`, which waits for this crew to end, unless that could never return. Returns whether it did.
+    pub fn try_join(self, join: impl FnOnce()) -> bool {
+        let Some(ours) = OURS.get() else {
+            join();
+            return true;
+        };
+        let mut known = waits();
+        if self.needs(ours, &known) {
+            return false;
+        }
+        known.push((ours, self));
+        drop(known);
+        join();
+        // No other thread of ours has to wait for them any more either.
+        waits().retain(|&wait| wait != (ours, self));
+        true
+    }
+
+    /// Whether this crew cannot end before a thread of `other` has gone on.
+    fn needs(self, other: Self, waits: &[Wait]) -> bool {
+        self == other || waits.iter().any(|&(waiter, awaited)| waiter == self && awaited.needs(other, waits))
+    }
+}
+
+fn waits() -> MutexGuard<'static, Vec<Wait>> {
+    static WAITS: Mutex<Vec<Wait>> = Mutex::new(Vec::new());
+    WAITS.lock().unwrap_or_else(PoisonError::into_inner)
+}
