@@ -55,3 +55,7 @@ impl<K: Ord + Copy> Timers<K> {
         (first <= now && self.next(due_of) <= now).then(|| self.0.pop()).flatten().map(|entry| entry.0.1)
     }
 }
+
+#[cfg(test)]
+#[path = "timers_tests.rs"]
+mod tests;
