@@ -36,3 +36,8 @@ The crate's own tests were also run at least six times beside other work, two of
 ## An idle peer's memory
 
 `idle_peers` gave 1,995 bytes in each of 46 runs, so the figure does not vary by chance. 155 of them were room in the heaps of timers that a burst had left. A heap now gives that back, and the figure is 1,840.
+
+## Review
+
+An independent review undid each fix and saw its test fail. The heap of timers had no such test, and now has `a_heap_gives_back_the_room_that_a_burst_has_left_and_loses_no_timer`.
+It undid the fix of the handlers' deadline for good, and mended the two bugs that had only been read. The reproductions of runtime-1 to runtime-14 all hold.

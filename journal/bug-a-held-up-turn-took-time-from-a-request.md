@@ -26,3 +26,8 @@ No packet is dealt with as of a time before it arrived (`Express::handle_arrival
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix. The rest of such a turn runs as of an earlier time than its packets did.
+So the protocol's tests were run with packets dealt with up to 30 ms ahead of all else. That upset 21 of them, as time taken from the future would, but nothing in the library panicked.
