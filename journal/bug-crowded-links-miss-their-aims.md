@@ -24,7 +24,23 @@ Fairness grants overbook the port in the first. In the second, the receivers' fi
 
 ## What was tried
 
-Nothing. No constant was fitted to the seed. The two tests keep their limits and seeds, and two more demand the promise on twenty seeds.
+These, on seeds that the tests do not use. None was kept.
+
+| Sixty receivers, ten seeds for each case | Longest stall, 1,000 and 300 messages | Mean drops |
+|---|---|---|
+| As it is | 178, 173 ms | 12,979, 9,992 |
+| A first window of 16 KiB | 182, 158 | 10,319, 20,082 |
+| Slow start does not resume after marks | 214, 158 | 9,992, 11,181 |
+| Once the port has overflowed, every mark counts | 177, 141 | 9,831, 7,378 |
+| Once it has overflowed, any lost turn is repeated, from 16 ms on | 174, 141 | 11,131, 11,303 |
+
+| Shut out, thirty seeds for each case | Longest stall, 500 and 2,000 messages | Why not |
+|---|---|---|
+| As it is | 193, 367 ms | |
+| In a silence a turn is late after 94 ms, and not 200 | 193, 286 | `a_message_that_only_trickles_does_not_keep_a_healthy_one_from_memory` fails, and the test's own seeds still have 194.3 ms against 193.7 |
+| In a silence a round takes 94 ms, and not 141 | 192, 388 | The short calls wait up to a third longer |
+
+No constant was fitted to the seed. The two tests keep their limits and seeds, and two more demand the promise on twenty seeds.
 Since [turns share sends](bug-a-backlog-of-pages-feeds-itself.md) the first passes again, as much by luck as before, and is not marked.
 
 ## Test
@@ -47,7 +63,7 @@ The third is mostly the cost of [resuming slow start after marks](bug-early-mark
 ## Since repeated turns go alone
 
 [That fix](bug-lost-turns-made-a-message-wait-a-second-round.md) and others left the four rows at 210, 337, 165 and 141 ms. So the second and fourth are better than at 416700f, and the first and third still worse.
-Sixty receivers cannot see each other, and their first 64 KiB each is nearly four times the uplink's buffer. A smaller start would slow every lone message, and was not tried.
+Sixty receivers cannot see each other, and their first 64 KiB each is nearly four times the uplink's buffer. A smaller start would slow every lone message, and did not help.
 
 The expected failure of sixty receivers now covers only its two aims: an error or a stall of 500 ms fails it. `sixty_receivers_behind_one_slow_uplink_lose_under_a_tenth_of_their_chunks` enforces a mean
 of under 20,000 drops on twenty seeds, where there are 12,543.
