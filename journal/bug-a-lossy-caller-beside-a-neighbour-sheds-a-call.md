@@ -6,24 +6,30 @@ Status: open
 
 ## How it showed
 
-The swarm's seed 10020173235 once failed, and has a test that passes. [A longer hello](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) made it fail again. With no change but in which packets are lost, its world fails 45 times in 100.
+The swarm's seed 10020173235 once failed, and has a test that passes. [A longer hello](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) made it fail again. With no change but in which packets are lost, its world failed 49 times in 100, and now fails 12 times in 300.
 A short call that does not cross the neighbour's queue ends "not executed" after about 1.5 s. That is true, but the load fits.
 
 ## Cause
 
 One failing run was traced (rule R6). Early losses amid 3 ms of jitter bring the short target and bind the window, and its trial ends at a peak of 5 ms. The caller has so few answers that `alpha` stays high, and the window never lets go.
 A second later the delay rises to 130 ms, and the window falls to one try. The trial is over, so there is neither a floor nor a finding, and no new trial begins while the short target lasts. That is 1.3 s more.
+Calls to the slow peer hold that one try for 130 ms each. The other peers answer in 4 ms, but their losses keep them on probation, so their calls wait in line until they are shed.
 
 ## What was tried
 
-Nothing yet.
+A call that is about to be shed is now sent, if its peer has answered in under a quarter of the bottleneck's round trip (rule R7). It must have as long left as that peer's latest call took.
+What is left is a quick call to a peer whose latest handler took 750 ms. Without that condition none of the 300 runs fails, but a call to a slow handler would end *unknown* where it now ends *not executed*.
+
+To learn the jitter from fewer samples leaves 1 failure in 100. But callers that begin behind a full buffer then take it for jitter, and about 10,000 of their calls end *unknown*, against a limit of 5,000.
+Learning sooner only before the window binds changed nothing. Nor did sparing a quick answer from the short target.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`: `loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call_whichever_packets_are_lost`. The older test beside it passes by chance, and any change of timing may turn it.
+An expected failure in `lab/sim/tests/sim/swarm.rs`: `loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call_whichever_packets_are_lost`. The older test beside it passes by chance, and a change of timing may turn it.
+The part that is mended has `a_lossy_caller_sheds_no_call_to_a_prompt_peer_that_is_clear_of_the_neighbours_queue`.
 
-    cargo test -p lanebreak-sim beside_a_neighbour
+    cargo test -p lanebreak-sim neighbour
 
 ## Cost
 
-None.
+A call that is so sent late ends *unknown*, and not *not executed*, if it is lost or its handler is slower than the last.

@@ -2,6 +2,7 @@
 
 use lanebreak_sim::swarm;
 use lanebreak_test_support::expect_failure;
+use lanebreak_workload::Outcome;
 use rayon::prelude::*;
 
 use crate::loads::assert_none;
@@ -73,8 +74,16 @@ fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call() {
 fn loss_and_jitter_at_one_caller_beside_a_neighbour_fail_no_call_whichever_packets_are_lost() {
     expect_failure("bug-a-lossy-caller-beside-a-neighbour-sheds-a-call", "may not be not_executed", || {
         let breach = |draw: u64| swarm::try_again(10_020_173_235, draw).breaches.into_iter().next();
-        assert_none(Vec::from_par_iter((1..=20_u64).into_par_iter().filter_map(breach)));
+        assert_none(Vec::from_iter((1..=300_u64).into_par_iter().find_map_first(breach)));
     });
+}
+
+/// Rule R7. The window is shut by a peer that is 130 ms away, and this row's is 4 ms away.
+#[test]
+fn a_lossy_caller_sheds_no_call_to_a_prompt_peer_that_is_clear_of_the_neighbours_queue() {
+    let failed =
+        |&draw: &u64| swarm::try_again(10_020_173_235, draw).history.calls[708].outcome != Outcome::Ok;
+    assert_eq!(Vec::from_par_iter((1..=20_u64).into_par_iter().filter(failed)), [0; 0]);
 }
 
 #[test]

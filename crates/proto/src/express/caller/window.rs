@@ -65,6 +65,8 @@ const CALM_AFTER: Duration = Duration::from_millis(20);
 /// The weight of one welcome in the share of those that show the bottleneck, and the share at which most peers are behind it.
 const WELCOME_PARTS: f32 = 8.0;
 const MOST_PEERS: f32 = 0.5;
+/// A round trip of under one part in this many of the bottleneck's has not crossed it.
+const MISSED_PARTS: u32 = 4;
 /// Calls that wait take this part of the room under the target in each round trip, as in FAST TCP.
 const HEADROOM_SHARE: f32 = 0.5;
 
@@ -141,6 +143,11 @@ impl Window {
     /// Whether a peer that has long been idle is likely to be clear still. It is not, if most such have turned out not to be.
     pub fn is_likely_clear(&self, probation: Probation) -> bool {
         self.lets_pass(probation) && self.surprises <= MOST_PEERS
+    }
+
+    /// Whether a try that left at `sent_at` did so while the window bound, and yet came back far too soon to have met its queue.
+    pub fn has_missed_queue(&self, sent_at: Time, rtt: Duration) -> bool {
+        self.limit.is_some() && sent_at >= self.bound_at && MISSED_PARTS * rtt < self.bottleneck_rtt
     }
 
     /// The latest sign of congestion, if the window binds.
