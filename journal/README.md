@@ -331,6 +331,8 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [If a closing server's one packet was lost, its caller's next call ended "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
 | [If a caller's wall clock stepped forward, a held request could start after its deadline](bug-a-clock-that-steps-forward-puts-deadlines-off.md) | an independent review |
 | [A forged welcome to `0.0.0.0` made a caller ask for untied ones](bug-a-forged-welcome-untied-the-next.md) | an independent review |
+| [If a caller's wall clock stepped twice between two reads, a held request could start late](bug-two-steps-of-a-callers-clock-put-deadlines-off.md) | an independent review |
+| [An answer that was held for 36 minutes let a later request start late](bug-a-reading-came-round.md) | an independent review |
 | [A request that was held for 36 minutes started its handler](bug-a-deadline-came-round.md) | an independent review |
 | [An endpoint that was closing sent a hedged call to its backup](bug-a-closing-caller-sent-a-backup.md) | an independent review |
 | [A file that was written through a memory map was delivered as a mix of two versions](bug-a-write-through-a-memory-map-went-unnoticed.md) | W16 |

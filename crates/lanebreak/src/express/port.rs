@@ -142,7 +142,7 @@ fn arrival_across(
     wall_clock: SystemTime,
     within: RangeInclusive<Time>,
 ) -> Option<Time> {
-    // It may seem older than it is. A server's clock in it would then put deadlines off by as much (rule D4).
+    // It may seem older than it is. A request in it would then lose as much of its time (rule D1).
     if step_forward >= MIN_STEP && stamp.is_some_and(|stamp| stamp + step_forward <= wall_clock) {
         return None;
     }

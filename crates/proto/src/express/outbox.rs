@@ -261,8 +261,8 @@ impl Outbox {
             channel.clock_due = now + TELL_CLOCK_EVERY;
         }
         let mut batch = Batch::new(channel, buffer);
-        if tells_clock {
-            batch.add(Frame { seq: Seq(0), says: Says::Clock(Reading::of(now)) }, Bytes::new());
+        if tells_clock && let Some((_, Some(next))) = queue.front() {
+            batch.add(Frame { seq: next.frame.seq, says: Says::Clock(Reading::of(now)) }, Bytes::new());
         }
         for (_, slot) in queue.iter_mut() {
             // The notice of an answer must not be lost with it (rule R3).

@@ -255,6 +255,34 @@ fn a_request_that_lies_in_a_socket_until_its_deadline_has_come_round_does_not_st
     assert_eq!(network.executed.len(), 1);
 }
 
+/// Once it has come round, an old reading seems to be ahead of the server's clock. Calls keep the session alive meanwhile.
+#[test]
+fn a_reading_that_is_held_until_it_has_come_round_lets_no_request_start_late() {
+    for minutes in [20, 37, 71] {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.run(200 * MS);
+        delay(&mut network, Duration::ZERO, Duration::from_secs(60 * minutes));
+        network.call(0, 1, ECHO, payload(10));
+        let arrives_at = network.now + Duration::from_secs(60 * minutes);
+        network.run(MS);
+        delay(&mut network, Duration::ZERO, Duration::ZERO);
+        while network.now + 10_100 * MS < arrives_at {
+            network.echo(0, 1, 10);
+            network.run(10_000 * MS);
+        }
+        network.run(arrives_at - network.now - 10 * MS);
+        network.echo(0, 1, 10);
+        network.run(20 * MS);
+        assert_eq!(network.hosts[0].express.counters().sessions_opened, 1);
+        let executed = network.executed.len();
+        delay(&mut network, 1_000 * MS, Duration::ZERO);
+        call_within(&mut network, 100 * MS, 10);
+        network.run(2_000 * MS);
+        assert_eq!(network.executed.len(), executed, "after {minutes} minutes");
+    }
+}
+
 #[test]
 fn a_session_that_makes_calls_outlasts_many_turns_of_the_readings() {
     let mut network = Network::new(2);
@@ -263,4 +291,50 @@ fn a_session_that_makes_calls_outlasts_many_turns_of_the_readings() {
         network.run(20_000 * MS);
     }
     assert_eq!(network.hosts[0].express.counters().sessions_opened, 1);
+}
+
+/// The caller's driver hands an answer in as older than it is, as when the wall clock has been stepped back and forward.
+#[test]
+fn a_request_does_not_start_late_if_an_answer_seemed_to_have_waited_in_its_callers_socket() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    let held = network.call(0, 1, HOLD, payload(10));
+    network.run(MS);
+    network.hosts[0].frozen = true;
+    network.run(300 * MS);
+    network.sent.clear();
+    let (now, id) = (network.now, network.executed[1].1.id);
+    network.hosts[1].express.answer(now, id, Answer::Response(payload(10).into()));
+    network.run(MS);
+    let Packet { from, to, bytes, .. } = network.sent[0].clone();
+    network.hosts[0].express.handle_stale_packet(network.now, 300 * MS, from, to, &bytes);
+    network.hosts[0].frozen = false;
+    assert!(network.finish(held).is_ok());
+    delay(&mut network, 200 * MS, Duration::ZERO);
+    call_within(&mut network, 100 * MS, 10);
+    network.run(1_000 * MS);
+    assert_eq!(network.executed.len(), 2);
+}
+
+/// The other side of that. The welcome of a new session waits too, and then has no earlier reading to bear it out.
+#[test]
+fn a_caller_that_was_paused_with_a_reading_in_its_socket_loses_no_call() {
+    for has_session in [false, true] {
+        let mut network = Network::new(2);
+        if has_session {
+            network.echo(0, 1, 10);
+            network.run(5_000 * MS);
+        }
+        let check = network.connect(0, 1);
+        network.run(Duration::ZERO);
+        network.hosts[0].frozen = true;
+        network.run(300 * MS);
+        let Packet { from, to, bytes, .. } = network.sent.last().unwrap().clone();
+        network.hosts[0].express.handle_stale_packet(network.now, 299 * MS, from, to, &bytes);
+        network.hosts[0].frozen = false;
+        assert!(network.finish(check).is_ok());
+        let call = call_within(&mut network, 100 * MS, 10);
+        assert!(network.finish(call).is_ok());
+        assert_eq!(network.hosts[0].express.counters().retransmits, u64::from(!has_session));
+    }
 }

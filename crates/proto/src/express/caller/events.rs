@@ -53,7 +53,10 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Says::Clock(reading) = says {
-            session.clock.on_reading(arrived_at, reading);
+            // Only an open call shows that the reading is not so old as to have come round (rule D4).
+            if session.find(seq).is_some() {
+                session.clock.on_reading((now, arrived_at), reading);
+            }
             return Ok(());
         }
         if says == Says::Closed {

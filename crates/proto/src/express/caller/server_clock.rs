@@ -23,10 +23,16 @@ impl ServerClock {
     /// A guess, which any reading replaces.
     pub const UNKNOWN: Self = Self { reading: Reading::ZERO, arrived_at: Time::NEVER };
 
-    pub fn on_reading(&mut self, arrived_at: Time, reading: Reading) {
+    /// The kernel tells `arrived_at` by the wall clock, which can be stepped. So a wait in the socket is believed only as far as
+    /// the earlier reading bears it out.
+    pub fn on_reading(&mut self, (now, arrived_at): (Time, Time), reading: Reading) {
+        if self.arrived_at == Time::NEVER {
+            *self = Self { reading, arrived_at: now };
+            return;
+        }
+        let arrived_at = now - self.at(now).since(reading).min(now - arrived_at);
         let age = arrived_at - self.arrived_at;
-        let is_stale = self.arrived_at == Time::NEVER || age >= KEPT_FOR;
-        if is_stale || self.at(arrived_at).since(reading) <= drift_over(age) {
+        if age >= KEPT_FOR || self.at(arrived_at).since(reading) <= drift_over(age) {
             *self = Self { reading, arrived_at };
         }
     }
