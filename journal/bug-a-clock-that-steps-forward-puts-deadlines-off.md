@@ -15,7 +15,7 @@ The kernel stamps packets by the wall clock. Only [a step back](bug-a-clock-that
 
 ## Fix
 
-A packet that may have been stamped before a step forward is dropped, and what it said is asked for again. A step back and forward again, between two reads of one socket, is not seen.
+A packet that may have been stamped before a step forward is dropped, and what it said is asked for again.
 
 ## Test
 
@@ -26,3 +26,8 @@ A packet that may have been stamped before a step forward is dropped, and what i
 ## Cost
 
 No more readings of a clock. A step forward can cost what one socket holds at that moment a retransmission.
+
+## Review
+
+An independent review saw the test fail without the fix. It found that [two steps between two reads](bug-two-steps-of-a-callers-clock-put-deadlines-off.md) could still start a handler late, which is mended.
+By its reading, the dropping goes on until the socket has once been emptied, for every packet that has waited for longer than the step.

@@ -26,3 +26,7 @@ A close drops every second leg that has not started, before it ends any call.
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix. It found no other way to end a leg as *closed*, so nothing relied on the exception that was removed.

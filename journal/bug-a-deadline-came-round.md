@@ -26,3 +26,8 @@ A session takes no frame once it has had no new call in time for 30 minutes, and
 ## Cost
 
 A caller that only ever checks a session gets a new one every 29 minutes, which counts among `sessions_lost`.
+
+## Review
+
+An independent review saw both tests fail without the fix. It found [the same mistake at the caller](bug-a-reading-came-round.md).
+By its reading, a first call after 29 idle minutes ends *unknown* if its request is still lost when the session is next checked, and so replaced.

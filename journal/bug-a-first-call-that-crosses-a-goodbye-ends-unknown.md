@@ -18,11 +18,13 @@ A goodbye goes only to a session that a frame has confirmed. Until then the hell
 A session that is confirmed, and has only been checked by a hello, now gets its goodbye. One that is not confirmed cannot: its address may be sent no more than its hello's 88 bytes (rule K7), and the welcome has taken 82.
 
 **A longer hello was built, and mends it.** A hello is padded to 124 bytes, which pay for the welcome and for one CLOSED. One that a reset prompts stays at 88, and a session that it opens is checked again before a call.
+That can cost a round trip after a restart that cut off a call. Such a goodbye is one packet, and if it is lost the call still ends unknown.
 It was not kept, because any change of a hello's length draws every simulated run anew, and two fault tests then fail: `a_shrunk_relapse_sheds_no_more_than_it_once_did` (2,033 errors, against a limit of 1,566), and the swarm's seed 10020173235, where a call ends "not executed".
 The first is chance. On 160 other seeds the shrunk `relapse` has 65 errors a seed with the padding and 76 without, give or take 7, and without it three of those eight sets of twenty break that test's limits too. The second is [a bug of its own](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), which that seed had only missed.
 To pad only a first hello fails the same two tests, and costs a round trip after every restart. The padding can go in once those two have a margin.
 
 A server that stays after it has closed was not built. It does not know the round trip, and any replayed hello would make a close slow.
+Nor was a goodbye in the 6 bytes that are left. They hold neither a session's name nor a full tag, and a forged one would make "not executed" false.
 
 ## Test
 

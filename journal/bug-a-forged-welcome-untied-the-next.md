@@ -26,3 +26,7 @@ The library drops a packet that was really sent to the wildcard. To verify the w
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix, and pass twenty times with it, beside busy loops. By its reading `::` and `::ffff:0.0.0.0` are dropped too.
