@@ -27,4 +27,9 @@ That earlier failure took 29 s, and these 5 to 6, so it may have had another cau
 
 ## Cost
 
-Over a round trip of 200 ms or more, a transfer waits for a draining server until that has gone, and not for 1.6 s.
+Over a round trip of 200 ms or more, a transfer waits for a draining server for 16 refusals, and not for 1.6 s.
+
+## Review
+
+An independent review saw the test fail without the fix. An endpoint can stay drained for good, and where its refusals came 250 ms apart, each began the wait anew, so a transfer did not fail as the guide says.
+It now waits out 16 drains with no answer between them, and no more. The test is `a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are`.

@@ -82,6 +82,8 @@ pub(crate) struct Link<'a> {
     storeless_since: Option<Instant>,
     /// From when to when the peer has kept saying that it is shutting down.
     draining: Option<Range<Instant>>,
+    /// How many it may have been through since its last answer. On a long path, each refusal counts as one.
+    drains: usize,
 }
 
 impl<'a> Link<'a> {
@@ -114,6 +116,7 @@ impl<'a> Link<'a> {
             furthest_at: Instant::now(),
             storeless_since: None,
             draining: None,
+            drains: 0,
         })
     }
 
@@ -321,7 +324,7 @@ impl<'a> Link<'a> {
                     }
                     return Err(self.refused("it serves no objects; run `lanebreak serve` there, or have its program serve a memory store or a folder (`serve_memory`, `serve_folder`)".into()));
                 }
-                Failure::NotExecuted(Refusal::Draining) if self.on_draining() < RESTART_GRACE => {
+                Failure::NotExecuted(Refusal::Draining) if self.waits_for_drain() => {
                     return Ok(Reply::Later(PAUSE));
                 }
                 _ => return Err(TransferError::Call(error).into()),
@@ -330,15 +333,17 @@ impl<'a> Link<'a> {
         if has_just_come {
             self.watch.on_answer();
         }
-        (self.storeless_since, self.draining) = (None, None);
+        (self.storeless_since, self.draining, self.drains) = (None, None, 0);
         Ok(reply)
     }
 
-    /// Returns how long this drain is known to have lasted.
-    fn on_draining(&mut self) -> Duration {
+    /// Learns that the peer is shutting down, and says whether it may still be back in time.
+    fn waits_for_drain(&mut self) -> bool {
         let now = Instant::now();
         let same = self.draining.take().filter(|said| now - said.end < LONGEST_GAP_IN_A_DRAIN);
-        now - self.draining.insert(same.map_or(now, |said| said.start)..now).start
+        self.drains += usize::from(same.is_none());
+        let began = self.draining.insert(same.map_or(now, |said| said.start)..now).start;
+        now - began < RESTART_GRACE && self.drains <= MAX_ATTEMPTS
     }
 
     fn on_server_error(&self, error: ServerError) -> Result<Reply, AttemptError> {

@@ -121,3 +121,20 @@ fn a_draft_that_is_held_on_this_host_is_not_waited_for_for_ever() {
     link.finished_at -= MAX_WAIT;
     assert!(matches!(link.pause_for_local(&busy), Err(AttemptError::Failed(TransferError::Local(_)))));
 }
+
+/// As on a long path, where every refusal comes so long after the last that it may be of a new drain.
+#[test]
+fn a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are() {
+    let (client, controls) = (endpoint(&Key::generate()), Controls::default());
+    let mut link = Link::new(&client, &client.address().to_string(), "object", &controls).unwrap();
+    let refusal = || CallError { peer: None, failure: Failure::NotExecuted(Refusal::Draining) };
+    for _ in 0..2 {
+        let waits = (0..100).take_while(|_| {
+            let last = Instant::now() - LONGEST_GAP_IN_A_DRAIN;
+            link.draining = Some(last..last);
+            link.judge(Err(refusal()), true).is_ok()
+        });
+        assert_eq!(waits.count(), MAX_ATTEMPTS);
+        assert!(link.finish(ready_answer()).is_ok());
+    }
+}
