@@ -26,4 +26,9 @@ It needs root.
 
 ## Cost
 
-If the first address was only away for a moment, a dead second one costs another 1.6 s. The commands look a name up once, and still take its first address.
+If the first address was only away for a moment, a dead second one costs another 1.6 s.
+
+## Review
+
+An independent review saw the test fail without the fix. `cp` still took a name's first address, however often it was run. It now pings each of several in turn, and takes the first that answers.
+That costs a round trip, and a second for each dead address. The test is `a_copy_by_name_passes_over_a_dead_address` in `lab/cli/tests/operating/copying.rs`. `ping` and `doctor` still examine the first address.

@@ -15,7 +15,7 @@ use lanebreak_transfer::{EndpointExt, Progress, Source, Transfer, TransferError}
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::log::say;
-use crate::network::{ClientArguments, resolve};
+use crate::network::ClientArguments;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(10);
 
@@ -58,26 +58,26 @@ impl Arguments {
         let source = Source::file(&self.from).with_context(|| format!("cannot read {}", self.from))?;
         let is_folder = name.is_empty() || name.ends_with('/');
         let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
-        let peer = resolve(peer)?;
-        Ok(self.endpoint(peer)?.push(peer, &name, source))
+        let (endpoint, peer) = self.reach(peer)?;
+        Ok(endpoint.push(peer, &name, source))
     }
 
     fn pull(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let is_folder = self.to.ends_with('/') || Path::new(&self.to).is_dir();
         let path: PathBuf = [&*self.to].into_iter().chain(is_folder.then(|| file_name(name))).collect();
-        let peer = resolve(peer)?;
-        Ok(self.endpoint(peer)?.pull_to_file(peer, name, path))
+        let (endpoint, peer) = self.reach(peer)?;
+        Ok(endpoint.pull_to_file(peer, name, path))
     }
 
     /// From now on a signal is only noted. A second ends the process at once.
-    fn endpoint(&self, peer: SocketAddr) -> anyhow::Result<Endpoint> {
-        let (endpoint, stopping) = (self.client.endpoint(peer)?, Arc::<AtomicBool>::default());
+    fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, SocketAddr)> {
+        let (reached, stopping) = (self.client.reach(peer)?, Arc::<AtomicBool>::default());
         for signal in [SIGTERM, SIGINT].into_iter().filter(|&signal| !is_ignored(signal)) {
             signal_hook::flag::register_conditional_default(signal, stopping.clone())?;
             signal_hook::flag::register(signal, stopping.clone())?;
             signal_hook::flag::register_usize(signal, self.signal.clone(), signal as usize)?;
         }
-        Ok(endpoint)
+        Ok(reached)
     }
 }
 

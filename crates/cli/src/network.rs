@@ -1,11 +1,15 @@
 //! The settings of every command that talks to other hosts.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::time::Duration;
 
 use anyhow::Context;
 use lanebreak::{Builder, Endpoint};
 
 use crate::keys;
+
+/// How long each of a name's addresses has to answer.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -65,6 +69,19 @@ impl ClientArguments {
         self.bind(self.network.builder()?, peer)
     }
 
+    /// The first of `HOST:PORT`'s addresses that answers, or else its first, with an endpoint that can reach it.
+    pub fn reach(&self, peer: &str) -> anyhow::Result<(Endpoint, SocketAddr)> {
+        let addresses = addresses_of(peer)?;
+        for &address in addresses.iter().filter(|_| addresses.len() > 1) {
+            let Ok(endpoint) = self.endpoint(address) else { continue };
+            if endpoint.with_timeout(PROBE_TIMEOUT).ping(address, "").wait().is_ok() {
+                return Ok((endpoint, address));
+            }
+            endpoint.close();
+        }
+        Ok((self.endpoint(addresses[0])?, addresses[0]))
+    }
+
     pub fn bind(&self, builder: Builder, peer: SocketAddr) -> anyhow::Result<Endpoint> {
         Ok(builder.bind(self.bind.map_or_else(|| facing(peer), Ok)?)?)
     }
@@ -82,6 +99,14 @@ pub fn facing(peer: SocketAddr) -> anyhow::Result<SocketAddr> {
 
 /// The address of `HOST:PORT`: IPv4 if it has both, as the library chooses.
 pub fn resolve(peer: &str) -> anyhow::Result<SocketAddr> {
+    Ok(addresses_of(peer)?[0])
+}
+
+/// At least one, and those of IPv4 first.
+fn addresses_of(peer: &str) -> anyhow::Result<Vec<SocketAddr>> {
     let advice = || format!("cannot find {peer}; give HOST:PORT, such as 10.0.0.7:7400");
-    peer.to_socket_addrs().with_context(advice)?.min_by_key(SocketAddr::is_ipv6).with_context(advice)
+    let mut addresses = Vec::from_iter(peer.to_socket_addrs().with_context(advice)?);
+    anyhow::ensure!(!addresses.is_empty(), advice());
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    Ok(addresses)
 }

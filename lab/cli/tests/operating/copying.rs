@@ -38,6 +38,18 @@ fn a_file_is_copied_into_folders_at_either_end() {
 }
 
 #[test]
+fn a_copy_by_name_passes_over_a_dead_address() {
+    lanebreak_test_support::in_own_network(|| {
+        let Some([_, second]) = crate::hosts::name_with_two_addresses() else { return };
+        let site = Site::new();
+        let (_server, sent) = (site.serve(&second.to_string(), ""), site.write_random("file", 1_000));
+        site.run("cp file two.test:7400/a", 0);
+        site.run("cp two.test:7400/a back", 0);
+        assert!(fs::read(site.path("back")).unwrap() == sent);
+    });
+}
+
+#[test]
 fn mistakes_get_errors_that_say_how_to_mend_them() {
     let site = Site::new();
     let (_server, peer) = site.serve("127.0.0.1:0", "--read-only");

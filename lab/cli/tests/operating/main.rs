@@ -8,6 +8,8 @@ mod documents;
 #[path = "../common/exit.rs"]
 mod exit;
 mod faults;
+#[path = "../../../../crates/lanebreak/tests/common/hosts.rs"]
+mod hosts;
 mod metrics_port;
 mod pipes;
 mod rack;
