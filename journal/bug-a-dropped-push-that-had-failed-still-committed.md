@@ -27,3 +27,12 @@ It needs root and `nft`.
 ## Cost
 
 That thread keeps the endpoint for up to a second, unless it is closed. Nobody learns whether it was in time.
+
+## Review
+
+An independent review saw the test fail without the fix. It also dropped the push while the path was still cut, up to 6 s after the failure, and healed the path up to 0.6 s later. Each commit was withdrawn.
+
+It found one that was not. A push was resumed at a second address of the same server, since the first was dead, and was then cancelled. It told only the dead address, and the object was replaced.
+It now tells both. The test is `a_push_that_was_resumed_at_another_address_of_its_server_withdraws_its_commit_there`.
+
+A process that ends as soon as its push has failed, as `cp` does, may still tell nobody. The server then has the old object or all of the new.

@@ -49,7 +49,13 @@ impl Push {
             self.commit(link, draft.ticket)
         });
         match (result, self.last_commit) {
-            (Err(TransferError::Cancelled), Some(commit)) => commit.withdraw(&link.endpoint, link.name),
+            (Err(TransferError::Cancelled), Some(commit)) => {
+                // It may have moved on from a dead address to another server, or to the same one.
+                if commit.peer != link.peer {
+                    commit.withdraw_in_the_background(link.endpoint.clone());
+                }
+                AskedCommit { peer: link.peer, ..commit }.withdraw(&link.endpoint, link.name)
+            }
             (result, _) => result,
         }
     }

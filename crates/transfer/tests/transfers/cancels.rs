@@ -6,6 +6,7 @@ use std::process::Command;
 use lanebreak_test_support::{in_own_network, skip};
 use lanebreak_transfer::Transfer;
 
+use crate::hosts::name_with_two_addresses;
 use crate::*;
 
 #[test]
@@ -24,14 +25,27 @@ fn pushes_whose_commits_take_all_of_their_peers_requests_can_still_be_cancelled(
     assert_eq!(names.iter().filter(|name| store.get(name).is_some()).count(), 0, "they were made afterwards");
 }
 
-/// A push to "a" that has failed as silent while the gate holds its commit. The path is then whole again.
-fn cut_off_in_its_commit(client: &Endpoint, server: &Endpoint, gate: &Gate) -> Option<Transfer<()>> {
-    let nft = |rules| Command::new("nft").arg(rules).status().is_ok_and(|status| status.success());
-    let mut push = client.push(server.address(), "a", "");
-    gate.wait_for_commits_under_way(1);
-    if !nft("table ip cut { chain input { type filter hook input priority 0; policy drop; }; }") {
+fn nft(rules: &str) -> bool {
+    Command::new("nft").arg(rules).status().is_ok_and(|status| status.success())
+}
+
+/// Drops the packets that match, or else skips the test.
+fn cut(matching: &str, gate: &Gate) -> bool {
+    let is_cut = nft(&format!(
+        "table ip cut {{ chain input {{ type filter hook input priority 0; {matching} drop; }}; }}"
+    ));
+    if !is_cut {
         gate.open();
         skip("it needs `nft`, which scripts/install-operating-tools installs");
+    }
+    is_cut
+}
+
+/// A push to "a" that has failed as silent while the gate holds its commit. The path is then whole again.
+fn cut_off_in_its_commit(client: &Endpoint, server: &Endpoint, gate: &Gate) -> Option<Transfer<()>> {
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    if !cut("", gate) {
         return None;
     }
     assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
@@ -65,6 +79,27 @@ fn a_push_that_failed_while_its_commit_went_on_withdraws_that_when_it_is_dropped
         let address = client.address();
         drop((push, client));
         eventually("the push has let go of its endpoint", || UdpSocket::bind(address).is_ok());
+        gate.open();
+        gate.wait_for_commits_under_way(0);
+        assert_eq!(store.get("a"), None, "it was made afterwards");
+    });
+}
+
+#[test]
+fn a_push_that_was_resumed_at_another_address_of_its_server_withdraws_its_commit_there() {
+    in_own_network(|| {
+        let Some([first, _]) = name_with_two_addresses() else { return };
+        let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+        let _server = builder().serve(gate.before(store.clone())).bind("0.0.0.0:7400").unwrap();
+        let mut push = client.push("two.test:7400", "a", "");
+        gate.wait_for_commits_under_way(1);
+        if !cut(&format!("ip daddr {}", first.ip()), &gate) {
+            return;
+        }
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        push.resume();
+        push.cancel();
+        assert!(matches!(push.wait(), Err(TransferError::Cancelled)));
         gate.open();
         gate.wait_for_commits_under_way(0);
         assert_eq!(store.get("a"), None, "it was made afterwards");

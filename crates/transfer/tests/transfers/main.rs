@@ -6,6 +6,8 @@ mod cancels;
 mod disks;
 mod folders;
 mod gate;
+#[path = "../../../lanebreak/tests/common/hosts.rs"]
+mod hosts;
 mod load;
 mod maps;
 mod moving;

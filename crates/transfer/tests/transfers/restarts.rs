@@ -1,6 +1,4 @@
 use std::fs;
-use std::net::ToSocketAddrs;
-use std::process::Command;
 
 use crate::address::own_address;
 use crate::*;
@@ -137,13 +135,7 @@ fn a_restarted_client_resumes_a_pull_with_only_the_bytes_that_are_still_right() 
 #[test]
 fn a_transfer_by_name_moves_on_from_a_dead_address() {
     lanebreak_test_support::in_own_network(|| {
-        let hosts = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&hosts, "127.0.0.2 two.test\n127.0.0.3 two.test\n").unwrap();
-        let mount = Command::new("mount").arg("--bind").arg(hosts.path()).arg("/etc/hosts").status();
-        assert!(mount.unwrap().success());
-        let Some(second) = "two.test:7400".to_socket_addrs().unwrap().nth(1) else {
-            return lanebreak_test_support::skip("its resolver takes only one line of /etc/hosts for a name");
-        };
+        let Some([_, second]) = crate::hosts::name_with_two_addresses() else { return };
         let (_server, client) = (builder().serve(store()).bind(second).unwrap(), bind(builder()));
         let mut push = client.push("two.test:7400", "a", "new");
         assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
