@@ -31,8 +31,8 @@ The two tests in `patience.rs` ran on three cores beside busy loops. With two co
 
 ## Seen and left
 
-- A server keeps the folder that it opened. If that folder itself is renamed, pushes follow it. The guide now says so.
-- `cp` takes only the first address of a name.
+- If the served folder itself was renamed, pushes followed it. That has [since been mended](bug-a-server-followed-its-renamed-folder.md).
+- `cp` took only the first address of a name. That has [been mended too](bug-a-transfer-never-moved-on-from-a-dead-address.md#review).
 - If one batch stores a key twice, either value may stay.
 
 Not covered: loss of power, NFS, file systems that ignore case, and packet loss.

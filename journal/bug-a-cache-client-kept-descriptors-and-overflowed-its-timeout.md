@@ -25,3 +25,7 @@ A closed endpoint keeps its descriptors, and each stream is an endpoint. The tim
 ## Cost
 
 A closed client still keeps as many as one closed endpoint does, 15 there.
+
+## Review
+
+An independent review saw both tests fail without the fix, and pass twenty times beside busy loops.

@@ -36,3 +36,7 @@ A case of `a_transfer_tells_a_crowd_from_a_broken_path` in `crates/transfer/test
 
 After an outage, a transfer whose smallest pieces take over 600 ms rests for up to four times what it lost, and 32 s at most. Any other sends up to eight more of its smallest pieces before it speeds up.
 200 kB there and back at 500 kbit/s took 21 to 24 s, against 19.
+
+## Review
+
+An independent review saw the test of the rests fail without them, and the crowd move 14.7 MB in one run. It saw no plain cure, and tried none.

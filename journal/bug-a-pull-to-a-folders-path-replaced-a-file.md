@@ -25,3 +25,7 @@ Such a path is refused.
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix. By reading, `cp` and Python's `pull_file` keep such an ending of a string, and a server refuses a name that has one.

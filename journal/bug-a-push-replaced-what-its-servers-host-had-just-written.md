@@ -26,3 +26,7 @@ Both note the object's version as they are opened, which is before the fence's l
 ## Cost
 
 If the host replaces an object while a draft of it is open, a new push that takes that draft over makes two passes. A `Draft` that wraps neither kind must still guard against its own host.
+
+## Review
+
+An independent review undid each half of the fix, and saw the test fail each time. Looking for the like, it found that [a server followed its own folder](bug-a-server-followed-its-renamed-folder.md) when that was renamed.

@@ -29,3 +29,7 @@ In a crowd, pieces may now grow until they take 600 ms. Pieces that always take 
 ## Review
 
 An independent review [met it on real processes](audit-after-the-second-fixes.md#whole-programs), behind slow syncs. A pull that restarts had slowed to 51 s now takes 3.6, and the audit's scene holds.
+
+## Review
+
+An independent review saw the test fail without the fix, and found nothing wrong by reading. It tried no real long path.

@@ -25,3 +25,8 @@ Pulls share one descriptor for it. A pull that finds none goes by the directory'
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the test fail without the fix, and found that the fix took two mounts of one folder for one working directory. A pull to `../a` from the second then wrote beside the first, and succeeded.
+The mount is now compared too, where the kernel tells it (from Linux 5.8). The test is `pulls_from_two_mounts_of_one_working_directory_each_go_where_their_paths_lead` in `folders.rs`.

@@ -45,6 +45,7 @@ mod place;
 mod pull;
 mod push;
 mod quota;
+mod root;
 mod service;
 mod source;
 mod stand_in;

@@ -4,16 +4,16 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Buf;
 use cap_std::fs::Dir;
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use crate::descriptors::is_shortage;
+use crate::root::Root;
 use crate::store::if_found;
 use crate::{Version, lock};
 
@@ -29,15 +29,15 @@ pub(crate) struct Place {
 
 #[derive(Clone)]
 enum Base {
-    /// The path cannot lead out of it. With the absolute path that it was opened by.
-    Served(Arc<Dir>, Arc<Path>),
+    /// The path cannot lead out of it.
+    Served(Arc<Root>),
     /// The path is this end's own. If it is relative, this was the working directory.
     Local(Option<Arc<Dir>>),
 }
 
 impl Place {
-    pub fn served(root: Arc<Dir>, opened_as: Arc<Path>, path: &Path) -> io::Result<Self> {
-        Self::new(Base::Served(root, opened_as), path)
+    pub fn served(root: Arc<Root>, path: &Path) -> io::Result<Self> {
+        Self::new(Base::Served(root), path)
     }
 
     pub fn local(path: &Path) -> io::Result<Self> {
@@ -70,7 +70,7 @@ impl Place {
     pub fn folder(&self) -> io::Result<Dir> {
         let (flags, mode) = (ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty());
         Ok(match &self.base {
-            Base::Served(root, _) => root.open_dir(&self.path)?,
+            Base::Served(root) => root.folder()?.open_dir(&self.path)?,
             Base::Local(Some(here)) => rustix::fs::openat(&**here, &self.path, flags, mode)?.into(),
             Base::Local(None) => rustix::fs::open(&self.path, flags, mode)?.into(),
         })
@@ -78,10 +78,10 @@ impl Place {
 
     /// All of them, since whichever push made a folder may not have got as far as its own commit.
     pub fn sync_folders_above(&self, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
-        let Base::Served(root, _) = &self.base else { return Ok(()) };
+        let Base::Served(root) = &self.base else { return Ok(()) };
         let mut above = PathBuf::from(".");
         for folder in self.path.iter().filter(|folder| *folder != ".") {
-            sync(&root.open(&above)?.into_std())?;
+            sync(&root.folder()?.open(&above)?.into_std())?;
             above.push(folder);
         }
         Ok(())
@@ -109,17 +109,16 @@ impl Place {
 
     /// A link in a served folder is followed only within that, since a peer sees the result.
     fn leads_to_a_folder(&self, folder: &Dir) -> bool {
-        let Base::Served(root, opened_as) = &self.base else {
+        let Base::Served(root) = &self.base else {
             let flags = ONLY_TO_LOOK | OFlags::DIRECTORY;
             return rustix::fs::openat(folder, &self.name, flags, Mode::empty()).is_ok();
         };
         let by_an_absolute_path = || {
-            let real = || std::fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok();
             let target = folder.read_link_contents(&self.name).ok()?;
-            let within = target.strip_prefix(opened_as).ok().or_else(|| target.strip_prefix(real()?).ok())?;
-            Some(Path::new(".").join(within))
+            Some(Path::new(".").join(root.strip_from(&target)?))
         };
-        root.is_dir(self.path.join(&self.name)) || by_an_absolute_path().is_some_and(|path| root.is_dir(path))
+        let is_folder = |path| root.folder().is_ok_and(|root| root.is_dir(path));
+        is_folder(self.path.join(&self.name)) || by_an_absolute_path().is_some_and(is_folder)
     }
 
     /// Whether a link leads to a file or to nothing, and not by way of a descriptor, as `/dev/stdout` does.
@@ -141,7 +140,12 @@ impl Place {
 fn working_directory() -> io::Result<Arc<Dir>> {
     static LAST: Mutex<Weak<Dir>> = Mutex::new(Weak::new());
     let here = Dir::open_ambient_dir(".", cap_std::ambient_authority())?;
-    let identity = |folder: &Dir| rustix::fs::fstat(folder).map(|facts| (facts.st_dev, facts.st_ino));
+    // From two mounts of one folder, a path can lead to two places.
+    let identity = |folder: &Dir| {
+        let mount = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)
+            .map(|facts| facts.stx_mnt_id);
+        rustix::fs::fstat(folder).map(|facts| (facts.st_dev, facts.st_ino, mount.ok()))
+    };
     let last = lock(&LAST).upgrade();
     match last {
         Some(last) if identity(&last) == Ok(identity(&here)?) => Ok(last),

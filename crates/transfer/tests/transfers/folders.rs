@@ -291,3 +291,102 @@ fn a_push_whose_folder_goes_as_it_begins_is_not_told_that_there_is_no_such_objec
     let error = client.push(server.address(), "weights", "new").wait().unwrap_err();
     assert!(error.to_string().contains("has been removed"), "{error}");
 }
+
+#[test]
+fn a_served_folder_that_its_path_no_longer_leads_to_is_neither_written_nor_read() {
+    for is_a_link in [false, true] {
+        let (outer, gate, client) = (TempDir::new().unwrap(), Gate::opened(), bind(builder()));
+        let [latest, archive] = ["latest", "step-100"].map(|name| outer.path().join(name));
+        fs::create_dir(if is_a_link { &archive } else { &latest }).unwrap();
+        if is_a_link {
+            std::os::unix::fs::symlink(&archive, &latest).unwrap();
+        }
+        fs::write(latest.join("weights"), "archived").unwrap();
+        let server = serve(gate.before(Folder::open(&latest).unwrap()));
+        let push = |name| client.push(server.address(), name, "");
+
+        gate.shut_after(0);
+        let mut under_way = push("weights");
+        gate.wait_for_commits_under_way(1);
+        if is_a_link { fs::remove_file(&latest) } else { fs::rename(&latest, &archive) }.unwrap();
+        gate.open();
+        let first = under_way.wait();
+        fs::create_dir(&latest).unwrap();
+        let pulled = client.pull(server.address(), "weights").wait().map(drop);
+        let results = [first, push("weights").wait(), push("new/weights").wait(), pulled];
+        assert_eq!(fs::read_to_string(archive.join("weights")).unwrap(), "archived");
+        assert!(!archive.join("new").exists());
+        for error in results.map(Result::unwrap_err) {
+            assert!(error.to_string().contains("restart the server"), "{error}");
+        }
+
+        fs::remove_dir(&latest).unwrap();
+        fs::rename(&archive, &latest).unwrap();
+        push("weights").wait().unwrap();
+    }
+}
+
+#[test]
+fn a_folder_that_was_opened_by_a_relative_path_outlasts_the_working_directory() {
+    lanebreak_test_support::in_own_process(|| {
+        let outer = TempDir::new().unwrap();
+        let [served, here] = ["served", "here"].map(|name| outer.path().join(name));
+        [&served, &here].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        std::env::set_current_dir(&here).unwrap();
+        let server = serve(Folder::open("./../served/").unwrap());
+        fs::remove_dir(here).unwrap();
+        bind(builder()).push(server.address(), "a", "new").wait().unwrap();
+        assert!(served.join("a").exists());
+    });
+}
+
+#[test]
+fn pulls_from_two_mounts_of_one_working_directory_each_go_where_their_paths_lead() {
+    lanebreak_test_support::in_own_network(|| {
+        let (outer, store, client) = (TempDir::new().unwrap(), store(), bind(builder()));
+        let [first, second] = ["first/here", "second/here"].map(|path| outer.path().join(path));
+        [&first, &second].into_iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+        let run = |command: &mut std::process::Command| assert!(command.status().unwrap().success());
+        run(std::process::Command::new("mount").arg("--bind").args([&first, &second]));
+        store.insert("a", "new");
+        let server = serve(store);
+        let _pulls = [&first, &second].map(|here| {
+            std::env::set_current_dir(here).unwrap();
+            let mut pull = client.pull_to_file(server.address(), "a", "../a");
+            pull.wait().unwrap();
+            pull
+        });
+        run(std::process::Command::new("umount").arg("--lazy").arg(&second));
+        assert!(["first/a", "second/a"].iter().all(|path| outer.path().join(path).exists()));
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives() {
+    use std::io::Read;
+    use std::os::fd::AsRawFd;
+
+    let test = || {
+        let there = TempDir::new().unwrap();
+        let (store, (mut reader, writer)) = (folder(&there), std::io::pipe().unwrap());
+        // SAFETY: no other thread of this process is at work, and the children end without unwinding.
+        unsafe {
+            let parent = libc::fork();
+            if parent == 0 {
+                let _draft = store.draft("a", 1);
+                if libc::fork() == 0 {
+                    // It lives until the test ends.
+                    libc::close(writer.as_raw_fd());
+                    let _ = reader.read(&mut [0]);
+                }
+                libc::_exit(0);
+            }
+            assert_eq!(libc::waitpid(parent, std::ptr::null_mut(), 0), parent);
+        }
+        assert_eq!(store.draft("a", 1).err().map(|error| error.kind()), None);
+    };
+    lanebreak_test_support::in_own_process(|| {
+        lanebreak_test_support::expect_failure("bug-an-orphan-keeps-a-draft-locked", "WouldBlock", test)
+    });
+}

@@ -1,0 +1,30 @@
+# A server whose own folder was renamed replaced the files in it
+
+Found as: an independent review
+
+Status: mended
+
+## How it showed
+
+A server served `latest`. Its host ran `mv latest step-100; mkdir latest`. A push to `weights` replaced the archived `step-100/weights`, and was confirmed, and `latest` stayed empty.
+That is storage-2, one level up. Pulls gave the archive's files. The same holds if `latest` is a link that is switched.
+
+## Cause
+
+The paths within the folder were looked up afresh, but the folder itself only once.
+
+## Fix
+
+Each request, and each commit just before its rename, checks that the path still leads to the folder that was opened (`crates/transfer/src/root.rs`). If not, it is refused, with the advice to restart the server.
+
+The server does not follow the path to the new folder. Whoever could switch a link there could then have it serve any folder that it can read.
+
+## Test
+
+`a_served_folder_that_its_path_no_longer_leads_to_is_neither_written_nor_read` in `crates/transfer/tests/transfers/folders.rs`.
+
+    cargo test -p lanebreak-transfer --test transfers no_longer_leads
+
+## Cost
+
+Two more system calls for each piece. A server must be restarted after its folder, or one above it, is renamed or mounted over, even if it is read-only. One that may no longer look at the path cannot tell, and goes on.
