@@ -33,3 +33,7 @@ At the start of a true overload, a request with a short timeout is refused later
 An independent review served single bursts of up to 12,000 requests of 9 to 60 KB, with timeouts from 0.3 s. But with a burst every 450 ms, **3,178 of 6,000 were refused from the fourth on**, though the link was three quarters idle:
 bursts under 0.5 s apart counted as one long overload. The count now begins again once every request that found the session full has been taken in.
 `bursts_of_long_requests_that_keep_coming_are_served_like_the_first` fails without that.
+
+A second review found that this made a lasting overload worse. Refused requests are recorded too, so the count began again and again. At three times the link, with a timeout of 150 ms,
+28,827 of 160,000 calls expired unanswered for 2,899, and 5,478 ended *unknown* for 1,578. The count now begins again only after a break of 50 ms as well, and such overloads fare as they did before.
+`a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another` fails without that. Six patterns of bursts, 100 to 450 ms apart, fail no call.

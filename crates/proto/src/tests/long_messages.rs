@@ -420,3 +420,24 @@ fn bursts_of_long_requests_that_keep_coming_are_served_like_the_first() {
         assert!(failed == 0, "{failed} of burst {burst} failed");
     }
 }
+
+/// Rule O7. A request that has been refused is recorded too, but that is no sign that a burst is over.
+#[test]
+fn a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another() {
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    network.port_rate = Rate::from_gbps(1.0);
+    let page = payload(9_000);
+    let mut calls = Vec::new();
+    for _ in 0..160 {
+        calls.extend((0..200).map(|_| {
+            network.start(1, NewCall { timeout: 150 * MS, ..network.new_call(0, SINK, page.clone()) }).0
+        }));
+        network.run(5 * MS);
+    }
+    let is_prompt = |&call: &_| {
+        matches!(network.finish(call), Ok(_) | Err(Failure::NotExecuted(Refusal::Overloaded { .. })))
+    };
+    let last_half = calls.split_off(calls.len() / 2);
+    let expired = last_half.len() - last_half.into_iter().filter(is_prompt).count();
+    assert!(expired < 1_600, "{expired} of the last 16,000 waited out their time");
+}
