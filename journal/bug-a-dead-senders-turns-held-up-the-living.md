@@ -38,4 +38,4 @@ A dead sender of many messages is sent its turns faster, though each still no mo
 An independent review ran those 500 loads, added the shorter gap, and opened this entry again. It also ran 160 loads whose sender came back after 20 to 250 ms. None had an error or a wait of 500 ms.
 
 A second review attacked the shorter gap with 60 loads in which one or two senders were paused or cut off for 20 to 200 ms. None had an error, and the longest wait was 477 ms.
-That review made the last change, which nobody else has tried to break.
+That review made the last change. A third ran 80 new loads of 3,000 to 9,000 messages, pushed or pulled, with up to 4% of loss, whose sender was killed, paused or cut off. None waited 500 ms.

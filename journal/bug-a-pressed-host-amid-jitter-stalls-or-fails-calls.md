@@ -50,3 +50,8 @@ Spacing all turns by the round trip, and not only repeats, was no better.
 ## Cost
 
 The drops in the table. The simulated `chaos` has 734 errors for 732.
+
+## Review
+
+An independent review ran new simulated loads with and without those changes and the scout. Of 100 at a pressed host, 8 had errors for 14, and 7 a stall either way. Drops rose by 15%, in as many loads as before.
+Of 300 that ask for 60 to 92% of a link, many with jitter, distance or a small port, 59 had errors for 73, and drops rose by 13%. Most of the gain and of the drops comes from resuming slow start.

@@ -25,3 +25,7 @@ A sender's thread stops giving way only once it has also held a scheduled grant 
 ## Cost
 
 A sender that falls behind gives way until its next plan, as a rule 10 ms. Floods of pages on four real cores fared as before, within the noise. The main job was not measured at full scale.
+
+## Review
+
+An independent review saw the test fail without the fix, and ran floods of pages, `incast` and `starve` on real processes, with and without it in turn. It found nothing.

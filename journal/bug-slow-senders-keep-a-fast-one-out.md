@@ -49,3 +49,25 @@ The first case is `senders_behind_a_full_link_do_not_hold_up_a_message_from_anot
 While time is short, about a chunk each 10 ms goes to a deferred message, and up to half of the memory may hold such messages' buffers. Of 300 new loads beside messages that cannot fit, 45 fail other calls too, for 43.
 In the table of scenarios, `uplink-path-loss` uses 16% of its link for 17%, and `uplink-path-cut` 15% for 16%, with a stall of 235 ms for 189.
 With the first version, on real processes and four cores, pages for 80% of 1.5 to 4 Gbit/s fared as before, within the noise. The wire is unchanged.
+
+## Review
+
+An independent review gave the slow senders a backlog of up to 1.2 s, and added up to eight near senders and smaller ports. **The scout then failed more calls than it saved**, though in fewer loads. Two causes are mended:
+
+- Newcomers may pass urgent messages with a sixteenth of the plan's rate (A1). With the scout's bytes in it, that was more than all of the slow link. They no longer count for this.
+- The scout's delay could be a sixteenth of a slow queue of 160 ms, which overflowed its own port. It is now at most 500 us.
+
+| 200 simulated loads | No scout | As it was | Now |
+|---|---|---|---|
+| With a failed call | 159 | 40 | 17 |
+| Failed calls | 446 | 796 | 79 |
+| With a short calls' P99 of over 5 ms | 0 | 13 | 7 |
+| Drops | 27,959 | 38,850 | 62,986 |
+
+Of 120 others with jitter, busy cores or loss at the receiver, 38 have a failed call, for 90 with no scout. `a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls` fails without either change.
+
+**What is left is the scout's own doing.** With eight near senders, behind 50 Mbit/s or less, about 40 of the slow senders' calls can fail where only the eight long ones did:
+`several_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls` is an expected failure. And the scout can overflow a small port, where short calls are then lost too.
+Finding the urgent messages at the others' rate, or planning wholly at that, was no better.
+
+On one shared link (700 loads) and with little memory (150), the scout changed the errors about as much as another seed does, or less. It takes memory by the usual rules (A5).

@@ -128,6 +128,67 @@ fn senders_behind_a_slow_uplink_do_not_keep_out_a_message_from_a_near_one() {
     });
 }
 
+/// Sixteen senders have a backlog of 1.2 s behind an uplink of `gbps`, and keep it up. Near senders each have one message,
+/// which together need 0.6 s of a link of 3 Gbit/s.
+fn beside_a_long_backlog(gbps: f64, bytes: u32, near: u32, port_buffer_bytes: u64) -> Workload {
+    let mut workload = Workload::new(Topology { port_buffer_bytes, ..Topology::new(2, 16, 3.0, gbps) });
+    let each_ns = (f64::from(bytes) * 8.0 / gbps) as u64;
+    let starts = (0..3 * SECOND / each_ns).map(|nth| (nth * each_ns).saturating_sub(1_200 * MS) * 10 / 9);
+    let slow = starts.zip(0..).map(|(at_ns, nth)| call(at_ns / US * US, 16 + nth % 16, bytes, true));
+    let fast = (1..=near).map(|peer| call((300 + 30 * u64::from(peer)) * MS, peer, 224 * MB / near, true));
+    workload.trace.extend(slow.chain(fast));
+    workload.trace.sort_by_key(|row| row.start_ns);
+    workload
+}
+
+/// Rules A2 and B6. A sixteenth of the scout's rate is more than all of the slow link, so newcomers must not pass by that.
+/// The last case also needs the scout to keep its own queue short.
+#[test]
+fn a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls() {
+    let cases = [(0.1, 100_000, 1), (0.1, 100_000, 8), (0.05, 300_000, 1), (0.02, 300_000, 1)];
+    judge(&cases, |&(gbps, bytes, near)| {
+        let history = run(&beside_a_long_backlog(gbps, bytes, near, 1_000_000), 1);
+        let (failed, drops) = (errors(&history), history.counters.switch_drops);
+        (failed > 0 || drops > 0).then(|| format!("{failed} failed behind {gbps} Gbit/s, with {drops} drops"))
+    });
+}
+
+/// Rule B6.
+#[test]
+fn several_near_senders_do_not_cost_those_behind_a_slow_uplink_their_calls() {
+    lanebreak_test_support::expect_failure("bug-slow-senders-keep-a-fast-one-out", "calls failed", || {
+        judge(&[100_000, 250_000, 1_000_000], |&port_buffer_bytes| {
+            let mut workload = beside_a_long_backlog(0.05, 100_000, 8, port_buffer_bytes);
+            let failed = errors(&run(&workload, 1));
+            workload.trace.retain(|row| row.size() < MB);
+            assert_eq!(errors(&run(&workload, 1)), 0, "CONTROL: they fail even alone");
+            (failed > 0).then(|| format!("{failed} calls failed"))
+        });
+    });
+}
+
+/// Rules B2 and G6. The first sender's jitter is longer than the smaller port, which holds 1.6 ms.
+#[test]
+fn a_sender_with_jitter_keeps_moving_beside_one_without() {
+    let wait = |port_buffer_bytes, seed| {
+        let topology = Topology { port_buffer_bytes, host_cores: 1, ..Topology::new(1, 8, 0.5, 10.0) };
+        let mut workload = Workload::new(topology);
+        workload.trace.extend((0..400).map(|_| call(0, 1, 165_000, false)));
+        workload.trace.push(call(300 * MS, 2, 55 * MB, false));
+        workload.faults.push(Fault { value: 10_000.0, ..Fault::outage(0, Action::Jitter, 1, 3 * SECOND) });
+        let stall_ms = run(&workload, seed).counters.longest_stall_ms.unwrap();
+        (stall_ms >= 500.0).then(|| format!("a wait of {stall_ms:.0} ms"))
+    };
+    assert_eq!(wait(4_000_000, 1), None, "CONTROL: it waits at a deep port too");
+    lanebreak_test_support::expect_failure(
+        "bug-a-full-port-shuts-out-a-sender-with-jitter",
+        "a wait of",
+        || {
+            judge(&[1, 2, 3], |&seed| wait(100_000, seed));
+        },
+    );
+}
+
 /// Rule B6. Three messages that cannot fit share the link with those that do. They wait less only because the others'
 /// senders have jitter.
 #[test]

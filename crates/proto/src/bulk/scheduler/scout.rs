@@ -20,10 +20,12 @@ use crate::units::Time;
 use crate::wire::Transmit;
 use crate::wire::bulk::BARE_BYTES;
 
-/// The scout may meet one part in so many of the others' delay, or the second. Theirs may be jitter of their own, before
-/// a bottleneck that it does share. Its queue there then stays well within the pacer's margin.
+/// The scout may meet one part in so many of the others' delay. Theirs may be jitter of their own, before a bottleneck
+/// that it does share. Its queue there then stays well within the pacer's margin.
 const DELAY_PARTS: u32 = 16;
 const LEAST_DELAY: Duration = Duration::from_micros(100);
+/// The others' queue may be as long as their slow link's buffer, which says nothing of the scout's port.
+const MOST_DELAY: Duration = Duration::from_micros(500);
 /// A scout whose message is still deferred after this long only takes what others need. Then none follows for the second.
 const FUTILE_AFTER: Duration = FAIRNESS_AFTER;
 const REST: Duration = FUTILE_AFTER.saturating_mul(6);
@@ -57,7 +59,7 @@ impl Scout {
         let waited = trip.whole.saturating_sub(trip.base);
         if self.is(key) {
             self.is_apart = 2 * waited < self.others_waited
-                && trip.queued < LEAST_DELAY.max(self.others_queued / DELAY_PARTS);
+                && trip.queued < (self.others_queued / DELAY_PARTS).clamp(LEAST_DELAY, MOST_DELAY);
         } else {
             self.others_waited = (7 * self.others_waited + waited) / 8;
             self.others_queued = (7 * self.others_queued + trip.queued) / 8;
