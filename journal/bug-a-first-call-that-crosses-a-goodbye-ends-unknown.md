@@ -21,7 +21,7 @@ A session that is confirmed, and has only been checked by a hello, now gets its 
 That can cost a round trip after a restart that cut off a call. Such a goodbye is one packet, and if it is lost the call still ends unknown.
 It was not kept, because any change of a hello's length draws every simulated run anew, and two fault tests then fail: `a_shrunk_relapse_sheds_no_more_than_it_once_did` (2,033 errors, against a limit of 1,566), and the swarm's seed 10020173235, where a call ends "not executed".
 The first is chance. On 160 other seeds the shrunk `relapse` has 65 errors a seed with the padding and 76 without, give or take 7, and without it three of those eight sets of twenty break that test's limits too. The second is [a bug of its own](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), which that seed had only missed.
-To pad only a first hello fails the same two tests, and costs a round trip after every restart. The padding can go in once those two have a margin.
+To pad only a first hello fails the same two tests, and costs a round trip after every restart.
 
 A server that stays after it has closed was not built. It does not know the round trip, and any replayed hello would make a close slow.
 Nor was a goodbye in the 6 bytes that are left. They hold neither a session's name nor a full tag, and a forged one would make "not executed" false.
@@ -35,3 +35,7 @@ An expected failure in `crates/proto/src/tests/restarts.rs`: `a_sessions_first_c
 ## Cost
 
 None.
+
+## Review
+
+An independent review tried the longer hello again, on those two tests. The shrunk `relapse` still has 2,033 errors. The swarm's seed now passes with it, since most of its bug is mended. So the padding can go in once the first has a margin.
