@@ -39,4 +39,5 @@ An independent review opened 120 streams, 20 ms apart, around a pause of 0.87 to
 It found [the same mistake at the server](bug-a-server-ended-a-cut-stream-late.md). It also found that the fix made each idle stream ping; pings now allow for a hold, as before it
 (`a_call_that_was_held_for_the_usual_time_is_not_followed_by_a_ping_before_the_next_is_answered`). The replaced test asserted the bug, and the new one is stricter.
 
-The first reproduction relays a stream through a plain handler, [which is now refused](bug-a-stream-ran-a-plain-handler-twice.md). A copy marks its relay as one for streams, asserts the same, and holds. The review checked that copy.
+The first reproduction relays a stream through a plain handler, [which is now refused](bug-a-stream-ran-a-plain-handler-twice.md). A copy marks its relay and the relay's calls as a stream's, and passes their metadata on.
+It asserts the same, and holds. With the fix undone it ends after 2.5 s.

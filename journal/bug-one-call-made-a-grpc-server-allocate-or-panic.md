@@ -33,4 +33,4 @@ Metadata of over 1 MiB, which passed between two tonic programs, is refused.
 An independent review reran the original cases, which hold. It checked the tests in `wire/tests.rs` and `proxy/tests.rs` that gained an argument: they assert what they did.
 
 The first reproduction makes its `Open` by hand, which [must now be marked as a stream's](bug-a-stream-ran-a-plain-handler-twice.md). A copy marks it, asserts the same, and holds. An independent review checked that copy:
-the malformed status reaches the service, and the trailer of 16 MiB is refused by the stream's own bound, before gRPC decodes it.
+the malformed status reaches the service, and the trailer of 16 MiB is refused by the stream's own bound, before gRPC decodes it. Without the bounds and the check, it takes 1,186 MiB, and panics.

@@ -39,4 +39,4 @@ moved 5.2 to 5.7 Gbit/s against 4.5 to 6.5, and a short stream took 41 and 49 µ
 An independent review sent 160,000 spoilt calls, and none caused a panic. 3,000 `Pull`s for one chunk, at a server with 64 MiB, grew the process that had both ends by 81 MiB.
 
 The first reproduction makes a stream's calls by hand. A copy marks them as a stream's, gives its `Push` an offset and a length, asserts the same, and holds. The review checked that copy:
-its detail of 8 MB is refused as malformed, and its 128 calls with 8 MB of metadata are all taken, and hold 8 MiB.
+its detail of 8 MB is refused as malformed, and its 128 calls with 8 MB of metadata are all taken, and hold 8 to 31 MiB. A server that takes and keeps all that fails it both ways, with 1 GB.
