@@ -11,7 +11,7 @@ In [a stress of 140,000 streams](a-third-search-of-streams.md), one client dropp
 ## Cause
 
 The client took the fate of the `Open` for that of the handler. But the server answers an `Open` before the handler's task has run, and a `Close` or a crash can come first.
-Likewise an `Open` that ended *executed* without its answer: the server's runtime may have shut down before the handler began, and an answer that was refused in an overload may itself have said that the server is full.
+Likewise an `Open` that was dropped without an answer: the server's runtime may have shut down before the handler began.
 
 ## Fix
 
@@ -30,4 +30,12 @@ In `crates/stream/tests/streams/lateness.rs`. Both failed before:
 
 ## Cost
 
-Such streams are *unknown* also when the handler did run. In gRPC, a first answer that is refused is `UNKNOWN`, where it was `INTERNAL`.
+Such streams are *unknown* also when the handler did run. The text of a proxy's status that denies or doubts that the handler ran is cut to 184 bytes.
+
+## Review
+
+An independent review saw both tests fail without the fix. The changed test asserted the bug, and is as exact as it was.
+
+It undid one part. A first answer that was refused in an overload had become *unknown* too, and `UNKNOWN` in gRPC, against P85. But no answer of up to 256 bytes is ever refused (rule O7), and a server's refusal of a stream has five.
+So that is *executed* again: `a_stream_whose_first_answer_is_refused_was_executed`. Only the text of a proxy's own status could make a longer answer with no handler behind it, and it is now cut to fit:
+`a_status_that_doubts_or_denies_that_the_handler_ran_is_too_short_for_a_server_to_refuse`. Both failed before.

@@ -25,6 +25,10 @@ const NOT_EXECUTED: &str = "not-executed";
 const EXECUTED: &str = "executed";
 const UNKNOWN: &str = "unknown";
 
+/// A server never refuses to send an answer of 256 bytes (rule O7), which a status with a message this long fits. A first
+/// answer that it does refuse is taken to show that the handler ran.
+const BRIEF_BYTES: usize = 184;
+
 const PASSED_ON: &str = "outcome unknown: another call, which this one relied on, failed: ";
 
 /// Goes with a request to its service. If that is a proxy's, it knows whether this very call has reached its handler,
@@ -55,7 +59,7 @@ impl Attempts {
 
 /// The handler has not run and never will.
 pub fn not_executed(why: impl Display) -> Status {
-    labelled(Code::Unavailable, NOT_EXECUTED, format!("not executed: {why}"))
+    labelled(Code::Unavailable, NOT_EXECUTED, brief(format!("not executed: {why}")))
 }
 
 /// The handler has not run, and the same request would fare no better again.
@@ -71,6 +75,22 @@ pub fn no_room_for_metadata() -> Status {
 /// The handler may have run, in whole or in part.
 pub fn unknown(why: impl Display) -> Status {
     labelled(Code::Unknown, UNKNOWN, format!("outcome unknown: {why}"))
+}
+
+/// [`unknown`], from a proxy that has heard nothing to show that the handler began.
+pub fn unanswered(why: impl Display) -> Status {
+    labelled(Code::Unknown, UNKNOWN, brief(format!("outcome unknown: {why}")))
+}
+
+/// Cuts it to [`BRIEF_BYTES`], as gRPC escapes it.
+fn brief(mut message: String) -> String {
+    let is_plain = |each: char| each.is_ascii_alphanumeric() || ".,:;-'()".contains(each);
+    let mut bytes = 0;
+    message.retain(|each| {
+        bytes += if is_plain(each) { 1 } else { "%00".len() * each.len_utf8() };
+        bytes <= BRIEF_BYTES
+    });
+    message
 }
 
 pub fn deadline_exceeded() -> Status {

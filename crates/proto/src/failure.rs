@@ -110,8 +110,8 @@ pub enum Doubt {
     )]
     Stalled,
     #[error(
-        "the stream was broken off: its sender was dropped unfinished, or the server dropped its first answer, as in an \
-         overload or a shutdown"
+        "the stream was broken off: its sender was dropped unfinished, or the server dropped its first call, as in a \
+         shutdown"
     )]
     BrokenOff,
 }

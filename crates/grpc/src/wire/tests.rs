@@ -42,3 +42,15 @@ fn no_wrong_byte_makes_the_reader_panic() {
         let _ = decode_request_head(spoilt.into());
     }
 }
+
+/// The client would take the refusal of such an answer for proof that the handler ran.
+#[test]
+fn a_status_that_doubts_or_denies_that_the_handler_ran_is_too_short_for_a_server_to_refuse() {
+    const NEVER_REFUSED_BYTES: usize = 256;
+    const CHUNK_HEADER_BYTES: usize = 5;
+    for why in ["a", " ", "\u{1f6a7}"].map(|text| text.repeat(1_000)) {
+        for status in [crate::status::not_executed(&why), crate::status::unanswered(&why)] {
+            assert!(CHUNK_HEADER_BYTES + encode_failure(&status).len() <= NEVER_REFUSED_BYTES);
+        }
+    }
+}

@@ -181,12 +181,11 @@ impl Drop for Opened {
     }
 }
 
-/// That an `Open` has run does not show that its stream's handler has. The answer that was lost may have been a refusal.
+/// That an `Open` has run does not show that its stream's handler has. An answer that was refused does, since only a handler
+/// makes one that is long enough (rule O7).
 fn of_stream(failure_of_open: Failure) -> Failure {
     match failure_of_open {
-        Failure::Executed(Fault::Interrupted | Fault::Panicked | Fault::ResponseRefused) => {
-            Failure::Unknown(Doubt::BrokenOff)
-        }
+        Failure::Executed(Fault::Interrupted | Fault::Panicked) => Failure::Unknown(Doubt::BrokenOff),
         other => other,
     }
 }

@@ -102,3 +102,28 @@ fn streams_that_are_opened_faster_than_their_thread_can_serve_them_are_refused_o
         })
     });
 }
+
+/// Only a handler makes an answer that is long enough to be refused.
+#[tokio::test]
+async fn a_stream_whose_first_answer_is_refused_was_executed() {
+    let (calling, (hoard, hoarded)) =
+        (builder().bind("127.0.0.1:0").unwrap(), tokio::sync::watch::channel(None));
+    let hoarder = Handler::deferred(move |request, responder| _ = hoard.send(Some((request, responder))));
+    let (begun, mut begins) = tokio::sync::mpsc::unbounded_channel();
+    let server = Server::new(move |mut stream: Exchange| {
+        let (_, mut hoarded) = (begun.send(()), hoarded.clone());
+        async move {
+            hoarded.changed().await?;
+            Ok(stream.responses.send(vec![1; 50_000]).await?)
+        }
+    });
+    let serving = builder().memory_bytes(1_000_000).handle("hoard", hoarder).handle("talk", server.handler());
+    let serving = serving.bind("127.0.0.1:0").unwrap();
+    // Its `Open` is held for all that time.
+    let client = Client::new(&calling, serving.address(), "talk").with_timeout(Duration::from_millis(1_900));
+    let (answer, _filling) = tokio::join!(client.call(""), async {
+        begins.recv().await;
+        [calling.call(serving.address(), "hoard", vec![1; 900_000])]
+    });
+    assert_eq!(answer.unwrap_err().failure, Failure::Executed(Fault::ResponseRefused));
+}

@@ -243,7 +243,7 @@ impl Drop for Responses {
 
 fn broke_off(lease: &Lease, error: h2::Error) -> Status {
     if lease.connection().probing.is_given_up() {
-        return status::unknown("the gRPC server behind the proxy has stopped answering");
+        return status::unanswered("the gRPC server behind the proxy has stopped answering");
     }
-    status::unknown(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
+    status::unanswered(format_args!("the gRPC server behind the proxy broke off the call: {error}"))
 }
