@@ -5,7 +5,8 @@ Found as: an independent review
 Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
-or of its standby, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio.
+or of its standby, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio,
+but for those in a sandbox.
 
 ## How it showed
 
@@ -41,10 +42,14 @@ The tests hold with grpcio 1.85.0 and 1.86.1, and but for the last case with 1.6
 and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOAWAY`, a closed window or a ping. Its socket was then closed, or reset. The asyncio server
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
-- `proxy out` and its standby both die, as with their container, or no standby can be started. No fix is possible here. Only grpcio can close the case.
+- `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
+- A sandbox forbids what the standby needs. Uploads then pass, but of 80 that the proxy's death cut, 32 looked complete where it forbade `exec`, and 3 where it forbade `splice`.
+  A `fork` alone, and TCP's count of the bytes that it took, might do instead. Neither was tried: both take `unsafe`, and a wrong count would double or drop bytes.
 - The standby finishes a message, its step overflows the server's window, and the handler begins a read within the round trip before the cut comes. The core fails that read at once.
-  It takes a handler that has not read for 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now none has, but the race is there.
+  It takes a handler that has not come to that message within 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now, 1 of 3,300 did, on busy cores, though that this was its cause is not shown.
   The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
+- The proxy itself has that race when it resets, within a message, an upload of which the server has taken nothing for 0.2 s. So to know the window would not close it. Within a message no cut can be sent, and a reset fails
+  a read that has just begun. Only a wait for the handler is safe, and one that never reads would then never be cancelled.
 - `proxy out` dies within a message of over 16 MiB for which the 1 GiB that calls share had no room. No fix is possible in bounded memory, short of failing such calls when nothing is wrong: the rest
   of the message is not on this host, and any other bytes would reach the handler as a false message.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
@@ -61,21 +66,23 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 
 - `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`
 - `test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete`
+- `test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete`
 - `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
 - `test_a_server_that_does_not_decompress_gives_its_handler_no_false_message`
 
-The wait for a frozen server has no test, since that needs a virtual clock in the crate. With one, an hour's freeze closed the connection before, and does not now. Nor has the order of the head and the handover.
+In `crates/grpc`, the wait for a frozen server has `a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen`, and the order of the head and the handover has
+`an_uploads_head_is_not_written_before_the_standby_has_the_upload`. Each fails without its fix.
 
 Run them with:
 
     scripts/test-python -k test_proxies
-    cargo test -p lanebreak-grpc --lib -- a_cut_is_on_offer standby::
+    cargo test -p lanebreak-grpc -- upstream:: c_core
 
 ## Cost
 
 For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
 There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
-waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections.
+waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections: beyond a fifth of the proxy's limit, or beyond the server's.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
@@ -102,3 +109,15 @@ with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT
 A fourth read the pipe for races between the proxy and the standby, and found none. Uploads of numbered messages that were cut or killed in a pause gave no handler a false or doubled one.
 But where a sandbox forbids `splice`, every upload failed. Such a socket is now written to plainly, so that the standby cannot finish a write: `a_write_that_could_not_be_spliced_is_not_staged`.
 It checked the test of the server's timer that was replaced by its opposite. That is right, but the old one stood for a pause that is now only an expected failure.
+
+A fifth attacked the finishing of messages. It killed the proxy in over 4,000 uploads of numbered messages, and no handler got a false or doubled one, or skipped any. Healthy uploads passed where a sandbox forbade
+`memfd_create`, `splice`, `pipe2` or `exec`, under a small limit on files, and after the program's file was removed. 3,000 at once passed, with 15,056 descriptors and 147 MiB in the proxy, and 12,007 in the standby, which were given back.
+It mended three things, each with a test that failed before:
+
+- A response with the nine bytes of a reset made the standby give a message up, and the cut's own bytes could then end that message. Now only a reset follows a message that is given up, and what came before the first step is not believed (`kept_tests.rs`).
+  Such a response between two steps still leaves a plain reset.
+- A user who is not root gets pipes of 8 KiB once it has a thousand or more, and longer writes were not staged. Of 320 such uploads 19 looked complete, and now none. Frames are as short as the pipe, and so are writes
+  (`of_a_write_that_is_too_long_for_the_pipe_the_frames_that_fit_are_staged`).
+- Without `memfd_create` no message was kept, and 3 of 80 looked complete. A file with no name in `/dev/shm` now does as well (`messages_are_kept_where_a_sandbox_forbids_memfd`).
+
+The changed tests are as strict. That of the death of both processes now stops the proxy first, or it would start another standby. That of a death in a message now lets the finished message pass, but not a false one.

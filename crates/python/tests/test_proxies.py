@@ -4,9 +4,9 @@ import asyncio
 import os
 import subprocess
 import sys
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM, SIGUSR1
 
 import pytest
 from conftest import BINARY, own_address
@@ -17,6 +17,7 @@ MESSAGE = b"m" * 300_000
 # More than the server's window.
 LONG_MESSAGE = b"m" * 9_000_000
 ENCODINGS = {"all": 0b111, "gzip": 0b101, "none": 0b001}
+RST_STREAM = 3
 
 
 async def serve(address, encodings, others):
@@ -26,10 +27,15 @@ async def serve(address, encodings, others):
         # Later, when the handler has begun its next read.
         asyncio.get_running_loop().call_soon(lambda: print(event, flush=True))
 
+    may_read = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(SIGUSR1, may_read.set)
+
     async def upload(messages, context):
         try:
             async for message in messages:
                 report("message" if message in (MESSAGE, LONG_MESSAGE) else "a false message")
+                if "waits" in dict(context.invocation_metadata()):
+                    await may_read.wait()
         except asyncio.CancelledError:
             report("cut")
             raise
@@ -106,16 +112,16 @@ class Rig:
             while not ("(zombie)" in (text := status.read_text()) and "Threads:\t1\n" in text):
                 await asyncio.sleep(0.01)
 
-    async def start_server(self, encodings, others="unknown"):
-        command = [sys.executable, __file__, self.upstream, encodings, others]
+    async def start_server(self, encodings, others="unknown", address=None):
+        command = [sys.executable, __file__, address or self.upstream, encodings, others]
         self.server = self.spawn(*command, stdout=subprocess.PIPE)
         assert await self.seen() == "listening"
 
     async def seen(self):
         return (await asyncio.to_thread(self.server.stdout.readline)).decode().strip()
 
-    async def begin_upload(self, timeout=None):
-        call = self.channel.stream_unary("/Test/Upload")(timeout=timeout)
+    async def begin_upload(self, timeout=None, metadata=None):
+        call = self.channel.stream_unary("/Test/Upload")(timeout=timeout, metadata=metadata)
         await call.write(MESSAGE)
         assert await self.seen() == "message"
         # By now the handler waits in its next read.
@@ -336,6 +342,46 @@ def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_c
             while (seen := await rig.seen()) == "message":
                 pass
             return seen
+
+    assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+@pytest.mark.parametrize("way", ["cancel", "kill out"])
+def test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete(way):
+    """A relay before the server holds up the first reset, in either direction, while the handler begins to read."""
+
+    async def run():
+        address, is_armed, relays = own_address(), False, []
+
+        async def pass_frames(reader, writer):
+            with suppress(EOFError, OSError):
+                while head := await reader.readexactly(9):
+                    frame = head + await reader.readexactly(int.from_bytes(head[:3]))
+                    if head[3] == RST_STREAM and is_armed:
+                        rig.server.send_signal(SIGUSR1)
+                        await asyncio.sleep(0.2)
+                    writer.write(frame)
+            writer.close()
+            with suppress(OSError):
+                await writer.wait_closed()
+
+        async def relay(from_proxy, to_proxy):
+            relays.append(asyncio.current_task())
+            from_server, to_server = await asyncio.open_connection(*address.split(":"))
+            to_server.write(await from_proxy.readexactly(24))
+            await asyncio.gather(pass_frames(from_proxy, to_server), pass_frames(from_server, to_proxy))
+
+        async with proxied_server("all", "unknown", address) as rig:
+            with closing(await asyncio.start_server(relay, *rig.upstream.split(":"))):
+                call, is_armed = await rig.begin_upload(metadata=[("waits", "")]), True
+                await call.write(LONG_MESSAGE)
+                await asyncio.sleep(0.3)
+                {"cancel": call.cancel, "kill out": rig.far.kill}[way]()
+                while (seen := await rig.seen()) == "message":
+                    pass
+        await asyncio.wait(relays, timeout=10)
+        return seen
 
     assert asyncio.run(run()) == "cut"
 

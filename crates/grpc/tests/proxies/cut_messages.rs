@@ -113,3 +113,13 @@ async fn a_cancelled_calls_connection_stays_while_a_c_core_that_is_behind_says_o
     }
     assert!(!is_closed(&socket));
 }
+
+/// If it woke to a closed connection, the core would fail a read that was waiting.
+#[tokio::test]
+async fn a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen() {
+    let (call, socket) = call_a_c_core().await;
+    drop(call);
+    tokio::time::pause();
+    sleep(Duration::from_secs(3_600)).await;
+    assert!(!is_closed(&socket));
+}

@@ -45,7 +45,7 @@ const TIMER_LATE_BY: Duration = Duration::from_millis(1_200);
 /// A proxy that has not cut an upload by then is paused, and its standby does. That closes the connection, which other calls may
 /// share, so it waits out any pause that those must survive.
 const STANDBY_LATE_BY: Duration = Duration::from_millis(900);
-/// The most data in a frame, so that a write fits the standby's pipe, with whatever h2 had queued before it.
+/// The most data in a frame, so that a write fits a pipe of the usual size, with whatever h2 had queued before it.
 const FRAME_BYTES: usize = 32 << 10;
 const ENCODING_KEY: &str = "grpc-encoding";
 /// Every core has them, unless they have been turned off.
@@ -131,9 +131,7 @@ impl Reservation {
     pub fn new(standby: Arc<Standby>, pool: &Pool, connection: &Connection) -> Result<Self, BoxError> {
         let (tap, descriptors) = (connection.tap.clone(), pool.take_descriptors(HANDOVER_DESCRIPTORS));
         let descriptors = descriptors.ok_or("the proxy has too many uploads; raise its `ulimit -n`")?;
-        let hold = tap
-            .hold()
-            .ok_or("each upload needs a connection; raise the `ulimit -n` of the proxy and the server")?;
+        let hold = tap.hold().ok_or("no connection is free; raise its and the proxy's `ulimit -n`")?;
         Ok(Self { standby, descriptors, hold, tap })
     }
 
@@ -268,15 +266,16 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     tap: &Tap,
 ) -> Result<(), Cut> {
     let (id, mut sent_bytes, mut begins_message) = (stream.stream_id().as_u32(), 0, true);
+    let frame_bytes = tap.staged_frame_bytes(id).map_or(FRAME_BYTES, |bytes| bytes.min(FRAME_BYTES));
     while let Some(Ok(frame)) = poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
         let Ok(bytes) = frame.into_data() else { break };
         if begins_message && let Some(rest) = body.rest_of_messages() {
             let pieces = Vec::from_iter([&bytes].into_iter().chain(rest).cloned());
-            if pieces.len() > 1 || !fits_one_frame(&bytes, stream) {
+            if pieces.len() > 1 || bytes.len() > frame_bytes || !fits_one_frame(&bytes, stream) {
                 tap.keep(id, sent_bytes, &pieces).await;
             }
         }
-        for data in bytes.chunks(FRAME_BYTES) {
+        for data in bytes.chunks(frame_bytes) {
             if data::send(bytes.slice_ref(data), stream).await.is_none() {
                 return Ok(());
             }
@@ -312,3 +311,7 @@ async fn cut(stream: &mut SendStream<Bytes>, tap: &Tap) -> Option<()> {
     stream.send_data(message.into(), false).ok()?;
     written.await.ok()
 }
+
+#[cfg(test)]
+#[path = "c_core_tests.rs"]
+mod tests;

@@ -13,7 +13,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create, open};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -39,7 +39,9 @@ pub struct Kept(File);
 
 impl Kept {
     pub fn new() -> io::Result<Self> {
-        Ok(memfd_create("lanebreak-upload", MemfdFlags::CLOEXEC)?.into())
+        let in_a_sandbox =
+            |_| open("/dev/shm", OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+        Ok(memfd_create("lanebreak-upload", MemfdFlags::CLOEXEC).or_else(in_a_sandbox)?.into())
     }
 
     /// Returns their length, or `None` if they could not be kept.
@@ -62,23 +64,23 @@ impl Kept {
         let _ = self.0.set_len(0);
     }
 
-    /// Sends the rest of the message that has been written up to `left` bytes before the end of what is kept.
-    pub async fn finish(&self, left: u32, stream: StreamId, socket: &mut TcpStream) -> io::Result<()> {
+    /// Sends the rest of the message that has been written up to `left` bytes before the end of what is kept. Returns
+    /// `false` if it gave up, because the server seemed to have reset `stream` for a step.
+    pub async fn finish(&self, left: u32, stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
         let start = self.0.metadata()?.len().checked_sub(left.into()).ok_or(io::ErrorKind::UnexpectedEof)?;
         let end = self.end_of_message(start)?;
-        if probe(stream, socket).await? {
-            sleep(STALLED_AFTER).await;
-        }
+        probe(None, socket).await?;
+        sleep(STALLED_AFTER).await;
         for at in (start..end).step_by(STEP_BYTES) {
-            if !probe(stream, socket).await? {
-                break;
+            if !probe((at > start).then_some(stream), socket).await? {
+                return Ok(false);
             }
             let mut step = vec![0; STEP_BYTES.min((end - at) as usize)];
             self.0.read_exact_at(&mut step, at)?;
             let frames = Vec::from_iter(step.chunks(MAX_PAYLOAD_BYTES).map(|data| data_frame(stream, data)));
             socket.write_all(&frames.concat()).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn end_of_message(&self, within: u64) -> io::Result<u64> {
@@ -106,7 +108,7 @@ impl AsFd for Kept {
 
 /// Returns once the server has read all that was written before, or `false` once it has reset `stream`. It asks again, since a
 /// proxy that wakes may take the answers.
-async fn probe(stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
+async fn probe(stream: Option<StreamId>, socket: &mut TcpStream) -> io::Result<bool> {
     loop {
         socket.write_all(&PROBE.repeat(PROBES)).await?;
         if let Ok(answered) = timeout(PROBE_INTERVAL, answers(stream, socket)).await {
@@ -115,13 +117,13 @@ async fn probe(stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
     }
 }
 
-/// The proxy may have stopped reading anywhere in a frame, so they are known by their bytes alone.
-async fn answers(stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
+/// The proxy may have stopped reading anywhere in a frame, so they are known by their bytes alone, which a response may also have.
+async fn answers(stream: Option<StreamId>, socket: &mut TcpStream) -> io::Result<bool> {
     let (mut unread, mut count) = (Vec::with_capacity(MAX_PAYLOAD_BYTES), 0);
-    let reset = &and_reset(Vec::new(), stream)[..HEAD_BYTES];
+    let reset = stream.map(|stream| and_reset(Vec::new(), stream));
+    let is_reset = |bytes: &[u8]| reset.as_ref().is_some_and(|reset| reset.starts_with(bytes));
     while count < PROBES {
-        if socket.read_buf(&mut unread).await? == 0 || unread.windows(HEAD_BYTES).any(|bytes| bytes == reset)
-        {
+        if socket.read_buf(&mut unread).await? == 0 || unread.windows(HEAD_BYTES).any(is_reset) {
             return Ok(false);
         }
         count += unread.windows(HEAD_BYTES).filter(|bytes| *bytes == ANSWER).count();
@@ -129,3 +131,7 @@ async fn answers(stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
     }
     Ok(true)
 }
+
+#[cfg(test)]
+#[path = "kept_tests.rs"]
+mod tests;

@@ -85,6 +85,11 @@ impl Tap {
         written.handover_of(stream).map(|handover| standby.renew(socket.as_fd(), handover)).is_some()
     }
 
+    /// The most data in a frame on `stream` that the standby could finish writing, if it could finish any.
+    pub fn staged_frame_bytes(&self, stream: StreamId) -> Option<usize> {
+        lock(&*self.tcp.upgrade()?).written.handover_of(stream)?.stage.room.checked_sub(HEAD_BYTES)
+    }
+
     /// Lets the standby finish the messages in `pieces`, if it has the upload. They follow `sent_bytes` of data on `stream`,
     /// which it first waits to see written.
     pub async fn keep(&self, stream: StreamId, sent_bytes: u64, pieces: &[Bytes]) -> Option<()> {

@@ -24,8 +24,8 @@ const MARK_BYTES: usize = size_of::<u32>();
 pub struct Stage {
     reader: OwnedFd,
     writer: OwnedFd,
-    /// A user who has many pipes gets smaller ones. There is none where a sandbox forbids `splice`.
-    room: usize,
+    /// For a write. A user who has many pipes gets smaller ones. There is none where a sandbox forbids `splice`.
+    pub room: usize,
     is_taken: AtomicBool,
 }
 
@@ -42,7 +42,7 @@ impl Stage {
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         let can_splice = splice(&reader, None, socket, None, 1, SpliceFlags::NONBLOCK) == Err(Errno::AGAIN);
         let room = if can_splice { fcntl_getpipe_size(&reader).unwrap_or(0).min(MAX_BYTES) } else { 0 };
-        Ok(Self { reader, writer, room, is_taken: AtomicBool::new(false) })
+        Ok(Self { reader, writer, room: room.saturating_sub(MARK_BYTES), is_taken: AtomicBool::new(false) })
     }
 
     /// Whether the standby has taken over a write that is now over.
@@ -58,7 +58,7 @@ impl Stage {
     /// All of `slices`, if they fit.
     pub fn put(self: &Arc<Self>, slices: &[IoSlice], kept_left: u32) -> Option<Staged> {
         let bytes = slices.iter().map(|slice| slice.len()).sum();
-        if bytes == 0 || bytes + MARK_BYTES > self.room || self.is_taken() {
+        if bytes == 0 || bytes > self.room || self.is_taken() {
             return None;
         }
         let mark = kept_left.to_be_bytes();

@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::kept::Kept;
+use super::socket::and_reset;
 use super::stage::{self, Stage};
 use crate::proxy::frame::Head;
 use crate::proxy::lock;
@@ -212,7 +213,7 @@ pub async fn stand_by() -> io::Result<()> {
     }
 }
 
-async fn watch(
+pub(super) async fn watch(
     [socket, token, stage]: [OwnedFd; 3],
     kept: Option<Kept>,
     cut: Vec<u8>,
@@ -234,7 +235,10 @@ async fn watch(
     socket.write_all(&rest).await?;
     if kept_left > 0 {
         let (kept, head) = kept.zip(Head::read(&cut)).ok_or(io::ErrorKind::NotFound)?;
-        kept.finish(kept_left, head.stream, &mut socket).await?;
+        if !kept.finish(kept_left, head.stream, &mut socket).await? {
+            // The cut's own message could become the end of that one.
+            return deliver(&and_reset(Vec::new(), head.stream), socket).await;
+        }
     }
     deliver(&cut, socket).await
 }

@@ -97,10 +97,13 @@ impl Written {
         }
     }
 
-    /// Lets the standby finish a write of `slices`, if a cut may come both before and after them.
+    /// Lets the standby finish a write of `slices`, or of the frames in them that fit, if a cut may come both before and after.
     pub fn stage(&self, slices: &[IoSlice]) -> Option<Staged> {
         let handover = self.handover.as_ref().filter(|handover| handover.is_on_offer)?;
-        let mut after = self.place.clone();
+        let is_too_long = slices.iter().map(|slice| slice.len()).sum::<usize>() > handover.stage.room;
+        let fitting = is_too_long.then(|| frames_within(handover.stage.room, slices));
+        let fitting = fitting.as_deref().map(|frames| [IoSlice::new(frames)]);
+        let (slices, mut after) = (fitting.as_ref().map_or(slices, |only| only), self.place.clone());
         slices.iter().for_each(|slice| after.follow(slice, |_| {}));
         handover.stage.put(slices, after.bytes_before_a_cut()?)
     }
@@ -133,6 +136,21 @@ impl Written {
             handover.offer(kept_left);
         }
     }
+}
+
+/// `slices` begin with a frame.
+fn frames_within(room: usize, slices: &[IoSlice]) -> Vec<u8> {
+    let (mut bytes, mut end) = (Vec::new(), 0);
+    for slice in slices {
+        bytes.extend_from_slice(&slice[..slice.len().min(room - bytes.len())]);
+    }
+    while let Some(head) = Head::read(&bytes[end..])
+        && end + HEAD_BYTES + head.length <= bytes.len()
+    {
+        end += HEAD_BYTES + head.length;
+    }
+    bytes.truncate(end);
+    bytes
 }
 
 impl Place {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 
 use super::*;
+use crate::proxy::upstream::socket::data_frame;
+use crate::proxy::upstream::stage::take_rest;
 use crate::proxy::upstream::standby::Standby;
 
 const UPLOAD: StreamId = 3;
@@ -46,4 +48,22 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
         written.take_back(UPLOAD);
         assert!(!written.is_handed_over());
     }
+}
+
+/// As when this user has so many pipes that new ones are small.
+#[test]
+fn of_a_write_that_is_too_long_for_the_pipe_the_frames_that_fit_are_staged() {
+    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let (mut written, descriptors) =
+        (Written::new(), Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+    written.hand_over(UPLOAD, standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap());
+    assert!(
+        written.write(&[IoSlice::new(&[0; PREFACE_BYTES])], || Poll::Ready(Ok(PREFACE_BYTES))).is_ready()
+    );
+
+    let frame = data_frame(UPLOAD, b"\0\0\0\0\x01a");
+    let frames = frame.repeat(10_000);
+    let _staged = written.stage(&[IoSlice::new(&frames)]).expect("none is");
+    let (rest, _) = take_rest(written.handover_of(UPLOAD).unwrap().stage.reader()).unwrap();
+    assert!(frames.starts_with(&rest) && rest.len() % frame.len() == 0);
 }
