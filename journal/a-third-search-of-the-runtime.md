@@ -41,3 +41,4 @@ The crate's own tests were also run at least six times beside other work, two of
 
 An independent review undid each fix and saw its test fail. The heap of timers had no such test, and now has `a_heap_gives_back_the_room_that_a_burst_has_left_and_loses_no_timer`.
 It undid the fix of the handlers' deadline for good, and mended the two bugs that had only been read. The reproductions of runtime-1 to runtime-14 all hold.
+The audit's scenes `calls` and `heal` then broke no rule on seed 91. That was on three cores, where it scales its loads down.
