@@ -198,6 +198,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
 | [A handler is told of more time than it has](bug-a-handler-was-told-of-more-time-than-it-had.md) | an independent review |
 | [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | known-3 |
+| [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
@@ -234,7 +235,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 
 | Entry | Found as |
 |---|---|
-| [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [With 1 to 3% of loss across 10 ms, short calls wait most of a second at their caller](bug-loss-across-a-distance-holds-calls-back.md) | audit-5 |
 | [In a burst of 12,000 responses, messages go up to a second without a byte](bug-burst-of-responses-waits-for-late-threads.md) | audit-6 |
 | [Steady shorter traffic starves a long message until it is refused](bug-steady-shorter-traffic-starves-a-long-message.md) | bulk-1 |

@@ -2,18 +2,22 @@
 
 Found as: known-5
 
-Status: mended
+Status: open
 
 ## How it showed
 
 It is what remains of [the port that shed half of them](bug-one-overloaded-port-sheds-other-calls.md). With a buffer of 25 KB, 250 KB or 1 MB, or with 0.2% of loss, one or two seeds in twelve shed up to 3% of the calls that do not cross the port. Before, 42 to 49% failed.
+
+**That load is mended.** It is open for peers that are seldom called, and now and then for others: see [the review](#review).
 
 ## Cause
 
 - One late answer put a peer on probation. Only answers end that, and its calls now waited behind 1.5 s of those to the overloaded port. So all of them were shed.
 - Late answers from such peers came when callers took the full buffer for ambient delay, and sent their backlogs at once. The delay had fallen and risen again, but had not halved twice in a row.
 
-## Fix
+## What was tried
+
+Two things were kept.
 
 - Every 50 ms one step may go out of turn, if all that holds it back is a peer that loses little and has no open call (rule R7). It takes a place in the window, so it adds no load.
 - Amid heavy loss, a delay that has once fallen by a third is not ambient, unless it wavers (rule R6).
@@ -22,10 +26,23 @@ On sixty seeds no such call fails, and 86 calls to the port end unknown, for 19,
 
 ## Test
 
-In `lab/sim/tests/sim/fitting.rs`, with its old load and seeds.
+In `lab/sim/tests/sim/fitting.rs`, with its old load and seeds. The load of seldom called peers is an expected failure.
 
-    cargo test -p lanebreak-sim --test sim calls_that_do_not_cross_a_deep_bottleneck
+    cargo test -p lanebreak-sim --test sim a_deep_bottleneck
 
 ## Cost
 
 Up to twenty steps a second overtake older ones.
+
+## Review
+
+An independent review saw the test fail without the fix, and tried its neighbours, each on sixteen new seeds. Calls to other hosts that fail, of 160,000 unless said:
+
+| | |
+|---|---|
+| The test's load, or a port of 640 ms | 0 |
+| A port of 80 ms; 10 ms of jitter; steps of four | 162; 352; 708, each on one seed |
+| 300 such calls a second for 2,000, of 24,000 | 9,169, on every seed |
+
+In the last, a peer has given fewer than 16 answers, so it is no bystander, and jitter that passes the short target puts it on probation. For the same reason no step goes to it out of turn.
+Sparing a new peer that answers quickly and has lost nothing left none on those seeds, and 29 on another. But the shrunk relapse then passed its limits, with 1,615 failed calls for 1,566, so that was not kept. Letting steps go out of turn to such a peer mends about two thirds.

@@ -15,6 +15,8 @@ It is the price of [the fix for the port that jitter hid](bug-jitter-hides-an-ov
 | 25%, 10 ms | 0 | 36,207 |
 | 30%, 10 ms | 6,758 | 85,824 |
 
+On real processes (`lanebreak lab --warm`), one run of the first row failed 3,479 of 12,000 calls, where the old code failed none.
+
 The fix stays. This needs a link that loses nearly half of all round trips, and most of these calls end *not executed*. Without the fix, 2 ms of jitter at an overloaded port leaves half of all calls *unknown*.
 
 ## Cause

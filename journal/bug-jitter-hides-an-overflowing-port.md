@@ -44,3 +44,4 @@ In `lab/sim/tests/sim/fitting.rs`. One has its old load and limit, and the other
 
 An independent review found that the first form of this fix left thousands unknown on about one seed in twenty: the slowest answers, which show the overflow best, counted against it. They now count for it.
 That form also put only 250 µs down to jitter, which nearly every answer over a lossy link exceeds. With 30% of loss each way and 3 ms of jitter, it failed 29,570 of 96,000 calls on eight seeds where none had failed. Now 512 of 720,000 fail, on one seed of sixty.
+On real processes (`lanebreak lab --warm`), one run of the test's load left 50 calls unknown, and the old code 24,064.
