@@ -8,7 +8,7 @@ Status: open
 
 It is what remains of [the port that shed half of them](bug-one-overloaded-port-sheds-other-calls.md). With a buffer of 25 KB, 250 KB or 1 MB, or with 0.2% of loss, one or two seeds in twelve shed up to 3% of the calls that do not cross the port. Before, 42 to 49% failed.
 
-**That load is mended.** It is open for peers that are seldom called, and now and then for others: see [the review](#review).
+**That load is mended.** It is open that neighbouring loads still lose a few such calls on some seeds: see [the review](#review).
 
 ## Cause
 
@@ -41,8 +41,8 @@ An independent review saw the test fail without the fix, and tried its neighbour
 | | |
 |---|---|
 | The test's load, or a port of 640 ms | 0 |
-| A port of 80 ms; 10 ms of jitter; steps of four | 162; 352; 708, each on one seed |
-| 300 such calls a second for 2,000, of 24,000 | 9,169, on every seed |
+| A port of 80 ms; 10 ms of jitter; steps of four | 27; 353; 552, each on one seed |
+| 300 such calls a second for 2,000, of 24,000 | 7, on three seeds. It was 9,169, on every seed, until [calls to peers that are plainly clear were sent in place of being shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) |
 
 In the last, a peer has given fewer than 16 answers, so it is no bystander, and jitter that passes the short target puts it on probation. For the same reason no step goes to it out of turn.
-Sparing a new peer that answers quickly and has lost nothing left none on those seeds, and 29 on another. But the shrunk relapse then passed its limits, with 1,615 failed calls for 1,566, so that was not kept. Letting steps go out of turn to such a peer mends about two thirds.
+Before that later fix, sparing a new peer that answers quickly and has lost nothing left none on those seeds, and 29 on another. But the shrunk relapse then passed its limits, with 1,615 failed calls for 1,566, so that was not kept. Letting steps go out of turn to such a peer mended about two thirds.

@@ -49,3 +49,7 @@ In `lab/sim/tests/sim/fitting.rs`. The test for 80 ms has its old load and limit
 ## Cost
 
 Two overloads [leave more calls unknown](bug-an-overload-leaves-more-calls-unknown.md#since).
+
+## Review
+
+An independent review saw the test for 80 ms and the two in `ambient_tests.rs` fail without the fix. From a cold start, a caller of 99 peers 300 ms away now fails no call on four seeds, where 10,603 of 40,000 failed.

@@ -45,3 +45,8 @@ An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what 
 ## Cost
 
 None known.
+
+## Review
+
+An independent review saw the tests of what is mended fail without the fix, and ran two of their loads once each on real processes (`lanebreak lab --warm`).
+Rising jitter behind 60 ms failed no call, for 6,363 of 18,000 before. A round trip of 450 ms failed none, for 9,593 of 12,000, but a message still stalled for 678 ms, for 1,723.

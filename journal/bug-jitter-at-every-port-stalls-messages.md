@@ -37,3 +37,7 @@ In `lab/sim/tests/sim/fitting.rs`, with its old seeds and limit. The two later s
 ## Cost
 
 With all of the window's fixes, two rows of the table of scenarios moved. The goodput of `uplink-path-cut` reads 15%, for 16%. `chaos` has one error fewer, and a peak of 159 KB, for 157.
+
+## Review
+
+An independent review saw the test fail without the fix. Of [145 more seeds](a-thousand-generated-loads.md) of that range, none has an error or a stall of 500 ms.

@@ -288,14 +288,18 @@ fn calls_that_do_not_cross_a_deep_bottleneck_go_on_on_any_seed() {
 }
 
 /// Rule R6. The same where each of the other pairs makes four calls a second, too few to show that it loses little.
+/// About one seed in five shows it.
 #[test]
 fn calls_to_hosts_that_are_seldom_called_go_on_beside_a_deep_bottleneck() {
     expect_failure("bug-a-deep-overloaded-port-now-and-then-sheds-other-calls", "calls failed", || {
         let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(10) };
         let mut load = Load::new("quiet-bystanders", topology, Steps::new(0..5_000, 300, 1..10, 1..10));
         load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
-        let load = Load { is_owed: |row| row.dst != Host(0), ..load };
-        assert_no_errors(&[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)]);
+        assert_each_on(
+            1..25,
+            &[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)],
+            |_, workload, history| errors(workload, history, |row| row.dst != Host(0)),
+        );
     });
 }
 
