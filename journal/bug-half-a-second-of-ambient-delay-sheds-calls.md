@@ -44,7 +44,7 @@ An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what 
 
 ## Cost
 
-None known.
+[Hosts whose cores are full lose more calls to a pause](bug-full-hosts-lose-more-calls-to-a-pause.md).
 
 ## Review
 

@@ -37,8 +37,18 @@ fn a_server_with_many_callers_comes_back_from_a_pause() {
 /// 416700f has on seeds 1 to 8.
 #[test]
 fn hosts_whose_cores_are_full_lose_few_calls_to_a_pause() {
-    let workload = recovery::build("paused-200", 1, 1.0).workload;
-    let history = simulate(&workload, Options { seed: 1, ..WARM }, |_| ()).unwrap();
+    assert_full_hosts_lose_few_calls(1);
+}
+
+/// The same on another seed. Three seeds of eight show it, and any change may move it to others.
+#[test]
+fn hosts_whose_cores_are_full_lose_few_calls_to_a_pause_on_any_seed() {
+    may_fail("bug-full-hosts-lose-more-calls-to-a-pause", || assert_full_hosts_lose_few_calls(16));
+}
+
+fn assert_full_hosts_lose_few_calls(seed: u64) {
+    let workload = recovery::build("paused-200", seed, 1.0).workload;
+    let history = simulate(&workload, Options { seed, ..WARM }, |_| ()).unwrap();
     let failed = history.calls.iter().filter(|call| call.outcome.is_error()).count();
     assert!(failed <= 2_423, "{failed} calls failed");
 }
