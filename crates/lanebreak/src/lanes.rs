@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock, Weak};
 
 use lanebreak_proto::{Keys, Payload, ToExpress};
@@ -36,6 +37,8 @@ pub(crate) struct Lanes {
     pub inert: Inert,
     pub workers: Workers,
     pub queue: Arc<Queue>,
+    /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
+    pub one_way_handlers: AtomicUsize,
     pub accounting: Arc<Accounting>,
     /// To the thread that follows the key file, if one does.
     pub key_reloads: OnceLock<std::sync::mpsc::Sender<crate::key_file::Reload>>,
@@ -79,6 +82,7 @@ impl Lanes {
             inert,
             workers,
             queue: Arc::default(),
+            one_way_handlers: 0.into(),
             accounting,
             key_reloads: OnceLock::new(),
         });

@@ -16,3 +16,10 @@ fn a_drain_lingers_in_full_after_a_handler_that_answers_between_two_checks() {
     assert_eq!(drain.check(ms(99), 0).count(), 1);
     assert!(drain.due().is_none());
 }
+
+#[test]
+fn a_drain_waits_for_the_handlers_of_one_way_messages_as_long_as_for_a_call() {
+    let mut drain = Drain::default();
+    drain.add_waiter(ms(500), Ending::new(Slot::until(Time::NEVER)).into());
+    assert_eq!([2_399, 2_400].map(|at| drain.awaited(ms(at), &3.into())), [3, 0]);
+}

@@ -155,8 +155,9 @@ impl State {
                 ending.slot().report_suspect();
             }
         }
-        ended
-            .extend(drain.check(now, express.unfinished_requests()).map(|waiter| (waiter, Ok(Bytes::new()))));
+        let unfinished =
+            express.unfinished_requests() + drain.awaited(now, &partition.lanes().one_way_handlers);
+        ended.extend(drain.check(now, unfinished).map(|waiter| (waiter, Ok(Bytes::new()))));
         more
     }
 

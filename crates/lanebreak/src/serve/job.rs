@@ -83,6 +83,8 @@ impl Job {
         }
         responder.unanswered = Some(Verdict::Panicked);
         if one_way {
+            responder.is_one_way = true;
+            responder.partition.lanes().one_way_handlers.fetch_add(1, Relaxed);
             responder.answer(Answer::Response(Bytes::new().into()));
         }
         Some((request, responder))

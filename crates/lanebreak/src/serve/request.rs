@@ -109,6 +109,8 @@ pub struct Responder {
     pub(super) charge: Charge,
     /// What to say if this is dropped. `None` once something has been said.
     pub(super) unanswered: Option<Verdict>,
+    /// It counts among the `one_way_handlers`.
+    pub(super) is_one_way: bool,
 }
 
 impl Responder {
@@ -146,6 +148,9 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         drop(self.cancellation.waker.take().map(Guarded::new));
+        if self.is_one_way {
+            self.partition.lanes().one_way_handlers.fetch_sub(1, Release);
+        }
         if let Some(verdict) = self.unanswered {
             // A handler that lets go of a cancelled call has stopped as it was asked to, and has not failed.
             let stopped = verdict == Verdict::Panicked && self.is_cancelled() && !std::thread::panicking();

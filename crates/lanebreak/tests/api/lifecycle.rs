@@ -89,6 +89,18 @@ fn a_draining_server_finishes_what_it_has_begun() {
 }
 
 #[test]
+fn a_drain_waits_for_the_handler_of_a_one_way_message() {
+    let ((server, responders), client) = (holding_server(), bind(builder()));
+    client.send(server.address(), "hold", "").wait().unwrap();
+    let (running, began) = (responders.recv().unwrap(), std::time::Instant::now());
+    let mut drains = server.drain().into_calls();
+    std::thread::sleep(Duration::from_millis(300));
+    assert!(drains[0].try_result().is_none() || began.elapsed() >= lanebreak::MAX_TIMEOUT);
+    drop(running);
+    drains.remove(0).wait().unwrap();
+}
+
+#[test]
 fn a_wrong_key_is_named_in_the_error() {
     let (server, client) = (bind(echo_builder()), bind(builder().keys(Key::generate())));
     let error = client

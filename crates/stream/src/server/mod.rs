@@ -155,7 +155,9 @@ impl Server {
             return Chunk::failing(Failure::NotExecuted(Refusal::TooLarge));
         }
         let Ok(place) = self.places.clone().try_acquire_owned() else {
-            return Chunk::failing(Failure::NotExecuted(NO_PLACE));
+            // A drain that has only just begun takes every place.
+            let refusal = if self.is_draining.load(Relaxed) { Refusal::Draining } else { NO_PLACE };
+            return Chunk::failing(Failure::NotExecuted(refusal));
         };
         let (arrived, whole, place) = (Instant::now(), first.end.is_some(), Arc::new(place));
         let (deadline, requests, responses) =
