@@ -10,6 +10,7 @@ With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same
 adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran. **All of those are mended.** These still pass for the same weights:
 
 - Files that are replaced between an engine's loading and its connector's start, if no time of change shows it: by a mount, or on a file system whose clock is behind the host's or that keeps no such time.
+  That is left under SGLang, for a draft model, on the other hosts of a vLLM engine that spans several, and in a vLLM that is given `--disable-hybrid-kv-cache-manager` or its opposite and so may import the connector late.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -26,14 +27,15 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
-| Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed |
+| Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
 | Replaced while running | No engine tells a connector, so it wraps the method that all updates pass: vLLM's `EngineCore.collective_rpc`, and SGLang's `_observe_weight_load` |
 | Adapters | Their files are part of an offer and of a salt. vLLM's are known from `EngineCore.add_lora` or their first request, until the files change (`vllm/_changes.py`) |
 
 ## Why the rest cannot be mended here
 
-Both need the tensors themselves, and the second needs them hashed at every step. A connector is given neither the model nor a call before it is loaded: its first is after the KV cache has been sized.
-Nor would the model's parameters do: on CPU, vLLM packs each linear layer's weights into a kernel's own object, and leaves an empty tensor (`dispatch_cpu_unquantized_gemm`).
+The first needs a look at the files before they are loaded. SGLang imports its backend only afterwards, and so may the other hosts' processes of vLLM's. The second needs the tensors hashed at every step.
+vLLM's own `compute_weight_checksums` was tried for the first. On CPU it gave the same sums for every linear layer of two models with other weights, since vLLM packs those into a kernel's own object (`dispatch_cpu_unquantized_gemm`).
+It has not been tried on a GPU, nor has SGLang's like of it. There a sum would also differ between engines whose kernels pack the same weights differently.
 A plugin of vLLM's would run earlier, but is not told which model will be loaded, and would run in every vLLM beside which Lanebreak is installed.
 
 ## Test
@@ -43,7 +45,7 @@ A plugin of vLLM's would run earlier, but is not told which model will be loaded
 
 ## Cost
 
-Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
+vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
 Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written, and
@@ -59,4 +61,11 @@ An independent review attacked the hashing of whole files. It held for the bytes
 - Under LMCache, a request that was waiting when its engine was reset. It loaded the old weights' KV, or stored the new ones' under the old key.
 - SGLang's `--lora-paths`, which it knows by name and path alone.
 
-`test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded` demanded the third of those, and was replaced. The new rules have had no independent review.
+`test_an_adapter_is_known_by_the_weights_that_it_had_when_it_was_loaded` demanded the third of those, and was replaced.
+
+A second review attacked the new rules. Real engines with a cache each shared a model and an adapter from a stand-in for a hub. It found these, each mended with a test that failed before:
+
+- vLLM does import a connector before it loads a model, which gave the list above. With it, a real engine whose folder was mounted over after the loading shared nothing.
+- An adapter that could not be identified, when it was loaded in another's place, left that one known. Requests that were under way stored its KV under the other's name.
+- Under LMCache with a `weights_tag`, an engine that had loaded an adapter's old files stored under the digest of the new ones.
+- The log called a hub's adapter unknown just before it was downloaded, though it was then shared.

@@ -92,6 +92,11 @@ def main(connector=CONNECTOR):
     assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") > 0
     print("ok: engines with the same adapter share its KV")
 
+    loaded = alike.metric("external_prefix_cache_hits_total")
+    alike.ask("reset_prefix_cache?reset_external=true", {"": ""})
+    assert alike.tokens(prompt) == output and alike.metric("external_prefix_cache_hits_total") == loaded
+    print("ok: one whose caches have all been reset loads nothing")
+
 
 if __name__ == "__main__":
     with running:

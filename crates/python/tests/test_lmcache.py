@@ -12,7 +12,7 @@ from test_vllm_connector import COMMIT, Unset, adapter_at, new_engine_core
 
 from lanebreak.lmcache import with_settings
 
-ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core
+ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.v1.executor.abstract
 lmcache.integration.vllm.lmcache_mp_connector""".split()
 
 
@@ -143,6 +143,16 @@ def test_an_adapter_is_known_only_while_its_files_are_those_that_were_first_seen
     assert len({old, new, *salts}) == 2 + len(salts)
 
 
+def test_a_tag_does_not_vouch_for_an_adapter_that_was_seen_to_be_replaced(engine, tmp_path):
+    def tagged():
+        return engine(kv_transfer={"kv_connector_extra_config": {"weights_tag": "tag"}})
+
+    scheduler, adapter = tagged(), adapter_at(tmp_path, "old")
+    assert salt_of(scheduler, lora_request=adapter) == salt_of(tagged(), lora_request=adapter)
+    adapter_at(tmp_path, "newer")
+    assert salt_of(scheduler, lora_request=adapter) != salt_of(tagged(), lora_request=adapter)
+
+
 def test_adapters_differ_in_their_scale_and_may_lie_in_a_home_folder(engine, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     adapter = adapter_at(tmp_path / "adapter", "weights", lora_path="~/adapter")
@@ -167,7 +177,9 @@ def test_kv_is_not_stored_under_an_adapter_whose_files_have_changed(engine, tmp_
         assert (worker.stored_under != [salt]) == is_changed
 
 
-@pytest.mark.parametrize("how", ["a reset", "a reload", "another adapter in its place"])
+@pytest.mark.parametrize(
+    "how", ["a reset", "a reload", "another adapter in its place", "an unknown adapter in its place"]
+)
 def test_a_request_that_waits_as_weights_are_replaced_neither_loads_nor_stores_as_before(
     engine, tmp_path, how
 ):
@@ -181,6 +193,8 @@ def test_a_request_that_waits_as_weights_are_replaced_neither_loads_nor_stores_a
             scheduler.reset_cache()
         case "a reload":
             scheduler.core.collective_rpc("reload_weights")
+        case "an unknown adapter in its place":
+            scheduler.core.add_lora(adapter_at("someone/not-yet-downloaded", load_inplace=True))
         case _:
             scheduler.core.add_lora(adapter_at(tmp_path / "new", "new", load_inplace=True))
     assert scheduler.get_num_new_matched_tokens(request, 0) == (0, False)

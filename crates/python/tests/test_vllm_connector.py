@@ -17,7 +17,7 @@ from lanebreak.vllm._pools import Layer
 
 ABSENT = """torch vllm vllm.distributed vllm.distributed.kv_transfer.kv_connector.utils
 vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.metrics.cache_hit_source vllm.v1.request
-vllm.v1.engine.core""".split()
+vllm.v1.engine.core vllm.v1.executor.abstract""".split()
 COMMIT = "c" * 40
 
 
@@ -63,14 +63,14 @@ def adapter_at(path, weights=None, **fields):
     return Unset(**dict(lora_name="a", lora_int_id=1, lora_path=str(path)) | fields)
 
 
-def layout(load, hf=(), media=(), lora=None, load_format="auto", tag=None, **model):
+def layout(load, hf=(), media=(), lora=None, load_format="auto", tag=None, extra=(), **model):
     model = {"model": "someone/model", "revision": COMMIT} | model
     hf = {"rope_parameters": {"rope_type": "default", "rope_theta": 10_000}} | dict(hf)
     model = Unset(**model, hf_config=Unset(**hf, to_dict=hf.copy), multimodal_config=Unset(**dict(media)))
     connector = object.__new__(load("_connector").LanebreakConnector)
     connector._config = Unset(model_config=model, cache_config=Unset(), lora_config=lora)
     connector._config.load_config = Unset(load_format=load_format)
-    connector._config.kv_transfer_config = Unset(kv_connector_extra_config={"weights_tag": tag})
+    connector._config.kv_transfer_config = Unset(kv_connector_extra_config={"weights_tag": tag} | dict(extra))
     connector._block_tokens, connector._engine, connector._cache = 16, Unset(), Unset()
     return connector._layout({"layer": Unset(shape=(1, 2), stride=lambda: (2, 1), device=Unset())})
 
@@ -161,6 +161,36 @@ def test_engines_whose_weights_are_unknown_agree_only_by_a_tag(load, source):
     assert differences(layout(load, **source, tag="a"), layout(load, **source, tag="a")) == ""
 
 
+@pytest.mark.parametrize("connector", ["LanebreakConnector", "MultiConnector"])
+def test_files_that_change_as_an_engine_starts_equal_none_whatever_their_times_say(load, tmp_path, connector):
+    """Here every time of change is before the engine's start, as after a mount or on a clock that is behind."""
+
+    class Executor:
+        @staticmethod
+        def get_class(vllm_config):
+            return "the executor"
+
+    sys.modules["vllm.v1.executor.abstract"].Executor = Executor
+    load("_connector")
+    extra, other = {}, {"kv_connector": "Another"}
+    transfer = Unset(kv_connector="LanebreakConnector", kv_connector_extra_config=extra)
+    if connector == "MultiConnector":
+        transfer = Unset(
+            kv_connector=connector, kv_connector_extra_config={"connectors": [other, vars(transfer)]}
+        )
+    config = Unset(model_config=Unset(model=str(tmp_path)), kv_transfer_config=transfer)
+    (tmp_path / "model.safetensors").write_text("old")
+    assert Executor.get_class(config) == Executor.get_class(vllm_config=Unset()) == "the executor"
+    assert (
+        differences(layout(load, model=str(tmp_path), extra=extra), layout(load, model=str(tmp_path))) == ""
+    )
+    (tmp_path / "model.safetensors").write_text("newer")
+    Executor.get_class(config)
+    theirs = layout(load, model=str(tmp_path))
+    assert "weights" in differences(layout(load, model=str(tmp_path), extra=extra), theirs)
+    assert other == {"kv_connector": "Another"}
+
+
 def test_an_engine_that_has_its_weights_from_those_that_it_joined_agrees_with_none(load, monkeypatch):
     first = layout(load)
     monkeypatch.setenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH", "1")
@@ -205,6 +235,11 @@ def test_a_decoder_loads_nothing_of_an_adapter_whose_path_held_other_weights(eng
     # These two may have either: each has loaded the old, and loads the new if it evicts that.
     assert not is_loaded(decode, offer(engine(), adapter), adapter) and not is_loaded(decode, old, adapter)
     assert not is_loaded(engine(), offer(prefill, adapter), adapter)
+
+
+def test_an_adapter_that_has_yet_to_be_downloaded_is_not_said_to_be_unknown(engine, caplog):
+    engine().core.add_lora(adapter_at("someone/adapter-on-its-way"))
+    assert not caplog.text
 
 
 def test_an_adapter_that_cannot_be_identified_is_loaded_only_by_a_tag(engine):

@@ -3,6 +3,7 @@
 _connector   vLLM's interface. Only this and the next import vLLM
 _lmcache     `LanebreakLMCacheConnector`, which is apart from the rest: see docs/cache.md
 _layout      which engines are supported, and what two of them must agree on
+_start       notes the model's files before the engine loads them
 _changes     which weights a request gets, as the engine's own and its adapters' are replaced
 _offer       what a prefill engine gives out, as `kv_transfer_params`
 _scheduler   turns the scheduler's events into orders for the workers

@@ -26,7 +26,7 @@ class Changes:
         self.era = ""
         """Empty for as long as the engine has the weights that it started with, and then its own."""
         self._tag = tag
-        # By an adapter's number, and by its name and path: what it was first seen as, or `None` once that has changed.
+        # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
 
@@ -38,7 +38,8 @@ class Changes:
                 self.begin_era(f"its workers have run {method!s:.50}")
 
         def adding(lora_request: Any) -> None:
-            self.of_adapter(lora_request)
+            # One on a hub is unknown only until this call has downloaded it.
+            self.of_adapter(lora_request, warns=False)
 
         watch(engine_core, "collective_rpc", called)
         watch(engine_core, "add_lora", adding)
@@ -48,23 +49,33 @@ class Changes:
             log.warning("this engine may have new weights, and so stops sharing KV as it did: %s", why)
         self.era = secrets.token_hex(16)
 
-    def of_adapter(self, adapter: Any) -> str | None:
+    def of_adapter(self, adapter: Any, *, warns: bool = True) -> str | None:
         """Empty for no adapter, and `None` for one that cannot be identified."""
         if not adapter:
             return ""
         name, path, found = adapter.lora_name, adapter.lora_path, ""
+        # First, since one that cannot be identified takes the place of another all the same.
+        self._see(adapter.lora_int_id, (name, path))
         try:
             state = adapter_state(path)
             found = state if isinstance(state, str) else self._digest(Path(path).expanduser(), state)
-            seen, keys = (name, path, state), [adapter.lora_int_id, (name, path)]
-            if changed := [key for key in keys if self._first_seen.setdefault(key, seen) != seen]:
-                self._first_seen |= dict.fromkeys(changed)
+            self._see((name, path), state)
+            if self.was_replaced(adapter):
                 raise Unidentified("the adapter has been replaced")
         except (Unidentified, OSError) as why:
             if not self._tag:
-                warn(path, str(why))
+                if warns:
+                    warn(path, str(why))
                 return None
         return hashlib.sha256(repr([name, path, adapter.is_3d_lora_weight, found]).encode()).hexdigest()
+
+    def was_replaced(self, adapter: Any) -> bool:
+        keys = [adapter.lora_int_id, (adapter.lora_name, adapter.lora_path)]
+        return any(self._first_seen.get(key, "") is None for key in keys)
+
+    def _see(self, key: object, seen: object) -> None:
+        if self._first_seen.setdefault(key, seen) != seen:
+            self._first_seen[key] = None
 
 
 def adapter_state(path: str) -> Stamp | str:

@@ -17,6 +17,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorRole,
     KVConnectorTransferResults,
 )
+from vllm.v1.executor.abstract import Executor
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.request import RequestStatus
 
@@ -25,8 +26,11 @@ from ._layout import Layout, check_engine, model_facts, unsupported, weights_tag
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
+from ._start import note_files_at_each_start
 from ._tensors import Cuda, as_layers
 from ._worker import Worker
+
+note_files_at_each_start(Executor)
 
 # NixlConnector's.
 DEFAULT_LEASE_S = 30

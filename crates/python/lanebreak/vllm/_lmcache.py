@@ -13,11 +13,13 @@ from typing import Any
 import vllm
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
+from vllm.v1.executor.abstract import Executor
 
 from .._weights import Unidentified
 from ..lmcache import with_settings
 from ._changes import Changes, adapter_state
 from ._layout import model_facts, weights_of, weights_tag
+from ._start import note_files_at_each_start
 
 _OF_THE_CACHE = """cache_dtype kv_cache_dtype_skip_layers kv_cache_layout kv_sharing_fast_prefill block_size
 mamba_cache_dtype mamba_ssm_cache_dtype mamba_cache_mode""".split()
@@ -27,6 +29,8 @@ prefill_context_parallel_size""".split()
 _OF_DRAFTS = ["method", "model", "revision", "quantization"]
 # Begins each salt that is made here, so that a client cannot give one of those as its own.
 _SALT_MARK = "lanebreak-"
+
+note_files_at_each_start(Executor)
 
 
 @dataclass
@@ -109,7 +113,9 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
 
     def _weights_with(self, adapter: Any) -> str | None:
         """Empty for those that the model's name stands for, and `None` for unknown ones."""
-        if (identity := self._changes.of_adapter(adapter)) is None:
+        identity = self._changes.of_adapter(adapter)
+        # Whatever a tag says: the engine may have either version, and what it stores outlasts both.
+        if identity is None or (adapter and self._changes.was_replaced(adapter)):
             return None
         both = identity + self._changes.era
         return both and hashlib.sha256(both.encode()).hexdigest()[:32]
