@@ -232,6 +232,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
+| [A closed endpoint keeps its descriptors until it is dropped](bug-a-closed-endpoint-keeps-its-descriptors.md) | an independent review |
 
 ## Mended bugs
 
@@ -380,6 +381,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |
 | [The shutdown of an event loop made a stream that it cut look complete](bug-a-loops-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
 | [A closed `Cache` kept its descriptors until it was dropped](bug-a-closed-cache-kept-its-descriptors.md) | a test that failed by chance |
+| [A drain did not wait for the handlers of one-way messages](bug-a-drain-did-not-wait-for-one-way-handlers.md) | an independent review |
 | [A transfer took two drains of its server for one long one, and failed](bug-two-drains-were-taken-for-one.md) | a test that failed by chance |
 | [An engine with new weights loaded the KV of the old ones](bug-engines-shared-kv-across-weights.md) | an independent review |
 | [Forked clients gave their streams the same numbers](bug-forked-clients-drew-the-same-stream-numbers.md) | reading the code |

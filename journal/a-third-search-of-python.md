@@ -24,10 +24,10 @@ An independent review read all of the package and its connectors, and the parts 
 
 The suite passed five times, twice beside six busy loops on three cores without the proxies' tests. The test of draining streams passed 630 times, and 3,482 more with other lengths.
 
-## Seen, and left
+## Seen, and mended after a review
 
-- `drain` does not wait for the handler of a one-way message, which is answered as it starts. No promise says otherwise.
-- By reading: a stream that opens in the instant when a drain begins can be refused as `Overloaded`, and not as `Draining`. Both are "not executed".
-- By reading: a child of `fork` that drains its parent's LMCache connector takes the parent's wake-up, and gets no `ForkError` if nothing has completed.
+- `drain` [did not wait for the handler of a one-way message](bug-a-drain-did-not-wait-for-one-way-handlers.md).
+- By reading: a stream that opened in the instant when a drain began could be refused as `Overloaded`, and not as `Draining`. Both are "not executed". No test can reach that instant.
+- A child of `fork` that drained its parent's LMCache connector took the parent's wake-up. Now it gets a `ForkError`: `test_a_forked_child_cannot_take_the_wake_up_of_its_parents_connector`.
 
 Not covered: any GPU, a whole SGLang engine, a real hub or object store, uvloop, and any Python but 3.11.

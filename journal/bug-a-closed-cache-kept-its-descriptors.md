@@ -22,4 +22,8 @@ Closing an endpoint frees its ports, and dropping it frees its descriptors. Pyth
 
 ## Cost
 
-After `close`, `server_of` raises `Closed`. A closed `Endpoint` still keeps its own 15 or so until it is dropped.
+After `close`, `server_of` raises `Closed`. A closed `Endpoint` [still keeps its own](bug-a-closed-endpoint-keeps-its-descriptors.md).
+
+## Review
+
+An independent review read it for races between `close` and a batch, and found none: a batch keeps its own reference to the client.

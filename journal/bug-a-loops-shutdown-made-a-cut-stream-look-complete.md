@@ -25,3 +25,7 @@ A stream is not finished if the task that watches it has been cancelled too, as 
 ## Cost
 
 One more generator for each stream. It was not measured.
+
+## Review
+
+An independent review undid the fix, saw the three cases fail, and ran them twenty times with it beside other work. By reading, a loop closes all its generators in one turn, so the stream cannot finish between the two closings.

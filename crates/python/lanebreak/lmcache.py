@@ -10,6 +10,7 @@ connectors only if the engine has added those, by `with_settings`, or if a `tag`
 
 import hashlib
 import itertools
+import os
 import re
 import secrets
 import threading
@@ -22,6 +23,7 @@ from ._cache import ErrorLog, connect
 from ._log import contained, log
 from ._settings import Settings
 from ._typing import Unpack
+from .errors import ForkError
 
 Completion: TypeAlias = tuple[int, bool, str, list[bool]]
 """A batch's number, whether it succeeded, its first error or "", and a result for each key."""
@@ -56,7 +58,7 @@ class Connector:
     ) -> None:
         self._client, self._errors = connect(servers, timeout, streams, settings), ErrorLog()
         self._tag, self._own_tag, self._has_warned = tag, secrets.token_hex(16), False
-        self._bell = _native.Bell()
+        self._bell, self._process = _native.Bell(), os.getpid()
         self._numbers = itertools.count(1)
         self._lock = threading.Lock()
         # Each with whether an error for one key fails it. If not, that key is only a miss.
@@ -81,6 +83,9 @@ class Connector:
         return self._submit(self._client.delete(self._named(keys)))
 
     def drain_completions(self) -> list[Completion]:
+        # A child shares the bell's descriptor, and would take its parent's wake-up.
+        if os.getpid() != self._process:
+            raise ForkError(f"this was made in process {self._process}: make a new connector in the child")
         completions = []
         with self._lock:
             for number in self._bell.collect():

@@ -72,6 +72,42 @@ def test_a_forked_child_gets_a_clear_error_and_can_make_its_own_endpoint(peer):
     assert run_python(program, peer.address) == "True\nTrue\nTrue\n0 True\n"
 
 
+def test_a_forked_child_cannot_take_the_wake_up_of_its_parents_connector(peer):
+    program = """
+        import os, sys, lanebreak.lmcache, pytest
+        connector = lanebreak.lmcache.Connector([sys.argv[1]])
+        if os.fork() == 0:
+            pytest.raises(lanebreak.errors.ForkError, connector.drain_completions)
+            os._exit(0)
+        print(os.wait()[1])
+    """
+    assert run_python(program, peer.address) == "0\n"
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "del endpoint",
+        pytest.param(
+            "pass",
+            marks=pytest.mark.xfail(
+                reason="bug-a-closed-endpoint-keeps-its-descriptors", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_a_closed_endpoint_keeps_no_descriptors(then):
+    program = f"""
+        import os, lanebreak
+        before = len(os.listdir("/proc/self/fd"))
+        with lanebreak.Endpoint("127.0.0.1:0") as endpoint:
+            endpoint.connect(endpoint.address)
+        {then}
+        print(len(os.listdir("/proc/self/fd")) - before)
+    """
+    assert run_python(program) == "0\n"
+
+
 def test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way():
     program = """
         import threading, lanebreak
