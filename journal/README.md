@@ -224,7 +224,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
-| [Hosts whose cores are full lose more calls to a pause than they did](bug-full-hosts-lose-more-calls-to-a-pause.md) | an independent review |
 | [Heavy loss amid jitter passes for an overflow, and calls are shed](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) | an independent review |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [The child of a killed process keeps its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
@@ -408,6 +407,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [SGLang engines with two types of FP8, or other weights under one served name, shared their pages](bug-sglang-shared-pages-between-two-types-of-fp8.md) | an independent review |
 | [Short calls are refused while a burst of the same caller's long requests fills its session](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md) | an independent review |
 | [In the simulator, calls end after 2 s on a host whose only core is full](bug-simulated-calls-end-late-behind-a-backlog.md) | an independent review |
+| [Hosts whose cores were full lost more calls to a pause](bug-full-hosts-lose-more-calls-to-a-pause.md) | an independent review |
 | [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
 | [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |
 | [Without keys, a client could have a decoder load KV of its own making](bug-vllm-client-could-serve-its-own-kv.md) | reading the code |

@@ -1,30 +1,38 @@
-# Hosts whose cores are full lose more calls to a pause than they did
+# Hosts whose cores were full lost more calls to a pause
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
-It is a price of [the fix for long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md). In `lanebreak recovery paused-200 --seeds 11..19`, every host's one core is nearly full, and a third of them are paused for 0.8 s.
-Six of the eight seeds fail calls: 14,029 in all, and 4,405 at most. With that fix and those beside it switched off, two seeds fail 1,104.
-
-The fix stays. It is part of what keeps a third to a half of all calls from being shed amid jitter on idle links, and this needs hosts with almost no time to spare.
+It came with [the fix for long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md). In `lanebreak recovery paused-200 --seeds 11..19`, every host's one core is nearly full, and a third of them are paused for 0.8 s.
+Six of the eight seeds failed calls: 14,029 in all, and 4,405 at most. With that fix and those beside it switched off, two seeds failed 1,104.
 
 ## Cause
 
-A delay that wavers is believed without a cut (rule R6). With only that switched off, the eight seeds fail 48 calls. Probably the backlogs of many busy servers make a caller's round trips waver, though its own calls cause them.
+A delay that wavers was believed without a cut (rule R6). After a pause, the hosts' sockets hold queues of different lengths. Only 65 ms of such a wait is taken off a round trip, so their answers, mixed, wavered as jitter does.
+The callers then opened their windows on hosts that were already behind.
 
-## What was tried
+## Fix
 
-Nothing yet. The wavering could be judged for each peer by itself, since servers with different backlogs look like jitter when their answers are mixed.
+An answer says how long its request lay in the server's socket, and the caller knows how long the answer lay in its own. Once either has reached 65 ms, that trial believes no delay without a cut.
+
+| Calls that fail | Before | Now | If no delay is ever believed without a cut |
+|---|---|---|---|
+| `paused-200`, those eight seeds | 14,029 | 48 | 48 |
+| `paused-200`, 22 new seeds from 500 | 41,789, on sixteen | 2,902, on two | 2,902 |
+| 250 ms of jitter each way on idle links, the same seeds | 0 | 0 | 6,340 |
+| 300 ms | 29,588 | 29,588 | 66,291 |
+
+So these hosts, which have almost no time to spare, still fail calls on some seeds, [as they always have](bug-sweeps-for-answered-calls-overloaded-full-hosts.md). On the new seeds 1,072 of those calls end *unknown*, for 605 before.
 
 ## Test
 
-A marked test in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`, with its old seed and limit, and in `ambient_tests.rs`.
 
-    cargo test -p lanebreak-sim --test sim to_a_pause_on_any_seed
+    cargo test -p lanebreak-proto -p lanebreak-sim -- to_a_pause_on_any_seed some_of_it_is_in_a_socket
 
 ## Cost
 
-None.
+Long jitter that begins together with a pause must wait for its cut. With 250 ms each way, and a server that is paused for 0.2 s just after it begins, those 22 seeds fail 4,335 of 308,000 calls, for 292. A pause two seconds later fails none.

@@ -21,6 +21,8 @@ Two other loads fail calls on 1 seed of 12: 150 ms with 1% of loss, and 100 ms a
 | 350 ms | 53,444 | 15,250, on three |
 | 200 ms at 100 calls a second, of 4,800 | 360 | 212, on two |
 
+Those seeds flatter 300 ms: of 22 others, seven fail 29,588 of 308,000 calls. At 250 ms none of them fails, unless a server is paused just as the jitter begins.
+
 Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did.
 
 ## Cause
@@ -44,7 +46,7 @@ An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what 
 
 ## Cost
 
-[Hosts whose cores are full lose more calls to a pause](bug-full-hosts-lose-more-calls-to-a-pause.md).
+[Hosts whose cores were full lost more calls to a pause](bug-full-hosts-lose-more-calls-to-a-pause.md). That is mended: a delay that wavers needs its cut after all, if an answer has waited long in a socket.
 
 ## Review
 

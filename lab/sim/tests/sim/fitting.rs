@@ -40,10 +40,10 @@ fn hosts_whose_cores_are_full_lose_few_calls_to_a_pause() {
     assert_full_hosts_lose_few_calls(1);
 }
 
-/// The same on another seed. Three seeds of eight show it, and any change may move it to others.
+/// Rule R6. The same on a seed where the queues in their sockets once passed for jitter.
 #[test]
 fn hosts_whose_cores_are_full_lose_few_calls_to_a_pause_on_any_seed() {
-    may_fail("bug-full-hosts-lose-more-calls-to-a-pause", || assert_full_hosts_lose_few_calls(16));
+    assert_full_hosts_lose_few_calls(16);
 }
 
 fn assert_full_hosts_lose_few_calls(seed: u64) {
@@ -349,7 +349,7 @@ fn jitter_does_not_hide_an_overflowing_port() {
     assert_few_end_unknown(1..4, overflow_amid_jitter(3_000.0));
 }
 
-/// About one seed in sixty shows it, and any change may move it to another.
+/// A few seeds in a hundred show it, and any change may move it to another.
 #[test]
 fn jitter_hides_an_overflowing_port_on_no_seed() {
     may_fail("bug-jitter-hides-an-overflowing-port", || {

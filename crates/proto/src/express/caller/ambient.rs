@@ -7,6 +7,7 @@
 //! Other callers that keep a queue look the same, and would outbid each other. So there is no such finding once the delay has
 //! been seen to halve or to go, and none for a while after one that made the delay rise. But a queue moves smoothly, so what
 //! jitter does is no such sign. And where a delay goes up and down and nothing is lost, calls that wait need not wait for the cut.
+//! The answers of hosts whose sockets hold queues of different lengths go up and down too, but they say where they waited.
 //!
 //! Congestion casts doubt on a finding, unless the whole load has been carried under it. Then a queue only comes on top of it.
 
@@ -98,6 +99,7 @@ struct Trial {
     has_wavered: bool,
     has_dipped: bool,
     has_lost: bool,
+    has_met_socket_queue: bool,
     /// The delay has turned out to depend on what is sent.
     is_over: bool,
     thin_since: Option<Time>,
@@ -147,6 +149,11 @@ impl Ambient {
         self.trial.is_over |= self.delay.is_zero() && self.trial.smooth_samples >= SMOOTH_SAMPLES;
     }
 
+    /// A host has fallen behind, as after a pause. That delay does depend on what is sent, however much it wavers.
+    pub fn on_socket_queue(&mut self) {
+        self.trial.has_met_socket_queue = true;
+    }
+
     /// Takes an answer that speaks for the bottleneck. If it shows that the cuts were in vain, returns the window before them.
     pub fn on_answer(&mut self, now: Time, rtt: Duration, shows_loss: bool, window: Standing) -> Option<f32> {
         self.baseline.on_answer(shows_loss);
@@ -186,7 +193,8 @@ impl Ambient {
         let was_cut = trial.most_answers >= answers && trial.thin_since.is_some_and(|at| now >= at + time);
         // Jitter that has been proven explains the wavering, but not the rest of the delay.
         let wavers = trial.has_wavered && trial.smooth_samples == 0 && self.proven.is_zero();
-        let is_jitter = wavers && !trial.has_dipped && !trial.has_lost && !window.is_shallow;
+        let may_be_queue = trial.has_dipped || trial.has_lost || trial.has_met_socket_queue;
+        let is_jitter = wavers && !may_be_queue && !window.is_shallow;
         let cannot_wait = window.wait > (2 * sample).min(LAST_WAIT.saturating_sub(2 * sample));
         let has_evidence = was_cut || is_jitter && cannot_wait;
         let has_stayed = trial.has_stayed(sample, window) && trial.peak > window.target.max(LEAST_DELAY);

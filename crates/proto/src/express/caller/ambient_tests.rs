@@ -100,3 +100,19 @@ fn a_cut_has_worked_if_it_leaves_only_the_distance() {
     let mut rounds = Rounds::new(Standing { path: 80 * MS, ..BOUND });
     assert_eq!(rounds.play(20, 10, 80), None);
 }
+
+#[test]
+fn a_delay_that_wavers_needs_no_cut_unless_some_of_it_is_in_a_socket() {
+    let findings = [false, true].map(|is_in_socket| {
+        let mut rounds = Rounds::new(Standing { wait: 500 * MS, ..BOUND });
+        if is_in_socket {
+            rounds.ambient.on_socket_queue();
+        }
+        (0..600).any(|answer| {
+            rounds.now = rounds.now + MS;
+            let rtt = MS * [80, 120][answer % 2];
+            rounds.ambient.on_answer(rounds.now, rtt, false, rounds.window).is_some()
+        })
+    });
+    assert_eq!(findings, [true, false]);
+}

@@ -13,7 +13,7 @@ use crate::failure::{Doubt, Failure, Refusal};
 use crate::handoff::{PeersMessage, Report};
 use crate::path::Path;
 use crate::units::{SessionId, Time};
-use crate::wire::frame::{Frame, Says};
+use crate::wire::frame::{Echo, Frame, Says};
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 impl<T> Caller<T> {
@@ -90,9 +90,10 @@ impl<T> Caller<T> {
             is_repair || matches!(says, Says::Missing(..) | Says::Answered(_)) && !flight.is_parked();
         if earning.is_some() || shows_loss {
             let signal = session.signal(now, shows_loss.then_some(flight.timed_out_try_at), is_starved);
+            let longest_wait = says.echo().map_or(waited, |echo| echo.waited.max(waited));
             self.window.on_answer(
                 now,
-                Signal { age: flight.age(now), ..signal },
+                Signal { age: flight.age(now), met_socket_queue: longest_wait >= Echo::MAX_WAITED, ..signal },
                 &mut session.probation,
                 self.backlog.wait(now, self.peers.first_answering().is_some()),
             );

@@ -151,6 +151,7 @@ impl Session {
             fall: earlier.map(|earlier| earlier.saturating_sub(rtt)),
             lost_at,
             age: rtt,
+            met_socket_queue: false,
             is_starved,
         }
     }

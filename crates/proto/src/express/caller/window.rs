@@ -88,6 +88,8 @@ pub(super) struct Signal {
     pub lost_at: Option<Time>,
     /// How long ago the call left.
     pub age: Duration,
+    /// It waited in either socket for so long that not all of the wait is taken off `rtt`.
+    pub met_socket_queue: bool,
     /// Retries wait for the budget, which hides losses. They may be another peer's.
     pub is_starved: bool,
 }
@@ -192,7 +194,8 @@ impl Window {
         probation: &mut Probation,
         backlog: Option<Duration>,
     ) {
-        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, age, is_starved } = signal;
+        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, age, met_socket_queue, is_starved } =
+            signal;
         let wait = backlog.unwrap_or_default();
         if let Some(fall) = fall {
             let parts = FALL_PARTS[usize::from(self.limit.is_some())];
@@ -239,6 +242,9 @@ impl Window {
         }
         self.alpha += (f32::from(is_congested) - self.alpha) / GAIN_PARTS as f32;
         self.has_lost |= is_shallow || is_lost;
+        if met_socket_queue {
+            self.ambient.on_socket_queue();
+        }
         if was_behind || probation.is_on() || self.limit.is_none() {
             let path = if is_least_trusted { least_rtt } else { Duration::ZERO };
             let standing = Standing { limit: self.limit, wait, is_shallow, target, path };

@@ -9,6 +9,7 @@ const GOOD: Signal = Signal {
     fall: None,
     lost_at: None,
     age: US,
+    met_socket_queue: false,
     is_starved: false,
 };
 const LATE: Signal = Signal { rtt: Duration::from_millis(80), ..GOOD };
