@@ -17,11 +17,13 @@ It is the price of [the fix for the port that jitter hid](bug-jitter-hides-an-ov
 
 On real processes (`lanebreak lab --warm`), one run of the first row failed 3,479 of 12,000 calls, where the old code failed none.
 
-The fix stays. This needs a link that loses nearly half of all round trips, and most of these calls end *not executed*. Without the fix, 2 ms of jitter at an overloaded port leaves half of all calls *unknown*.
+The fix stays, because the old bug was worse: its fault is more common, and its calls could not safely be made again. This one needs a link that loses nearly half of all round trips.
+On forty new seeds, the second and third rows fail 22% of their calls, and 96% of those end *not executed*. On the same seeds without the fix, an overloaded port with 2 to 6 ms of jitter leaves 52% of all calls *unknown*, where it now leaves 0.2%.
 
 ## Cause
 
 At such a loss, repairs fall behind as they do at a port that overflows. Jitter then explains only half as much (rule R6), so enough losses count for the window to bind.
+The delay hardly tells the two apart. The middle round trip is about 0.6 of what jitter explains in the second row, 0.7 in the third, and 0.7 to 0.9 at the overloaded port.
 
 ## What was tried
 
@@ -29,6 +31,8 @@ At such a loss, repairs fall behind as they do at a port that overflows. Jitter 
 |---|---|
 | Counting only answers that are slower than two thirds or three quarters of what jitter explains | It sheds less, and hides the port again: at 3 ms of jitter, on 3 and on 10 seeds of 12 |
 | Counting only calls that left 100 to 250 ms ago, or four round trips more than now | Likewise, on up to 9 seeds |
+| Asking for a lead of 32 slow repairs, and not 16 | It sheds about a third as much. But at 2 and 3 ms the port leaves over 1,000 calls unknown on 29 runs of 80, for 2 |
+| Letting an answer that shows no loss take 2, 4 or 16 off that lead | The second row still sheds half as much or more, and more seeds hide the port |
 
 ## Test
 

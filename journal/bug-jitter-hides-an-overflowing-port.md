@@ -26,7 +26,7 @@ Kept: repairs keep up with a link that is merely lossy, and fall behind at a por
 | 3 ms | 24,020 | 35 | 263 |
 | 6 ms | 21,795 | 39 | 152 |
 
-That one seed keeps the bug open. It has not been traced.
+That seed and [a few others](#review) keep the bug open. They have not been traced.
 
 A trial of the loss by a cut was tried in two forms. Old losses go on showing long after a cut, so it took most overflows for lossy links, and some lossy links for overflows.
 
@@ -45,3 +45,6 @@ In `lab/sim/tests/sim/fitting.rs`. One has its old load and limit, and the other
 An independent review found that the first form of this fix left thousands unknown on about one seed in twenty: the slowest answers, which show the overflow best, counted against it. They now count for it.
 That form also put only 250 µs down to jitter, which nearly every answer over a lossy link exceeds. With 30% of loss each way and 3 ms of jitter, it failed 29,570 of 96,000 calls on eight seeds where none had failed. Now 512 of 720,000 fail, on one seed of sixty.
 On real processes (`lanebreak lab --warm`), one run of the test's load left 50 calls unknown, and the old code 24,064.
+
+A second independent review checked that change (3f8a63d5) on forty new seeds, and it holds. Its test of heavy loss fails without it. With 30% of loss and 3 ms of jitter 168 calls fail, for 132,890 without it, and at 2 ms the port leaves 4,433 unknown, for 22,225.
+But what remains is worse than the table says: of 51 seeds, three leave over 1,000 calls unknown at 2 ms, and one at 3 ms. Seed 7 leaves 10,566 and 3,184.
