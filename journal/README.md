@@ -226,6 +226,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
 | [Heavy loss amid jitter passes for an overflow, and calls are shed](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) | an independent review |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
+| [A server that may not look at its folder's path misses a mount over it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
 | [The child of a killed process keeps its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | an independent review |
@@ -393,6 +394,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A push that had failed in its commit, and was then dropped, still replaced its object](bug-a-dropped-push-that-had-failed-still-committed.md) | an independent review |
 | [A pull to `out/` replaced the file `out`](bug-a-pull-to-a-folders-path-replaced-a-file.md) | an independent review |
 | [A server whose own folder was renamed replaced the files in it](bug-a-server-followed-its-renamed-folder.md) | an independent review |
+| [A link was misjudged for want of a file descriptor](bug-a-link-was-misjudged-for-want-of-a-descriptor.md) | an independent review |
 | [A child of `fork` kept a draft locked](bug-a-forked-child-kept-a-draft-locked.md) | an independent review |
 | [Pulls to relative paths used up the file descriptors](bug-pulls-to-relative-paths-used-up-the-descriptors.md) | an independent review |
 | [A transfer never moved on from a name's dead address](bug-a-transfer-never-moved-on-from-a-dead-address.md) | an independent review |

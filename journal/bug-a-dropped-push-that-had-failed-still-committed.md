@@ -36,3 +36,5 @@ It found one that was not. A push was resumed at a second address of the same se
 It now tells both. The test is `a_push_that_was_resumed_at_another_address_of_its_server_withdraws_its_commit_there`.
 
 A process that ends as soon as its push has failed, as `cp` does, may still tell nobody. The server then has the old object or all of the new.
+
+A second review saw the new test fail without the change. By reading, a push that is dropped after a failure, and not resumed, tells only the address at which it asked to commit.

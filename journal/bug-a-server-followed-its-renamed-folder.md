@@ -27,4 +27,16 @@ The server does not follow the path to the new folder. Whoever could switch a li
 
 ## Cost
 
-Two more system calls for each piece. A server must be restarted after its folder, or one above it, is renamed or mounted over, even if it is read-only. One that may no longer look at the path cannot tell, and goes on.
+Two more system calls for each piece. A server must be restarted after its folder, or one above it, is renamed or mounted over, even if it is read-only.
+
+## Review
+
+An independent review saw the test fail without the fix. It served folders by links and by paths with `..`, on overlayfs, and under a bind mount of themselves, and none was refused. It mended three things, with tests in `crates/transfer/src/root_tests.rs`.
+
+- A server that could not look at its path went on, and replaced archived files: one run by another user below a private folder, or one whose link was switched to a forbidden place. It now asks `/proc` whether the folder, or a link on the way to it, has been renamed or removed. That costs a descriptor for each such link.
+- So did one whose path had become a loop of links.
+- One that called `chroot` after it had opened its folder refused everything.
+
+What such a server [still cannot see](bug-a-server-that-cannot-look-misses-a-mount.md) is an open bug.
+
+A folder that is renamed in the instant between the last check and the commit's own rename still gets the file, as if the commit had come first. Holding that call back with `strace` shows it. Linux has no rename that depends on where its folder is.

@@ -32,3 +32,6 @@ If the first address was only away for a moment, a dead second one costs another
 
 An independent review saw the test fail without the fix. `cp` still took a name's first address, however often it was run. It now pings each of several in turn, and takes the first that answers.
 That costs a round trip, and a second for each dead address. The test is `a_copy_by_name_passes_over_a_dead_address` in `lab/cli/tests/operating/copying.rs`. `ping` and `doctor` still examine the first address.
+
+A second review saw that test fail without the change. `cp` also reached a third address, of IPv6, and the second with a fixed `--bind` and with its key in a pipe.
+If only a later address lives, and has another key, `cp` reports the first as silent. `doctor` exits 1 if the first is dead, which is true to the guide: a program's first call by that name fails too.

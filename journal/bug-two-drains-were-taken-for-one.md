@@ -33,3 +33,5 @@ Over a round trip of 200 ms or more, a transfer waits for a draining server for 
 
 An independent review saw the test fail without the fix. An endpoint can stay drained for good, and where its refusals came 250 ms apart, each began the wait anew, so a transfer did not fail as the guide says.
 It now waits out 16 drains with no answer between them, and no more. The test is `a_peer_that_stays_drained_is_given_up_on_however_far_apart_its_refusals_are`.
+
+A second review saw that test fail without the limit. Sixteen such gaps take 4 s at least, so the limit ends no wait sooner than the guide says.

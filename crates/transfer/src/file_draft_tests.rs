@@ -367,3 +367,24 @@ fn a_draft_that_is_closed_is_free_though_a_copy_of_its_descriptor_is_open() {
     drop(draft);
     open().expect("it is still locked");
 }
+
+#[test]
+fn a_link_is_not_misjudged_for_want_of_a_descriptor_to_follow_it_with() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    lanebreak_test_support::in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        fs::write(there.path().join("file"), "").unwrap();
+        std::os::unix::fs::symlink("file", there.path().join("to-file")).unwrap();
+        std::os::unix::fs::symlink(".", there.path().join("to-folder")).unwrap();
+        let root = crate::root::Root::open(there.path()).unwrap();
+        let served = Place::served(root.into(), Path::new("to-folder")).unwrap();
+        let local = Place::local(&there.path().join("to-file")).unwrap();
+        let (folder, usual) = (local.folder().unwrap(), getrlimit(Resource::Nofile));
+        let first_free = File::open("/").unwrap().as_raw_fd() as u64;
+        setrlimit(Resource::Nofile, Rlimit { current: Some(first_free + 1), ..usual }).unwrap();
+        let verdicts = [&served, &local].map(|place| place.replaceable_occupant(&folder).map(drop));
+        setrlimit(Resource::Nofile, usual).unwrap();
+        assert!(verdicts.iter().all(|verdict| verdict.as_ref().is_err_and(is_shortage)), "{verdicts:?}");
+    });
+}

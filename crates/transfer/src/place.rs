@@ -97,9 +97,9 @@ impl Place {
     pub fn replaceable_occupant(&self, folder: &Dir) -> io::Result<Option<File>> {
         let Some(occupant) = self.occupant(folder)? else { return Ok(None) };
         let kind = occupant.metadata()?.file_type();
-        if kind.is_dir() || self.leads_to_a_folder(folder) {
+        if kind.is_dir() || kind.is_symlink() && self.leads_to_a_folder(folder)? {
             Err(io::ErrorKind::IsADirectory.into())
-        } else if kind.is_file() || kind.is_symlink() && (self.is_served() || self.is_plain_link(folder)) {
+        } else if kind.is_file() || kind.is_symlink() && (self.is_served() || self.is_plain_link(folder)?) {
             Ok(Some(occupant))
         } else {
             let reason = "it is not a regular file, and a transfer would replace it; give the path of a file";
@@ -108,31 +108,36 @@ impl Place {
     }
 
     /// A link in a served folder is followed only within that, since a peer sees the result.
-    fn leads_to_a_folder(&self, folder: &Dir) -> bool {
+    fn leads_to_a_folder(&self, folder: &Dir) -> io::Result<bool> {
         let Base::Served(root) = &self.base else {
             let flags = ONLY_TO_LOOK | OFlags::DIRECTORY;
-            return rustix::fs::openat(folder, &self.name, flags, Mode::empty()).is_ok();
+            return opens(rustix::fs::openat(folder, &self.name, flags, Mode::empty()).map_err(Into::into));
         };
         let by_an_absolute_path = || {
             let target = folder.read_link_contents(&self.name).ok()?;
             Some(Path::new(".").join(root.strip_from(&target)?))
         };
-        let is_folder = |path| root.folder().is_ok_and(|root| root.is_dir(path));
-        is_folder(self.path.join(&self.name)) || by_an_absolute_path().is_some_and(is_folder)
+        let is_folder = |path| opens(root.folder()?.open_dir(path));
+        Ok(is_folder(self.path.join(&self.name))? || by_an_absolute_path().map_or(Ok(false), is_folder)?)
     }
 
     /// Whether a link leads to a file or to nothing, and not by way of a descriptor, as `/dev/stdout` does.
-    fn is_plain_link(&self, folder: &Dir) -> bool {
-        match rustix::fs::openat2(
-            folder,
-            &self.name,
-            ONLY_TO_LOOK,
-            Mode::empty(),
-            ResolveFlags::NO_MAGICLINKS,
-        ) {
-            Ok(target) => File::from(target).metadata().is_ok_and(|target| target.is_file()),
-            Err(error) => error == rustix::io::Errno::NOENT,
+    fn is_plain_link(&self, folder: &Dir) -> io::Result<bool> {
+        let only_plain = ResolveFlags::NO_MAGICLINKS;
+        let target = rustix::fs::openat2(folder, &self.name, ONLY_TO_LOOK, Mode::empty(), only_plain);
+        match target.map_err(io::Error::from) {
+            Ok(target) => Ok(File::from(target).metadata().is_ok_and(|target| target.is_file())),
+            Err(error) if is_shortage(&error) => Err(error),
+            Err(error) => Ok(error.kind() == io::ErrorKind::NotFound),
         }
+    }
+}
+
+/// A shortage of descriptors is neither a yes nor a no.
+fn opens<T>(attempt: io::Result<T>) -> io::Result<bool> {
+    match attempt {
+        Err(error) if is_shortage(&error) => Err(error),
+        attempt => Ok(attempt.is_ok()),
     }
 }
 
