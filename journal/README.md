@@ -213,6 +213,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | an independent review |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | an independent review |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | an independent review |
+| [Bursts of long requests that run into each other are refused in part](bug-bursts-that-run-into-each-other-are-refused.md) | an independent review |
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | an independent review |
 | [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | reading the code |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | an independent review |

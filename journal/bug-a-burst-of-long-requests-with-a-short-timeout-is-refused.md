@@ -37,3 +37,6 @@ bursts under 0.5 s apart counted as one long overload. The count now begins agai
 A second review found that this made a lasting overload worse. Refused requests are recorded too, so the count began again and again. At three times the link, with a timeout of 150 ms,
 28,827 of 160,000 calls expired unanswered for 2,899, and 5,478 ended *unknown* for 1,578. The count now begins again only after a break of 50 ms as well, and such overloads fare as they did before.
 `a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another` fails without that. Six patterns of bursts, 100 to 450 ms apart, fail no call.
+
+A third found that the break cost bursts that come closer: with one every 90 ms, for half of the link, 3,374 of 84,000 calls failed where none had. In place of a break, the count now needs 50 ms in which no request has lacked the time to wait.
+`bursts_of_long_requests_with_hardly_a_break_between_them_are_served` has that load. Six lasting overloads end with the same counts as with the break. Bursts that [run into each other](bug-bursts-that-run-into-each-other-are-refused.md) still fail.

@@ -421,6 +421,47 @@ fn bursts_of_long_requests_that_keep_coming_are_served_like_the_first() {
     }
 }
 
+/// How many calls fail of so many `bursts` of `count` requests of 9 KB, over a link of 10 Gbit/s.
+fn failed_in_bursts(
+    memory_bytes: usize,
+    bursts: usize,
+    count: usize,
+    every: Duration,
+    timeout: Duration,
+) -> usize {
+    let mut network = Network::with(2, Config { memory_bytes, ..Config::default() });
+    let (page, mut calls) = (payload(9_000), Vec::new());
+    for _ in 0..bursts {
+        calls.extend(
+            (0..count)
+                .map(|_| network.start(1, NewCall { timeout, ..network.new_call(0, SINK, page.clone()) }).0),
+        );
+        network.run(every);
+    }
+    calls.into_iter().filter(|&call| network.finish(call).is_err()).count()
+}
+
+/// Rule O7. They need half of the link, and each is over only just before the next.
+#[test]
+fn bursts_of_long_requests_with_hardly_a_break_between_them_are_served() {
+    assert_eq!(failed_in_bursts(128 << 20, 14, 6_000, 90 * MS, 600 * MS), 0);
+}
+
+/// Rule O7. They need two thirds of the link.
+#[test]
+fn bursts_of_long_requests_that_run_into_each_other_are_served() {
+    let failed = |memory_bytes| failed_in_bursts(memory_bytes, 9, 4_000, 45 * MS, 300 * MS);
+    assert_eq!(failed(1 << 30), 0, "CONTROL: they fail with much memory too");
+    lanebreak_test_support::expect_failure(
+        "bug-bursts-that-run-into-each-other-are-refused",
+        "calls failed",
+        || {
+            let failed = failed(128 << 20);
+            assert!(failed == 0, "{failed} calls failed");
+        },
+    );
+}
+
 /// Rule O7. A request that has been refused is recorded too, but that is no sign that a burst is over.
 #[test]
 fn a_lasting_overload_of_long_requests_is_not_taken_for_one_burst_after_another() {

@@ -46,8 +46,20 @@ const GOODBYE_RESETS: usize = 2;
 struct Common {
     tally: Tally,
     draining: bool,
-    /// The few sessions in which long requests find no room: since when, when one last did, and the highest of their numbers.
-    full: Vec<(SessionId, Time, Time, Seq)>,
+    /// The few sessions in which long requests find no room.
+    full: Vec<FullSpell>,
+}
+
+/// A time in which long requests keep finding a session full.
+#[derive(Debug)]
+struct FullSpell {
+    session: SessionId,
+    since: Time,
+    /// When the latest of them came, and their highest number.
+    last: Time,
+    highest: Seq,
+    /// Until this, it may be an overload and no burst.
+    overloaded_until: Time,
 }
 
 pub(super) struct Server {
