@@ -37,3 +37,5 @@ With a request held for 600 ms it still ran 300 ms after. By reading, a handler 
 Too much time fails no call, so the old bug was the lesser. `the_handler_of_a_request_that_was_held_on_its_way_is_dropped_at_the_deadline_that_it_was_shown` fails with that fix.
 
 In two runs of the audit's scene `heal`, handlers were shown up to 79 and 183 ms too much.
+
+A second review found the undoing complete. A stream's `Exchange::deadline` has the same fault, since it is reckoned from its `Open`'s.

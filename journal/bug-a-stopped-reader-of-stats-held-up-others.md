@@ -27,3 +27,7 @@ Readers share the newest copy, and the writer adds a copy if readers have stoppe
 ## Cost
 
 The scheduler's counters are copied whenever it has been used. That was not measured.
+
+## Review
+
+An independent review read `latest.rs` for races, and found none. The scheduler is changed in one place only, which publishes its figures before it lets go. The copies grow only with the readers that are in them at once.

@@ -71,3 +71,8 @@ Of 120 others with jitter, busy cores or loss at the receiver, 38 have a failed 
 Finding the urgent messages at the others' rate, or planning wholly at that, was no better.
 
 On one shared link (700 loads) and with little memory (150), the scout changed the errors about as much as another seed does, or less. It takes memory by the usual rules (A5).
+
+A second review ran 48 new loads with such a backlog. 6 have a failed call, for 38 before those two changes and 48 with no scout. But in the worst, three near senders beside 30 Mbit/s, 89 calls fail for 3 with no scout.
+
+It also ran 48 loads beside a member that keeps sending messages that can hardly fit. No other's call failed. When that member's flow was made to count as apart always, as lies about its timing might achieve, 569 did in 4 loads, and drops rose fourfold.
+The most memory in use rose by 8%. So this is one more way for a member to [take the link](../docs/security.md#against-a-member).
