@@ -27,7 +27,7 @@ The suite passed five times, twice beside six busy loops on three cores without 
 ## Seen, and mended after a review
 
 - `drain` [did not wait for the handler of a one-way message](bug-a-drain-did-not-wait-for-one-way-handlers.md).
-- By reading: a stream that opened in the instant when a drain began could be refused as `Overloaded`, and not as `Draining`. Both are "not executed". No test can reach that instant.
+- By reading: a stream that opened in the instant when a drain began could be refused as `Overloaded`, and not as `Draining`. Both are "not executed". `a_stream_that_opens_as_a_drain_begins_is_not_told_of_an_overload` races the two 500 times, and failed three runs of three with the old order.
 - A child of `fork` that drained its parent's LMCache connector took the parent's wake-up. Now it gets a `ForkError`: `test_a_forked_child_cannot_take_the_wake_up_of_its_parents_connector`.
 
 Not covered: any GPU, a whole SGLang engine, a real hub or object store, uvloop, and any Python but 3.11.

@@ -218,7 +218,7 @@ impl Endpoint {
 
     /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
     /// begun, in case that answer is lost and asked for again. It waits up to two seconds for the handlers of one-way
-    /// messages, and not at all for this endpoint's own calls.
+    /// messages, and not at all for this endpoint's own calls. An inline handler may begin it, but must not wait for it.
     pub fn drain(&self) -> Step<()> {
         let (lanes, slot) = (&self.inner.lanes, Slot::until(Time::NEVER));
         // Whichever partition finishes last ends it.

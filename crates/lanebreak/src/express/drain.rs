@@ -18,8 +18,8 @@ pub(super) struct Drain {
     waiters: Vec<Arc<Ending>>,
     /// When it ends, if no request is unfinished by then.
     ends_at: Time,
-    /// A one-way message has no deadline, so its handler is given as long as a call's can take.
-    patient_until: Time,
+    /// A one-way message has no deadline, so its handler is given as long as a call's can take, from the first drain.
+    patient_until: Option<Time>,
     /// The last check found unfinished requests, so one of them may have been answered only just now.
     was_busy: bool,
 }
@@ -28,12 +28,12 @@ impl Drain {
     pub fn add_waiter(&mut self, now: Time, waiter: Arc<Ending>) {
         self.waiters.push(waiter);
         self.ends_at = now + LINGER;
-        self.patient_until = now + MAX_TIMEOUT;
+        self.patient_until.get_or_insert(now + MAX_TIMEOUT);
     }
 
     /// How many of the one-way messages' running `handlers` it waits for.
     pub fn awaited(&self, now: Time, handlers: &AtomicUsize) -> usize {
-        if now < self.patient_until { handlers.load(Acquire) } else { 0 }
+        if self.patient_until.is_some_and(|until| now < until) { handlers.load(Acquire) } else { 0 }
     }
 
     /// When [`Self::check`] must be called at the latest.

@@ -23,3 +23,12 @@ fn a_drain_waits_for_the_handlers_of_one_way_messages_as_long_as_for_a_call() {
     drain.add_waiter(ms(500), Ending::new(Slot::until(Time::NEVER)).into());
     assert_eq!([2_399, 2_400].map(|at| drain.awaited(ms(at), &3.into())), [3, 0]);
 }
+
+#[test]
+fn a_second_drain_gives_the_handlers_of_one_way_messages_no_more_time() {
+    let mut drain = Drain::default();
+    for at in [500, 1_500] {
+        drain.add_waiter(ms(at), Ending::new(Slot::until(Time::NEVER)).into());
+    }
+    assert_eq!([2_399, 2_400].map(|at| drain.awaited(ms(at), &3.into())), [3, 0]);
+}

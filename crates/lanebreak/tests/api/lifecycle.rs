@@ -95,9 +95,25 @@ fn a_drain_waits_for_the_handler_of_a_one_way_message() {
     let (running, began) = (responders.recv().unwrap(), std::time::Instant::now());
     let mut drains = server.drain().into_calls();
     std::thread::sleep(Duration::from_millis(300));
-    assert!(drains[0].try_result().is_none() || began.elapsed() >= lanebreak::MAX_TIMEOUT);
+    let early = drains[0].try_result();
+    assert!(early.is_none() || began.elapsed() >= lanebreak::MAX_TIMEOUT);
     drop(running);
-    drains.remove(0).wait().unwrap();
+    early.unwrap_or_else(|| drains.remove(0).wait()).unwrap();
+}
+
+#[test]
+fn a_one_way_handler_that_waits_for_a_drain_does_not_wait_for_ever() {
+    let (server, client, (drained, drains)) = (bind(builder()), bind(builder()), mpsc::channel());
+    let own = server.clone();
+    let stop = Handler::blocking(move |_| {
+        drained.send(own.drain().wait()).unwrap();
+        Ok("".into())
+    });
+    server.handle("stop", stop);
+    client.send(server.address(), "stop", "").wait().unwrap();
+    let results = drains.recv_timeout(Duration::from_secs(30));
+    server.close();
+    assert!(results.unwrap().iter().all(Result::is_ok));
 }
 
 #[test]

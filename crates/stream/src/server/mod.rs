@@ -4,6 +4,8 @@
 //! Any other is kept in the [`Table`].
 
 #[cfg(test)]
+mod drain_tests;
+#[cfg(test)]
 mod liveness_tests;
 mod run;
 mod table;
@@ -19,7 +21,7 @@ use bytes::Bytes;
 use lanebreak::internal::{HandlerExt, RequestExt};
 use lanebreak::{Failure, Handler, HandlerError, Method, Refusal, Request};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use self::run::{Handling, Run};
@@ -147,17 +149,19 @@ impl Server {
         })
     }
 
+    fn take_place(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        // First, since a drain that begins at this instant takes every place, and is no overload.
+        let place = self.places.clone().try_acquire_owned();
+        if self.is_draining.load(Relaxed) { Err(Refusal::Draining) } else { place.map_err(|_| NO_PLACE) }
+    }
+
     async fn open(&self, key: Key, call: &Request, time_left: Option<Duration>, first: Chunk) -> Chunk {
-        if self.is_draining.load(Relaxed) {
-            return Chunk::failing(Failure::NotExecuted(Refusal::Draining));
-        }
         if call.metadata().len() > METADATA_BYTES {
             return Chunk::failing(Failure::NotExecuted(Refusal::TooLarge));
         }
-        let Ok(place) = self.places.clone().try_acquire_owned() else {
-            // A drain that has only just begun takes every place.
-            let refusal = if self.is_draining.load(Relaxed) { Refusal::Draining } else { NO_PLACE };
-            return Chunk::failing(Failure::NotExecuted(refusal));
+        let place = match self.take_place() {
+            Ok(place) => place,
+            Err(refusal) => return Chunk::failing(Failure::NotExecuted(refusal)),
         };
         let (arrived, whole, place) = (Instant::now(), first.end.is_some(), Arc::new(place));
         let (deadline, requests, responses) =
