@@ -10,7 +10,7 @@ With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same
 adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran. **All of those are mended.** These still pass for the same weights:
 
 - Files that are replaced between an engine's loading and its connector's start, if no time of change shows it: by a mount, or on a file system whose clock is behind the host's or that keeps no such time.
-  That is left under SGLang, for a draft model, on the other hosts of a vLLM engine that spans several, and in a vLLM that is given `--disable-hybrid-kv-cache-manager` or its opposite and so may import the connector late.
+  That is left under SGLang, for a draft model, for a hub's cache, for files of the same names, lengths and times, on the other hosts of a vLLM engine that spans several, and in a vLLM that is given `--disable-hybrid-kv-cache-manager` or its opposite and so may import the connector late.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -69,3 +69,6 @@ A second review attacked the new rules. Real engines with a cache each shared a 
 - An adapter that could not be identified, when it was loaded in another's place, left that one known. Requests that were under way stored its KV under the other's name.
 - Under LMCache with a `weights_tag`, an engine that had loaded an adapter's old files stored under the digest of the new ones.
 - The log called a hub's adapter unknown just before it was downloaded, though it was then shared.
+
+A third review, with stand-ins, undid 27 of the rules one at a time. A test failed for each but LMCache's use of the list, which now has one. It also found that the list was compared before the files were hashed,
+so a mount during those minutes gave the old weights the new ones' identity. It is now compared afterwards: `test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`.

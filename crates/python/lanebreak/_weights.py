@@ -51,6 +51,7 @@ def identify(
     load_format: str = "auto",
     download_dir: str | None = None,
     doubt: str | None = None,
+    have_changed: Callable[[], bool] = lambda: False,
 ) -> str:
     """Of the weights that this process has loaded from a file, a folder or a hub, unless there is a `doubt`."""
     path, found = Path(source).expanduser(), ""
@@ -62,6 +63,9 @@ def identify(
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
+        # Only now, since hashing can take minutes.
+        if have_changed():
+            raise Unidentified("their files have changed since the engine began to start")
         if doubt:
             raise Unidentified(doubt)
     except (Unidentified, OSError) as why:

@@ -143,6 +143,17 @@ def test_an_adapter_is_known_only_while_its_files_are_those_that_were_first_seen
     assert len({old, new, *salts}) == 2 + len(salts)
 
 
+def test_an_engine_notes_its_files_before_it_loads_them(engine, tmp_path):
+    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
+    importlib.import_module("lanebreak.vllm._lmcache")
+    model, transfer = {"model": str(tmp_path)}, {"kv_connector_extra_config": {}}
+    (tmp_path / "model.safetensors").write_text("old")
+    executor.get_class(Unset(model_config=Unset(**model), kv_transfer_config=Unset(**transfer)))
+    (tmp_path / "model.safetensors").write_text("newer")
+    ours, theirs = engine(model=model, kv_transfer=transfer), engine(model=model)
+    assert ours.scheduler_adapter.model_name != theirs.scheduler_adapter.model_name
+
+
 def test_a_tag_does_not_vouch_for_an_adapter_that_was_seen_to_be_replaced(engine, tmp_path):
     def tagged():
         return engine(kv_transfer={"kv_connector_extra_config": {"weights_tag": "tag"}})

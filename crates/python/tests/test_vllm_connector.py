@@ -12,6 +12,7 @@ import numpy
 import pytest
 from stand_ins import request
 
+from lanebreak import _weights
 from lanebreak.vllm._layout import differences
 from lanebreak.vllm._pools import Layer
 
@@ -189,6 +190,21 @@ def test_files_that_change_as_an_engine_starts_equal_none_whatever_their_times_s
     theirs = layout(load, model=str(tmp_path))
     assert "weights" in differences(layout(load, model=str(tmp_path), extra=extra), theirs)
     assert other == {"kv_connector": "Another"}
+
+
+def test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_loaded(
+    load, tmp_path, monkeypatch
+):
+    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
+    load("_connector")
+    extra, weights, digest = {}, tmp_path / "model.safetensors", _weights.digest
+    weights.write_text("old")
+    transfer = Unset(kv_connector_extra_config=extra)
+    executor.get_class(Unset(model_config=Unset(model=str(tmp_path)), kv_transfer_config=transfer))
+    with monkeypatch.context() as patch:
+        patch.setattr(_weights, "digest", lambda *files: weights.write_text("newer") and digest(*files))
+        ours = layout(load, model=str(tmp_path), extra=extra)
+    assert "weights" in differences(ours, layout(load, model=str(tmp_path)))
 
 
 def test_an_engine_that_has_its_weights_from_those_that_it_joined_agrees_with_none(load, monkeypatch):

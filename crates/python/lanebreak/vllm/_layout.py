@@ -95,8 +95,6 @@ def weights_of(model: Any, config: Any, loading: Any = None) -> str:
     doubts = [f"some come from its {name}" for name in _OTHER_MODELS if getattr(model.hf_config, name, None)]
     if os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
         doubts.append("they come from the engines that it has joined")
-    if have_files_changed(model, config):
-        doubts.append("their files have changed since the engine began to start")
     return identify(
         # For an object store, `model` is a copy of the configuration alone.
         model.model_weights or model.model,
@@ -105,6 +103,7 @@ def weights_of(model: Any, config: Any, loading: Any = None) -> str:
         load_format=(loading or config.load_config).load_format,
         download_dir=(loading or config.load_config).download_dir,
         doubt=", and ".join(doubts),
+        have_changed=lambda: have_files_changed(model, config),
     )
 
 
