@@ -27,3 +27,4 @@ After `close`, `server_of` raises `Closed`. A closed `Endpoint` [still keeps its
 ## Review
 
 An independent review read it for races between `close` and a batch, and found none: a batch keeps its own reference to the client.
+Another undid the fix, and its test counted 16.

@@ -14,7 +14,11 @@ Other threads and event loops may still wait on those descriptors, so `close` on
 
 ## Why it is open
 
-No fix was tried. [The cache's](bug-a-closed-cache-kept-its-descriptors.md) was to drop the client, but an endpoint is also held by its readers, transfers and streams, and gives its address and metrics after `close`.
+They are ten sockets, five eventfds and a timer, and an epoll if it serves. Their numbers are used without a lock by any thread that still has the endpoint, so closing them could have it write to whatever took the number next.
+
+[The cache's fix](bug-a-closed-cache-kept-its-descriptors.md) was tried by hand: once a closed Python endpoint drops both its native endpoint and its transfers, all of them go. But then none of its methods works.
+Each call, step, stream and transfer gets its `Closed` from the closed lanes, in its own form, and the address, metrics and suspects are read there too. All those would need a second way for a closed endpoint,
+and each call a lock to choose. That is too much for this bug, and would leave Rust's `Endpoint` as it is. Drop an endpoint once it is closed.
 
 ## Test
 
