@@ -39,4 +39,4 @@ An independent review saw the test fail without the fix. It served folders by li
 
 What such a server [still cannot see](bug-a-server-that-cannot-look-misses-a-mount.md) is an open bug.
 
-A folder that is renamed in the instant between the last check and the commit's own rename still gets the file, as if the commit had come first. Holding that call back with `strace` shows it. Linux has no rename that depends on where its folder is.
+A folder that is renamed in the instant between the last check and the commit's own rename still gets the file, which is [open too](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md).

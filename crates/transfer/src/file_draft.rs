@@ -117,6 +117,8 @@ impl Draft for FileDraft {
         if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
             return Err(start_again());
         }
+        #[cfg(test)]
+        tests::before_rename();
         publish(|| folder.rename(&self.hidden_name, &folder, &self.place.name).map(|()| version_of(&new)))?;
         sync(&folder_to_sync)
     }

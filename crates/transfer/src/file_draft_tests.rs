@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use lanebreak::{Endpoint, Key};
-use lanebreak_test_support::skip;
+use lanebreak_test_support::{expect_failure, skip};
 use tempfile::TempDir;
 
 use super::*;
@@ -18,6 +18,7 @@ const NOBODY: u32 = 65_534;
 type Hook = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) });
+thread_local!(static BEFORE_RENAME: RefCell<Option<Hook>> = const { RefCell::new(None) });
 static HOOKS: Mutex<Vec<(PathBuf, Synced, Hook)>> = Mutex::new(Vec::new());
 
 /// A draft is synced before its rename, and its folder after.
@@ -36,6 +37,10 @@ pub(crate) fn before_sync(file: &File) -> io::Result<()> {
     };
     let hook = lock(&HOOKS).extract_if(.., is_for_this).next();
     hook.map_or(Ok(()), |(.., hook)| hook())
+}
+
+pub(crate) fn before_rename() {
+    BEFORE_RENAME.take().into_iter().for_each(|hook| hook().unwrap());
 }
 
 fn at_next_sync(folder: &Path, synced: Synced, hook: impl FnOnce() -> io::Result<()> + Send + 'static) {
@@ -386,5 +391,20 @@ fn a_link_is_not_misjudged_for_want_of_a_descriptor_to_follow_it_with() {
         let verdicts = [&served, &local].map(|place| place.replaceable_occupant(&folder).map(drop));
         setrlimit(Resource::Nofile, usual).unwrap();
         assert!(verdicts.iter().all(|verdict| verdict.as_ref().is_err_and(is_shortage)), "{verdicts:?}");
+    });
+}
+
+/// As when the server is paused just there.
+#[test]
+fn a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file() {
+    expect_failure("bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file", "was replaced", || {
+        let outer = TempDir::new().unwrap();
+        let [latest, archive] = ["latest", "archive"].map(|name| outer.path().join(name));
+        fs::create_dir(&latest).unwrap();
+        fs::write(latest.join("file"), "old").unwrap();
+        let (draft, archived) = (filled_draft(&Folder::open(&latest).unwrap()), archive.join("file"));
+        BEFORE_RENAME.set(Some(Box::new(|| fs::rename(latest, archive))));
+        let _ = draft.commit();
+        assert_eq!(fs::read_to_string(archived).unwrap(), "old", "the archived file was replaced");
     });
 }
