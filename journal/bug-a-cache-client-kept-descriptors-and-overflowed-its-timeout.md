@@ -29,3 +29,5 @@ A closed client still keeps as many as one closed endpoint does, 15 there.
 ## Review
 
 An independent review saw both tests fail without the fix, and pass twenty times beside busy loops.
+
+The first test now waits up to 10 s for threads that are ending. A second review found that it has the same bound, with both clients still alive, and saw it fail without the fix.

@@ -28,3 +28,6 @@ After `close`, `server_of` raises `Closed`. A closed `Endpoint` [still keeps its
 
 An independent review read it for races between `close` and a batch, and found none: a batch keeps its own reference to the client.
 Another undid the fix, and its test counted 16.
+
+The test now waits up to 5 s for threads that are ending. An independent review found that it still demands that no descriptor is left, while the `Cache` is still referred to, so the bug would fail it.
+It no longer shows that they are gone at the moment when `close` returns. Only the ports are promised by then.

@@ -39,3 +39,6 @@ An independent review saw both tests fail without the fix. The changed test asse
 It undid one part. A first answer that was refused in an overload had become *unknown* too, and `UNKNOWN` in gRPC, against P85. But no answer of up to 256 bytes is ever refused (rule O7), and a server's refusal of a stream has five.
 So that is *executed* again: `a_stream_whose_first_answer_is_refused_was_executed`. Only the text of a proxy's own status could make a longer answer with no handler behind it, and it is now cut to fit:
 `a_status_that_doubts_or_denies_that_the_handler_ran_is_too_short_for_a_server_to_refuse`. Both failed before.
+
+A second review followed each way in which an answer is refused, and each status that is made before a handler begins, and found that this holds. But the cut to 184 bytes took the advice from a refused upload's status
+if its server's address had about 30 characters or more. Those statuses now leave the address out.

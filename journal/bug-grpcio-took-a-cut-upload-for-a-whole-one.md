@@ -5,8 +5,7 @@ Found as: an independent review
 Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
-or of its standby, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio,
-but for those in a sandbox.
+or of its standby, a sandbox, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio.
 
 ## How it showed
 
@@ -30,6 +29,11 @@ the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order 
   Uploads of 100 bytes to 9 MB a message were killed, or paused past their deadline, with slow and paused servers and with windows of 64 KiB. Of 100, 23 had looked complete. Now none of 1,700 did, some of which were cancelled instead, and no handler got a false byte. Of those, 360 went to grpcio 1.62 and 1.76.
 - **The standby dies.** Another is started within 0.25 s, and is given the uploads. An upload's head is not written before it has been handed over.
 - **There are no descriptors for the standby, or the connection is shared with another upload.** The upload is refused as not executed.
+- **A sandbox forbids what the standby needs.** Of 80 uploads that the proxy's death cut, 32 had looked complete where it forbade `exec`, and 3 where it forbade `splice`. Such uploads are now refused as not executed,
+  with what to allow. An upload waits until the standby has said that it is at work, since one that is killed for its `exec` seems to have been spawned.
+  `sendfile` from shared memory would not do for `splice`. In a model its shared offset was right after each of 200 kills, but wrong in 163 of 200 takeovers from a writer that was running, and at a deadline the standby cannot know that the proxy is not.
+  A bare `fork` was not tried. It would help only where `exec` alone is forbidden, and takes `unsafe`.
+- **There is no `/proc`.** No standby was started, and 16 of 24 looked complete. The program is now run by its name, and none did.
 - **The server stays frozen.** Its connection is kept for as long as its host answers TCP, where it was closed after ten minutes.
 - **The server's own timer** would fail the read too. It is 1.2 s late, so that the cut comes first.
 - **The server has no compression.** It gets the cut all the same. From 1.85 the core refuses that message, and before that protobuf's parser does.
@@ -43,8 +47,6 @@ and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOA
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
 - `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
-- A sandbox forbids what the standby needs. Uploads then pass, but of 80 that the proxy's death cut, 32 looked complete where it forbade `exec`, and 3 where it forbade `splice`.
-  A `fork` alone, and TCP's count of the bytes that it took, might do instead. Neither was tried: both take `unsafe`, and a wrong count would double or drop bytes.
 - The standby finishes a message, its step overflows the server's window, and the handler begins a read within the round trip before the cut comes. The core fails that read at once.
   It takes a handler that has not come to that message within 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now, 1 of 3,300 did, on busy cores, though that this was its cause is not shown.
   The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
@@ -83,6 +85,8 @@ Run them with:
 For such uploads only: each message is passed on only when it is whole. The handler is told of 1.2 s more than it has, and is still cancelled at the client's deadline.
 There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
 waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections: beyond a fifth of the proxy's limit, or beyond the server's.
+In a sandbox that forbids what the standby needs, such uploads fail where they used to pass. That includes unary calls with long requests, and servers in C++. `--no-standby` lets them pass, and the proxy's death can then look like their end.
+The first upload waits for the standby to start: about 0.01 s, or 0.1 s under Python's command.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
 See also [the question that the server is asked](bug-a-server-without-deflate-refused-every-upload.md).
@@ -107,7 +111,7 @@ with a drained proxy, and cut the upload after `SIGKILL`, `SIGQUIT` and `SIGABRT
 - The standby cut 0.4 s after the deadline, which closes the connection, so a pause of under 0.9 s could end calls that shared it. It now waits 0.9 s. That was found by reading, and has no test of its own.
 
 A fourth read the pipe for races between the proxy and the standby, and found none. Uploads of numbered messages that were cut or killed in a pause gave no handler a false or doubled one.
-But where a sandbox forbids `splice`, every upload failed. Such a socket is now written to plainly, so that the standby cannot finish a write: `a_write_that_could_not_be_spliced_is_not_staged`.
+But where a sandbox forbids `splice`, every upload failed. Such a socket was then written to plainly, so that the standby could not finish a write. Such uploads are now refused before they begin.
 It checked the test of the server's timer that was replaced by its opposite. That is right, but the old one stood for a pause that is now only an expected failure.
 
 A fifth attacked the finishing of messages. It killed the proxy in over 4,000 uploads of numbered messages, and no handler got a false or doubled one, or skipped any. Healthy uploads passed where a sandbox forbade
@@ -121,3 +125,6 @@ It mended three things, each with a test that failed before:
 - Without `memfd_create` no message was kept, and 3 of 80 looked complete. A file with no name in `/dev/shm` now does as well (`messages_are_kept_where_a_sandbox_forbids_memfd`).
 
 The changed tests are as strict. That of the death of both processes now stops the proxy first, or it would start another standby. That of a death in a message now lets the finished message pass, but not a false one.
+
+A sixth read the fifth's changes, and found no fault. It added the refusal in sandboxes and the start without `/proc`, whose tests in `test_proxies.py` failed before. The test that a write which cannot be spliced is not staged
+became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, and its cause was not found. Before the change none of 1,920 did, and earlier 1 of 3,300.

@@ -53,6 +53,9 @@ pub struct Out {
     /// The TCP address of the gRPC server, without TLS
     #[arg(long, value_name = "HOST:PORT")]
     upstream: String,
+    /// Start no second process, as where a sandbox forbids it. If the proxy then dies, grpcio can take a cut upload for a whole one
+    #[arg(long)]
+    no_standby: bool,
     #[command(flatten)]
     service: ServiceArguments,
 }
@@ -89,10 +92,13 @@ fn allow_all_descriptors() {
 
 /// This program again, even if its file has been replaced. Before `proxy out` its line may have Python and a script.
 fn standby_command() -> Option<Command> {
-    let line = std::fs::read("/proc/self/cmdline").ok()?;
-    let words = Vec::from_iter(line.split(|&byte| byte == 0).map(OsStr::from_bytes));
+    let (line, arguments) = (std::fs::read("/proc/self/cmdline"), Vec::from_iter(std::env::args_os()));
+    let words = match &line {
+        Ok(line) => Vec::from_iter(line.split(|&byte| byte == 0).map(OsStr::from_bytes)),
+        Err(_) => Vec::from_iter(arguments.iter().map(OsStr::new)),
+    };
     let (name, start) = words[..words.windows(2).position(|pair| pair == ["proxy", "out"])?].split_first()?;
-    let mut command = Command::new("/proc/self/exe");
+    let mut command = Command::new(if line.is_ok() { "/proc/self/exe".as_ref() } else { *name });
     command.arg0(name).args(start).args(["proxy", "standby"]);
     Some(command)
 }
@@ -116,8 +122,11 @@ impl In {
 impl Out {
     fn run(self, runtime: &Runtime) -> anyhow::Result<()> {
         resolve(&self.upstream)?;
-        let upstream =
-            standby_command().into_iter().fold(Upstream::new(&self.upstream)?, Upstream::with_standby);
+        let mut upstream = Upstream::new(&self.upstream)?;
+        if !self.no_standby {
+            let advice = "cannot tell how this program was run, to start its standby; give --no-standby";
+            upstream = upstream.with_standby(standby_command().context(advice)?);
+        }
         let server = Server::new(upstream.clone());
         let endpoint = self.service.builder()?.handle(METHOD, server.handler()).bind(&self.listen)?;
         self.service.run_and_finish(&endpoint, endpoint.address(), || {

@@ -8,6 +8,7 @@ from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM, SIGUSR1
 
+import confine
 import pytest
 from conftest import BINARY, own_address
 
@@ -76,10 +77,18 @@ def catches(process, signal):
     return int(mask, 16) >> (signal - 1) & 1
 
 
+def forbidding(call, action):
+    if call not in confine.NUMBERS:
+        pytest.skip("it needs this machine's numbers of system calls")
+    return [sys.executable, confine.__file__, call, action]
+
+
 class Rig:
-    def __init__(self, stack, descriptors):
+    def __init__(self, stack, descriptors=None, sandbox=(), flags=""):
         self.stack, self.upstream, outlet, self.inlet = stack, own_address(), own_address(), own_address()
-        self.far = self.proxy(f"out --listen {outlet} --upstream {self.upstream}", descriptors)
+        self.far = self.proxy(
+            f"out --listen {outlet} --upstream {self.upstream} {flags}", descriptors, sandbox
+        )
         self.near = self.proxy(f"in --listen {self.inlet} --peer {outlet}")
 
     def spawn(self, *command, **pipes):
@@ -87,9 +96,11 @@ class Rig:
         self.stack.callback(process.kill)
         return process
 
-    def proxy(self, line, descriptors=None):
+    def proxy(self, line, descriptors=None, sandbox=()):
         limit = ["sh", "-c", f'ulimit -n {descriptors} && exec "$@"', "sh"] if descriptors else []
-        process = self.spawn(*limit, BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE)
+        process = self.spawn(
+            *limit, *sandbox, BINARY, "proxy", *line.split(), "--no-key", stderr=subprocess.PIPE
+        )
         assert b"listening" in process.stderr.readline()
         return process
 
@@ -130,9 +141,9 @@ class Rig:
 
 
 @asynccontextmanager
-async def proxied_server(*options, descriptors=None):
+async def proxied_server(*options, **of_proxy_out):
     with ExitStack() as stack:
-        rig = Rig(stack, descriptors)
+        rig = Rig(stack, **of_proxy_out)
         async with asyncio.timeout(30):
             await rig.start_server(*options)
             async with grpc.aio.insecure_channel(rig.inlet, [("grpc.enable_http_proxy", 0)]) as rig.channel:
@@ -202,6 +213,48 @@ def test_an_upload_for_whose_standby_there_are_no_descriptors_is_not_executed():
             return await second.code(), (await second.trailing_metadata())["lanebreak-outcome"]
 
     assert asyncio.run(run()) == (grpc.StatusCode.UNAVAILABLE, "not-executed")
+
+
+@pytest.mark.parametrize(
+    ("call", "action", "advice"),
+    [("execve", "refuse", "exec"), ("execve", "kill", "exec"), ("splice", "refuse", "splice")],
+)
+def test_an_upload_for_whose_standby_a_sandbox_forbids_something_is_not_executed(call, action, advice):
+    async def run():
+        async with proxied_server("all", sandbox=forbidding(call, action)) as rig:
+            for _ in range(2):
+                upload = rig.channel.stream_unary("/Test/Upload")(timeout=10)
+                assert await upload.code() == grpc.StatusCode.UNAVAILABLE
+                assert (await upload.trailing_metadata())["lanebreak-outcome"] == "not-executed"
+                assert advice in (details := await upload.details()) and "--no-standby" in details
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("call", ["execve", "splice"])
+def test_with_no_standby_uploads_pass_in_a_sandbox_and_the_proxy_still_cuts_them(call):
+    async def run():
+        async with proxied_server("all", sandbox=forbidding(call, "kill"), flags="--no-standby") as rig:
+            await (await rig.begin_upload()).done_writing()
+            assert await rig.seen() == "complete"
+            (await rig.begin_upload()).cancel()
+            assert await rig.seen() == "cut"
+
+    asyncio.run(run())
+
+
+def test_an_upload_that_the_death_of_a_proxy_without_proc_cuts_does_not_look_complete():
+    sandbox = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh"]
+    if subprocess.run([*sandbox, "true"], capture_output=True, check=False).returncode:
+        pytest.skip("it needs a namespace for mounts")
+
+    async def run():
+        async with proxied_server("all", sandbox=sandbox) as rig:
+            _call = await rig.begin_upload()
+            rig.far.kill()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
 
 
 def test_the_signals_that_a_whole_service_is_sent_do_not_end_the_standby():

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use h2::{Reason, SendStream};
 use http::{HeaderMap, HeaderValue, Request, Uri, request};
 use http_body::Body;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, watch};
+use tokio::sync::{OnceCell, watch};
 use tokio::time::sleep;
 use tonic::{Code, Status};
 use tower::BoxError;
@@ -29,7 +29,7 @@ use tower::BoxError;
 use super::connection::{Connection, Probing};
 use super::pool::Pool;
 use super::socket::{Hold, Tap, and_reset, data_frame};
-use super::standby::{HANDOVER_DESCRIPTORS, RENEW_INTERVAL, Standby};
+use super::standby::{HANDOVER_DESCRIPTORS, Handover, NoStandby, RENEW_INTERVAL, Standby};
 use crate::proxy::data;
 use crate::proxy::frame::{MAX_PAYLOAD_BYTES, StreamId};
 use crate::proxy::whole_messages::WholeMessages;
@@ -122,7 +122,7 @@ fn refuses(response: &HeaderMap, encoding: &str) -> bool {
 /// What an upload needs to be left to a standby. It is taken before the upload starts, which can then still be refused.
 pub struct Reservation {
     standby: Arc<Standby>,
-    descriptors: OwnedSemaphorePermit,
+    handover: Handover,
     hold: Hold,
     tap: Arc<Tap>,
 }
@@ -130,17 +130,19 @@ pub struct Reservation {
 impl Reservation {
     pub fn new(standby: Arc<Standby>, pool: &Pool, connection: &Connection) -> Result<Self, BoxError> {
         let (tap, descriptors) = (connection.tap.clone(), pool.take_descriptors(HANDOVER_DESCRIPTORS));
-        let descriptors = descriptors.ok_or("the proxy has too many uploads; raise its `ulimit -n`")?;
-        let hold = tap.hold().ok_or("no connection is free; raise its and the proxy's `ulimit -n`")?;
-        Ok(Self { standby, descriptors, hold, tap })
+        let descriptors = descriptors.ok_or(NoStandby::Descriptors)?;
+        let hold = tap.hold().ok_or(NoStandby::Connection)?;
+        let handover = hold.with_socket(|socket| Handover::new(socket, descriptors));
+        Ok(Self { standby, handover: handover.ok_or("it closed the connection")??, hold, tap })
     }
 
     /// Lets the standby cut the upload on `stream` if this process cannot.
     pub fn hand_over(self, stream: StreamId, deadline: Option<Instant>) {
-        let Self { standby, descriptors, hold, tap } = self;
+        let Self { standby, mut handover, hold, tap } = self;
         let cut = and_reset(data_frame(stream, &false_message([0; RANDOM_BYTES])), stream);
         let due = deadline.and_then(|deadline| deadline.checked_add(STANDBY_LATE_BY));
-        hold.hand_over(stream, |socket| standby.hand_over(socket, &cut, due, descriptors).ok());
+        hold.with_socket(|socket| standby.hand_over(socket, &mut handover, &cut, due));
+        hold.hand_over(stream, handover);
         tokio::spawn(async move {
             while tap.renew(stream, &standby) {
                 sleep(RENEW_INTERVAL).await;

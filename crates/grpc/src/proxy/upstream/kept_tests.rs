@@ -22,7 +22,7 @@ async fn data_and_rest(left: usize, responds_at: usize) -> (Vec<u8>, Vec<u8>) {
     let token = eventfd(left as u32 + 1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap();
     let descriptors = [socket.into(), token, io::pipe().unwrap().0.into()];
     let cut = and_reset(data_frame(UPLOAD, CUT), UPLOAD);
-    tokio::spawn(watch(descriptors, Some(kept), cut, std::time::Duration::ZERO));
+    tokio::spawn(watch(descriptors, kept, cut, std::time::Duration::ZERO));
 
     let ((mut server, _), mut data) = (listener.accept().await.unwrap(), Vec::new());
     loop {

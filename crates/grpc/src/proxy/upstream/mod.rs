@@ -37,8 +37,8 @@ use tower::BoxError;
 use self::c_core::Reservation;
 use self::peeked::Peeked;
 use self::pool::{Lease, Pool};
-use self::standby::Standby;
 pub use self::standby::stand_by;
+use self::standby::{NoStandby, Standby};
 use super::data::{self, Received};
 use super::frame::StreamId;
 use super::whole_messages::{self, WholeMessages};
@@ -78,6 +78,7 @@ impl Upstream {
 
     /// Has a second process tell a server on gRPC's C core that its uploads were cut short, if this one dies or is paused
     /// past their deadlines. `command` must run [`stand_by`], and is started for the first such upload.
+    /// Where it cannot be, or a sandbox forbids what it needs, such uploads are refused as not executed.
     #[must_use]
     pub fn with_standby(self, command: Command) -> Self {
         Self { standby: Some(Arc::new(Standby::new(command))), ..self }
@@ -97,6 +98,9 @@ impl Upstream {
         attempts.count_begun();
         let not_reached = |why: BoxError| {
             attempts.count_refused();
+            if why.is::<NoStandby>() {
+                return status::not_executed(why);
+            }
             status::not_executed(format_args!(
                 "the gRPC server at {} cannot be reached: {why}",
                 self.pool.address
@@ -110,6 +114,9 @@ impl Upstream {
             let is_c_core = c_core::is_server_of(lease.connection());
             let whole = is_c_core.then(|| body.take_whole()).flatten();
             let reservation = if is_c_core && whole.is_none() {
+                if let Some(standby) = &self.standby {
+                    standby.start().await?;
+                }
                 c_core::prepare(&mut head, deadline, lease.connection()).await?;
                 let reserve = |standby| Reservation::new(standby, &self.pool, lease.connection());
                 self.standby.clone().map(reserve).transpose()?

@@ -119,12 +119,15 @@ impl Tap {
 pub struct Hold(Arc<Tap>);
 
 impl Hold {
-    /// Leaves the upload on `stream` to a standby too, until it is taken back. That is if `handover` succeeds.
-    pub fn hand_over(self, stream: StreamId, handover: impl FnOnce(BorrowedFd) -> Option<Handover>) {
-        let Some(tcp) = self.0.tcp.upgrade() else { return };
-        let Tcp { socket, written, .. } = &mut *lock(&tcp);
-        if let Some(handover) = handover(socket.as_fd()) {
-            written.hand_over(stream, handover);
+    /// `None` if it has closed.
+    pub fn with_socket<T>(&self, act: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
+        Some(act(lock(&*self.0.tcp.upgrade()?).socket.as_fd()))
+    }
+
+    /// Leaves the upload on `stream` to a standby too, until it is taken back.
+    pub fn hand_over(self, stream: StreamId, handover: Handover) {
+        if let Some(tcp) = self.0.tcp.upgrade() {
+            lock(&tcp).written.hand_over(stream, handover);
         }
     }
 }

@@ -24,7 +24,7 @@ const MARK_BYTES: usize = size_of::<u32>();
 pub struct Stage {
     reader: OwnedFd,
     writer: OwnedFd,
-    /// For a write. A user who has many pipes gets smaller ones. There is none where a sandbox forbids `splice`.
+    /// For a write. A user who has many pipes gets smaller ones.
     pub room: usize,
     is_taken: AtomicBool,
 }
@@ -40,8 +40,11 @@ pub struct Staged {
 impl Stage {
     pub fn new(socket: impl AsFd) -> io::Result<Self> {
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-        let can_splice = splice(&reader, None, socket, None, 1, SpliceFlags::NONBLOCK) == Err(Errno::AGAIN);
-        let room = if can_splice { fcntl_getpipe_size(&reader).unwrap_or(0).min(MAX_BYTES) } else { 0 };
+        match splice(&reader, None, socket, None, 1, SpliceFlags::NONBLOCK) {
+            Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
+            Err(forbidden) => return Err(forbidden.into()),
+        }
+        let room = fcntl_getpipe_size(&reader)?.min(MAX_BYTES);
         Ok(Self { reader, writer, room: room.saturating_sub(MARK_BYTES), is_taken: AtomicBool::new(false) })
     }
 

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::Errno;
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, sockopt,
@@ -26,7 +27,7 @@ use tokio::net::unix::pipe;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::kept::Kept;
 use super::socket::and_reset;
@@ -36,14 +37,35 @@ use crate::proxy::lock;
 
 /// A message to the standby is when a cut is due, and then its bytes.
 const MAX_MESSAGE_BYTES: usize = 128;
-/// With it go the socket, the token, the stage, and the kept messages unless a sandbox forbids those.
+/// With it go the socket, the token, the stage and the kept messages.
 const RIGHTS_SPACE: [MaybeUninit<u8>; rustix::cmsg_space!(ScmRights(4))] = [MaybeUninit::uninit(); _];
 /// For uploads that the standby has yet to hear of, as while it starts. One that finds no room is passed again.
 const CHANNEL_BYTES: usize = 4 << 20;
 /// An upload is without a standby for so long at most, when that has died.
 pub const RENEW_INTERVAL: Duration = Duration::from_millis(250);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Those of a [`Handover`].
 pub const HANDOVER_DESCRIPTORS: u32 = 4;
+
+/// Why an upload is refused: it could look complete if the proxy died. The text fits a brief status, with the advice first.
+#[derive(Debug, thiserror::Error)]
+pub enum NoStandby {
+    #[error("an upload needs the proxy's standby; allow {0}, or give --no-standby: {1}")]
+    Forbidden(&'static str, io::Error),
+    #[error("the proxy has too many uploads; raise its `ulimit -n`")]
+    Descriptors,
+    #[error("each upload needs a connection; raise the `ulimit -n` of the proxy and the server")]
+    Connection,
+}
+
+fn needs<E: Into<io::Error>>(calls: &'static str) -> impl Fn(E) -> NoStandby {
+    move |error| match error.into() {
+        error if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+            NoStandby::Descriptors
+        }
+        error => NoStandby::Forbidden(calls, error),
+    }
+}
 
 /// The proxy's way to its standby, which is started when an upload first needs it, and again if it has died.
 #[derive(Debug)]
@@ -61,35 +83,27 @@ struct Process {
 impl Standby {
     pub fn new(mut command: Command) -> Self {
         // What ends the proxy's group does not end it, and nobody waits for it to close their pipe.
-        command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
+        command.process_group(0).stdout(Stdio::piped()).stderr(Stdio::null());
         Self(Mutex::new(Process { command, running: None, started_at: Instant::now() }))
     }
 
-    /// The standby writes `cut` to `socket` once the result is dropped or it is `due`, if the token is on offer then or a write is staged.
-    pub fn hand_over(
-        &self,
-        socket: BorrowedFd,
-        cut: &[u8],
-        due: Option<Instant>,
-        descriptors: OwnedSemaphorePermit,
-    ) -> io::Result<Handover> {
-        let (token, stage) =
-            (eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?, Arc::new(Stage::new(socket)?));
+    /// Returns once a standby is at work. That it could be spawned shows nothing, since a sandbox may kill it for its `exec`.
+    pub async fn start(&self) -> Result<(), NoStandby> {
+        let failed = needs("it to fork and exec itself");
+        lock(&self.0).channel().map_err(&failed)?;
+        while !lock(&self.0).is_at_work().map_err(&failed)? {
+            sleep(START_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// The standby writes `cut` to `socket` once `handover` is dropped or it is `due`, if the token is on offer then or a write is staged.
+    pub fn hand_over(&self, socket: BorrowedFd, handover: &mut Handover, cut: &[u8], due: Option<Instant>) {
         let due =
             due.map_or(Duration::MAX, |due| host_time() + due.saturating_duration_since(Instant::now()));
         let due = u64::try_from(due.as_nanos()).unwrap_or(u64::MAX).to_be_bytes();
-        let (message, kept) = ([&due, cut].concat(), Kept::new().ok().map(Arc::new));
-        let mut handover = Handover {
-            message,
-            passed_to: None,
-            token,
-            is_on_offer: false,
-            stage,
-            kept,
-            _descriptors: descriptors,
-        };
-        let _ = lock(&self.0).pass(socket, &mut handover);
-        Ok(handover)
+        handover.message = [&due, cut].concat();
+        let _ = lock(&self.0).pass(socket, handover);
     }
 
     /// Passes `handover` again, if the standby that is running does not have it. One that keeps dying is not started for each upload.
@@ -106,9 +120,8 @@ impl Process {
         if self.is_running() && handover.passed_to == Some(self.started_at) {
             return Ok(());
         }
-        let (mut passed, mut space) =
-            (vec![socket, handover.token.as_fd(), handover.stage.reader()], RIGHTS_SPACE);
-        passed.extend(handover.kept.as_ref().map(Arc::as_fd));
+        let (passed, mut space) =
+            ([socket, handover.token.as_fd(), handover.stage.reader(), handover.kept.as_fd()], RIGHTS_SPACE);
         let mut rights = SendAncillaryBuffer::new(&mut space);
         rights.push(SendAncillaryMessage::ScmRights(&passed));
         let (message, flags) = ([IoSlice::new(&handover.message)], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
@@ -122,7 +135,15 @@ impl Process {
         self.running.is_some()
     }
 
+    /// Whether it has said so yet. Fails if it has ended.
+    fn is_at_work(&mut self) -> io::Result<bool> {
+        self.is_running();
+        let output = self.running.as_ref().and_then(|(child, _)| child.stdout.as_ref());
+        Ok(rustix::io::ioctl_fionread(output.ok_or_else(|| io::Error::other("it ended at once"))?)? > 0)
+    }
+
     fn channel(&mut self) -> io::Result<&OwnedFd> {
+        self.is_running();
         let running = match self.running.take() {
             Some(running) => running,
             None => {
@@ -153,11 +174,24 @@ pub struct Handover {
     pub is_on_offer: bool,
     /// Its closing is what the standby waits for.
     pub stage: Arc<Stage>,
-    pub kept: Option<Arc<Kept>>,
+    pub kept: Arc<Kept>,
     _descriptors: OwnedSemaphorePermit,
 }
 
 impl Handover {
+    /// Fails if a sandbox forbids any of what the standby would need to cut an upload on `socket`.
+    pub fn new(socket: impl AsFd, descriptors: OwnedSemaphorePermit) -> Result<Self, NoStandby> {
+        Ok(Self {
+            message: Vec::new(),
+            passed_to: None,
+            token: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(needs("eventfd2"))?,
+            is_on_offer: false,
+            stage: Arc::new(Stage::new(socket).map_err(needs("pipe2 and splice"))?),
+            kept: Arc::new(Kept::new().map_err(needs("memfd_create"))?),
+            _descriptors: descriptors,
+        })
+    }
+
     pub fn offer(&mut self, kept_left: u32) {
         let token = u64::from(kept_left) + 1;
         self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &token.to_ne_bytes()).is_ok();
@@ -191,6 +225,8 @@ pub async fn stand_by() -> io::Result<()> {
     let channel = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     channel.set_nonblocking(true)?;
     let (channel, mut uploads) = (UnixStream::from_std(channel)?, JoinSet::new());
+    // That it is at work. Not on the channel, which a proxy that died with this unread would reset.
+    let _ = rustix::io::write(io::stdout(), b"\n");
     loop {
         let (mut message, mut space) = ([0; MAX_MESSAGE_BYTES], RIGHTS_SPACE);
         let mut rights = RecvAncillaryBuffer::new(&mut space);
@@ -203,11 +239,11 @@ pub async fn stand_by() -> io::Result<()> {
             uploads.join_all().await;
             return Ok(());
         };
-        if let Some(RecvAncillaryMessage::ScmRights(mut passed)) = rights.drain().next()
-            && let Ok(always) = Vec::from_iter(passed.by_ref().take(3)).try_into()
+        if let Some(RecvAncillaryMessage::ScmRights(passed)) = rights.drain().next()
+            && let Ok([socket, token, stage, kept]) = <[_; _]>::try_from(Vec::from_iter(passed))
         {
             let due = Duration::from_nanos(u64::from_be_bytes(due));
-            uploads.spawn(watch(always, passed.next().map(Kept::from), cut.to_vec(), due));
+            uploads.spawn(watch([socket, token, stage], kept.into(), cut.to_vec(), due));
         }
         while uploads.try_join_next().is_some() {}
     }
@@ -215,7 +251,7 @@ pub async fn stand_by() -> io::Result<()> {
 
 pub(super) async fn watch(
     [socket, token, stage]: [OwnedFd; 3],
-    kept: Option<Kept>,
+    kept: Kept,
     cut: Vec<u8>,
     due: Duration,
 ) -> io::Result<()> {
@@ -234,7 +270,7 @@ pub(super) async fn watch(
     let mut socket = TcpStream::from_std(socket.into())?;
     socket.write_all(&rest).await?;
     if kept_left > 0 {
-        let (kept, head) = kept.zip(Head::read(&cut)).ok_or(io::ErrorKind::NotFound)?;
+        let head = Head::read(&cut).ok_or(io::ErrorKind::NotFound)?;
         if !kept.finish(kept_left, head.stream, &mut socket).await? {
             // The cut's own message could become the end of that one.
             return deliver(&and_reset(Vec::new(), head.stream), socket).await;

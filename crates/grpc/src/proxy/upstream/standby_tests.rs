@@ -23,7 +23,9 @@ async fn written_after(dying: fn(&Arc<Stage>, &std::net::TcpStream)) -> String {
     let (left, writer) = io::pipe().unwrap();
     let _ = rustix::pipe::splice(stage.reader(), None, writer, None, 1 << 10, SpliceFlags::NONBLOCK);
     let token = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).unwrap();
-    watch([socket.into(), token, left.into()], None, b"cut".into(), Duration::from_secs(60)).await.unwrap();
+    watch([socket.into(), token, left.into()], Kept::new().unwrap(), b"cut".into(), Duration::from_secs(60))
+        .await
+        .unwrap();
     reading.await.unwrap()
 }
 
@@ -52,16 +54,16 @@ async fn no_cut_follows_a_write_whose_rest_is_not_known() {
 
 /// The kernel refuses `splice` to what is appended to, as a sandbox may to anything.
 #[test]
-fn a_write_that_could_not_be_spliced_is_not_staged() {
+fn there_is_no_stage_for_a_socket_that_cannot_be_spliced_to() {
     let socket = std::fs::File::options().append(true).open("/dev/null").unwrap();
-    assert!(Arc::new(Stage::new(socket).unwrap()).put(&[IoSlice::new(b"a message")], 0).is_none());
+    assert!(Stage::new(socket).is_err());
 }
 
 #[test]
 fn a_proxy_that_wakes_in_a_write_that_was_taken_over_writes_nothing_more() {
-    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let (_server, socket) = io::pipe().unwrap();
     let descriptors = Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
-    let mut handover = standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap();
+    let mut handover = Handover::new(&socket, descriptors).unwrap();
     let mut staged = put(&handover.stage);
     assert_eq!(stage::take_rest(handover.stage.reader()).unwrap().0, b"a message ");
     assert_eq!(staged.write_to(&socket, usize::MAX).unwrap_err().kind(), io::ErrorKind::TimedOut);

@@ -77,7 +77,7 @@ impl Written {
 
     /// Where the messages of `stream` are kept, and how much of its data has been written, until it is taken back.
     pub fn kept_of(&mut self, stream: StreamId) -> Option<(Arc<Kept>, watch::Receiver<u64>)> {
-        Some((self.handover_of(stream)?.kept.clone()?, self.uploaded.subscribe()))
+        Some((self.handover_of(stream)?.kept.clone(), self.uploaded.subscribe()))
     }
 
     /// The next `bytes` of the data of `stream` have been kept.
@@ -125,7 +125,9 @@ impl Written {
         }
         self.offer_if_a_cut_may_follow();
         if let Some((upload, handover)) = self.place.upload.as_ref().zip(self.handover.as_ref()) {
-            handover.kept.iter().filter(|_| was_kept && upload.kept_left == 0).for_each(|kept| kept.clear());
+            if was_kept && upload.kept_left == 0 {
+                handover.kept.clear();
+            }
             self.uploaded.send_replace(upload.bytes);
         }
         written

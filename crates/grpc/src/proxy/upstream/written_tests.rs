@@ -1,5 +1,3 @@
-use std::os::fd::AsFd;
-use std::process::Command;
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
@@ -7,7 +5,6 @@ use tokio::sync::Semaphore;
 use super::*;
 use crate::proxy::upstream::socket::data_frame;
 use crate::proxy::upstream::stage::take_rest;
-use crate::proxy::upstream::standby::Standby;
 
 const UPLOAD: StreamId = 3;
 
@@ -31,11 +28,11 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
         Head { length: payload.len(), kind, flags, stream }.put(payload, &mut bytes);
         places.extend(is_place.then_some(bytes.len()));
     }
-    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let (_server, socket) = io::pipe().unwrap();
     for step in 1..=bytes.len() {
         let (mut written, mut at) = (Written::new(), 0);
         let descriptors = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        written.hand_over(UPLOAD, standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap());
+        written.hand_over(UPLOAD, Handover::new(&socket, descriptors).unwrap());
         while at < bytes.len() {
             let (taken, (first, rest)) = (step.min(bytes.len() - at), bytes[at..].split_at(1));
             let is_staged = written.stage(&[IoSlice::new(&bytes[at..at + taken])]).is_some();
@@ -53,10 +50,10 @@ fn a_cut_is_on_offer_only_between_messages_and_frames_however_the_writes_fall() 
 /// As when this user has so many pipes that new ones are small.
 #[test]
 fn of_a_write_that_is_too_long_for_the_pipe_the_frames_that_fit_are_staged() {
-    let (standby, (_server, socket)) = (Standby::new(Command::new("cat")), io::pipe().unwrap());
+    let (_server, socket) = io::pipe().unwrap();
     let (mut written, descriptors) =
         (Written::new(), Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
-    written.hand_over(UPLOAD, standby.hand_over(socket.as_fd(), b"cut", None, descriptors).unwrap());
+    written.hand_over(UPLOAD, Handover::new(&socket, descriptors).unwrap());
     assert!(
         written.write(&[IoSlice::new(&[0; PREFACE_BYTES])], || Poll::Ready(Ok(PREFACE_BYTES))).is_ready()
     );
