@@ -411,6 +411,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [SGLang engines with two types of FP8, or other weights under one served name, shared their pages](bug-sglang-shared-pages-between-two-types-of-fp8.md) | an independent review |
 | [Short calls are refused while a burst of the same caller's long requests fills its session](bug-short-calls-beside-a-burst-of-long-requests-are-refused.md) | an independent review |
 | [In the simulator, calls end after 2 s on a host whose only core is full](bug-simulated-calls-end-late-behind-a-backlog.md) | an independent review |
+| [A pause just as jitter began left the caller's window shut](bug-a-pause-amid-new-jitter-left-the-window-shut.md) | an independent review |
 | [Hosts whose cores were full lost more calls to a pause](bug-full-hosts-lose-more-calls-to-a-pause.md) | an independent review |
 | [Hosts whose cores were full failed tens of thousands of calls after a pause](bug-sweeps-for-answered-calls-overloaded-full-hosts.md) | an independent review |
 | [The turns of waiting messages took memory beyond `memory_bytes`](bug-turns-of-waiting-messages-took-memory-without-bound.md) | the test of one member that asks for too much, after other fixes |

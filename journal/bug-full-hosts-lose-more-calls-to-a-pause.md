@@ -35,4 +35,20 @@ In `lab/sim/tests/sim/fitting.rs`, with its old seed and limit, and in `ambient_
 
 ## Cost
 
-Long jitter that begins together with a pause must wait for its cut. With 250 ms each way, and a server that is paused for 0.2 s just after it begins, those 22 seeds fail 4,335 of 308,000 calls, for 292. A pause two seconds later fails none.
+Long jitter that begins together with a pause must wait for its cut. With 250 ms each way, and a server that is paused for 0.2 s just after it begins, those 22 seeds fail 4,335 of 308,000 calls, for 292. The same pause two seconds later fails none.
+That has an expected failure under [the open bug of long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md#test).
+
+## Review
+
+An independent review saw the simulated test fail without the fix, with 4,405 calls. On eight new seeds from 900, `paused-200` fails 3 calls with it and 815 without.
+It also tried pauses of 70 to 800 ms, of a server and of the caller, amid up to 300 ms of jitter. The cost was wider than is said above. Calls that fail on 24 seeds, of 336,000:
+
+| Jitter each way, and the pause | Without the fix | With it |
+|---|---|---|
+| 50 ms, the caller for 0.5 s as it begins | 109,284 | 197,640 |
+| 100 ms, a server for 0.8 s as it begins | 66,182 | 143,486 |
+| 250 ms, the caller for 0.5 s, two seconds later | 22,287 | 49,558 |
+| 250 ms, a server for 0.1 s twice a second | 0 | 8,412 |
+
+The first two rows were [an older bug](bug-a-pause-amid-new-jitter-left-the-window-shut.md), which is now mended. The last two remain.
+The fix stays: they need a quarter of a second of jitter as well as a pause, and the old bug needed only busy hosts and a pause.

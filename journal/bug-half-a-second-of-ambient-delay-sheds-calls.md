@@ -21,7 +21,10 @@ Two other loads fail calls on 1 seed of 12: 150 ms with 1% of loss, and 100 ms a
 | 350 ms | 53,444 | 15,250, on three |
 | 200 ms at 100 calls a second, of 4,800 | 360 | 212, on two |
 
-Those seeds flatter 300 ms: of 22 others, seven fail 29,588 of 308,000 calls. At 250 ms none of them fails, unless a server is paused just as the jitter begins.
+Those seeds flatter 300 ms: of 22 others, seven fail 29,588 of 308,000 calls. At 250 ms none of them fails, unless a host is paused.
+
+A pause makes less jitter enough, above all just as it begins. [On 24 seeds](bug-a-pause-amid-new-jitter-left-the-window-shut.md#fix), a server's pause of 0.8 s fails 5% of the calls at 100 ms, and 37% at 250 ms. The caller's own pause of 0.5 s fails 39% at 150 ms.
+At 250 ms that pause fails 27% even two seconds after the jitter began, and a server that is paused for 0.1 s twice a second fails 2%.
 
 Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did.
 
@@ -40,9 +43,9 @@ A floor from the first answer on helped at 300 ms, and harmed at 350. A least wi
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
+Three expected failures in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
 
-    cargo test -p lanebreak-sim --test sim -- a_third_of_a_second_of_jitter jitter_that_rises_on_a_long_path distance_is_no_queue
+    cargo test -p lanebreak-sim --test sim -- a_third_of_a_second_of_jitter long_jitter_that_begins jitter_that_rises_on_a_long_path distance_is_no_queue
 
 ## Cost
 

@@ -8,6 +8,14 @@ Status: open
 
 `lanebreak recovery` has stalls of 530 to 760 ms in its overloads, and of 1.9 s at `--scale 0.1`, where calls end *unknown*. After an outage of 0.4 s at 70% load the stall is 500 to 690 ms.
 
+These five cases break the rule on stalls in `lanebreak recovery --seeds 11`, at full size. They are counted here because each overloads the network, but their stalls have not been traced, and the test runs only the first, shrunk.
+
+| `overload-deep-5` | `packets-burst` | `overload-shallow-2` | `overload-shallow-5` | `deep-burst` |
+|---|---|---|---|---|
+| 1,279 ms | 851 | 561 | 559 | 553 |
+
+On that seed `shallow-800`, an outage of 0.8 s, stalls for 1.9 s and fails ten calls.
+
 ## Cause
 
 By reading: two losses at the longest timeout and a full queue take 250 + 250 + 213 ms. The 1.9 s is probably the retry budget's trickle, which is 68% of that smaller link, and goes to the calls nearest their deadline.

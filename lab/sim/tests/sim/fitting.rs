@@ -228,6 +228,38 @@ fn a_third_of_a_second_of_jitter_each_way_sheds_no_call() {
     });
 }
 
+/// Host 0 calls three others on idle links. Its jitter begins at 1 s, and one host is paused 0.1 s later.
+fn pause_amid_new_jitter(name: &'static str, jitter_us: f64, host: u32, pause_ms: u64) -> Load {
+    Load::new(name, rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4))
+        .with(Action::Jitter, 0..1, 1_000..9_000, jitter_us)
+        .with(Action::Pause, host..host + 1, 1_100..1_100 + pause_ms, 0.0)
+}
+
+/// Rule R6. The delay falls when the host has caught up, and that is not the cut's doing.
+#[test]
+fn a_pause_as_jitter_begins_leaves_no_window_shut() {
+    assert_no_errors(&[
+        pause_amid_new_jitter("paused-caller", 50_000.0, 0, 500),
+        pause_amid_new_jitter("paused-server", 50_000.0, 1, 800),
+    ]);
+}
+
+/// The same with more jitter, where a trial takes most of a call's time. About one seed in six shows it.
+#[test]
+fn long_jitter_that_begins_as_a_server_pauses_sheds_no_call() {
+    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
+        let load = pause_amid_new_jitter("jitter-250-ms-paused-server", 250_000.0, 1, 200);
+        assert_each_on(1..25, &[load], |load, workload, history| errors(workload, history, load.is_owed));
+    });
+}
+
+#[test]
+fn long_jitter_that_begins_as_the_caller_pauses_sheds_no_call() {
+    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
+        assert_no_errors(&[pause_amid_new_jitter("jitter-150-ms-paused-caller", 150_000.0, 0, 500)]);
+    });
+}
+
 /// Rule R6. A round trip grows to 0.36 s at most, on idle links, before the first trial has ended.
 #[test]
 fn jitter_that_rises_on_a_long_path_sheds_no_call() {

@@ -45,6 +45,8 @@ const REFUTED_FOR: Duration = Duration::from_secs(4);
 /// A window of fewer tries is shut. If it stays so for this long, the trial begins again.
 const SHUT_TRIES: f32 = 3.0;
 const RETRIAL_AFTER: Duration = Duration::from_secs(1);
+/// It also begins again after this many samples without a queue in a socket. That queue's end says nothing of the cut.
+const CAUGHT_UP_SAMPLES: u32 = 3;
 /// The delay is forgotten when answers have had under half of it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
 
@@ -100,6 +102,8 @@ struct Trial {
     has_dipped: bool,
     has_lost: bool,
     has_met_socket_queue: bool,
+    /// How many samples have ended since an answer last waited long in a socket, until the trial begins again for that.
+    samples_since_socket_queue: Option<u32>,
     /// The delay has turned out to depend on what is sent.
     is_over: bool,
     thin_since: Option<Time>,
@@ -152,6 +156,7 @@ impl Ambient {
     /// A host has fallen behind, as after a pause. That delay does depend on what is sent, however much it wavers.
     pub fn on_socket_queue(&mut self) {
         self.trial.has_met_socket_queue = true;
+        self.trial.samples_since_socket_queue = Some(0);
     }
 
     /// Takes an answer that speaks for the bottleneck. If it shows that the cuts were in vain, returns the window before them.
@@ -239,6 +244,10 @@ impl Trial {
         }
         let answers = std::mem::take(&mut self.sample);
         let sample = answers.total_rtt / answers.count;
+        self.samples_since_socket_queue = self.samples_since_socket_queue.map(|samples| samples + 1);
+        if self.samples_since_socket_queue > Some(CAUGHT_UP_SAMPLES) {
+            *self = Self { most_answers: self.most_answers, has_met_socket_queue: true, ..Self::default() };
+        }
         self.peak = self.peak.max(sample);
         self.smooth_samples = self.smooth_samples.saturating_add(1);
         if answers.total_fall * JITTER_PARTS > sample {
