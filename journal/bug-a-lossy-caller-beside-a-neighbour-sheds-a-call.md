@@ -17,7 +17,7 @@ Calls to the slow peer hold that one try for 130 ms each. The other peers answer
 
 ## What was tried
 
-A call that is about to be shed is now sent, if its peer has answered in under a quarter of the bottleneck's round trip (rule R7). It must have as long left as that peer's latest call took.
+A call that is about to be shed is now sent, if its caller has fewer than 32 calls and its peer has answered in under a quarter of the bottleneck's round trip (rule R7). It must have as long left as that peer's latest call took.
 What is left is a quick call to a peer whose latest handler took 750 ms. Without that condition none of the 300 runs fails, but a call to a slow handler would end *unknown* where it now ends *not executed*.
 
 To learn the jitter from fewer samples leaves 1 failure in 100. But callers that begin behind a full buffer then take it for jitter, and about 10,000 of their calls end *unknown*, against a limit of 5,000.
@@ -33,3 +33,12 @@ The part that is mended has `a_lossy_caller_sheds_no_call_to_a_prompt_peer_that_
 ## Cost
 
 A call that is so sent late ends *unknown*, and not *not executed*, if it is lost or its handler is slower than the last.
+Where 200 quiet callers overload a shallow port beside a slow peer, 8% fewer calls succeed, and 240 in 240,000 end *unknown* where 136 did. With 500 callers it is 10,700 where 9,600 did.
+
+## Review
+
+An independent review saw the test of the mended part fail without it. It found that the rule at first held for any caller, although a shallow port that overflows answers quickly too.
+Beside one slow peer, such an overload then passed unshed: 35,863 calls in 240,000 ended *unknown*, where 11 had. With the limit of 32 calls it is 11 again. The test is `a_slow_peer_does_not_let_an_overload_of_a_shallow_port_pass_unshed`, in `fitting.rs`.
+To pass only one call in 50 ms did as well there, but no longer helped the lossy caller.
+
+The expected failure asks of 300 draws what it asked of 20, and stops at the first breach, after 0.1 s. One draw in twenty fails, so chance will not make all pass.

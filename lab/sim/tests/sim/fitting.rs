@@ -375,6 +375,16 @@ fn assert_few_end_unknown(seeds: Range<u64>, load: Load) {
     });
 }
 
+/// Rule R7. The port's answers take 16 ms, which is quick beside the other peer's.
+#[test]
+fn a_slow_peer_does_not_let_an_overload_of_a_shallow_port_pass_unshed() {
+    let topology = Topology { port_buffer_bytes: 100_000, ..Topology::new(1, 12, 0.05, 1.0) };
+    let flood = Steps { request_bytes: 1_000, ..Steps::new(0..5_000, 12_000, 2..12, 0..1) };
+    let mut load = Load::new("overflow-beside-a-slow-peer", topology, flood);
+    load.steps.push(Steps::new(0..5_000, 4_000, 2..12, 1..2));
+    assert_few_end_unknown(1..3, load.with(Action::Jitter, 1..2, 300..5_000, 100_000.0));
+}
+
 /// Rule R6. Jitter could explain the port's delay, but its repairs fall behind.
 #[test]
 fn jitter_does_not_hide_an_overflowing_port() {
