@@ -14,7 +14,7 @@ A `clock` has 32 bits of microseconds, so one that old seems to be ahead, and is
 
 ## Fix
 
-A CLOCK names the call of the frame that it precedes, and a caller takes it only while that call is open.
+A CLOCK names the call of the frame that it precedes, and a caller takes it only while that call is open, or in the latest packet of a session that has had an answer in the past 20 minutes.
 
 ## Test
 
@@ -24,4 +24,10 @@ A CLOCK names the call of the frame that it precedes, and a caller takes it only
 
 ## Cost
 
-A change in wire version 2, of a field that was sent as 0. No packet is longer. A reading that comes after its call has ended is not used.
+A change in wire version 2, of a field that was sent as 0. No packet is longer. A reading that comes out of order, after its call has ended, is not used.
+
+## Review
+
+An independent review saw the test fail without the fix. It found that the fix at first took no reading whose call had ended. If the first answer after each pause came too late for its call, a caller never read the clock again.
+After half an hour at 100 parts in a million, a held request started late. That is mended, and has `a_caller_follows_a_drifting_clock_though_every_reading_names_a_call_that_has_ended`.
+The test vector already had a `seq` in its CLOCK, and the dissector does not open frames.

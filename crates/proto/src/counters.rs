@@ -47,7 +47,7 @@ counters! {
     sessions_confirmed,
     /// Sessions that their server turned out not to know any more.
     sessions_lost,
-    /// Sessions forgotten after long silence.
+    /// Sessions forgotten after long silence, or long without an answered call.
     sessions_forgotten,
     /// Calls that ended with a response.
     calls_ok,

@@ -116,6 +116,11 @@ impl Channel {
         self.sealer.1.seal(number, packet, header_bytes);
     }
 
+    /// Whether a packet with this number was sealed after all that have been opened.
+    pub fn is_latest(&self, number: u64) -> bool {
+        number >= self.seen.end()
+    }
+
     /// Decrypts a packet's frames into `scratch`, if the packet is new and authentic.
     pub fn open<'a>(
         &mut self,
@@ -139,7 +144,7 @@ impl Channel {
         if let Some(next) = other.filter(|_| epoch > self.opener.0) {
             self.opener = (epoch, next);
         }
-        if self.side == Side::Server && number >= self.seen.end() {
+        if self.side == Side::Server && self.is_latest(number) {
             self.path = path;
         }
         self.seen.record(number);

@@ -338,3 +338,49 @@ fn a_caller_that_was_paused_with_a_reading_in_its_socket_loses_no_call() {
         assert_eq!(network.hosts[0].express.counters().retransmits, u64::from(!has_session));
     }
 }
+
+/// Only checks have kept the session alive. A call's request is lost for a while, and the session is checked meanwhile.
+#[test]
+fn a_first_call_after_half_an_hour_of_checks_is_not_lost_with_its_session() {
+    for seconds in (19 * 60..31 * 60).step_by(20) {
+        let mut network = Network::new(2);
+        let began = network.now;
+        for at in (0..seconds).step_by(20).map(|at| 1_000 * at).chain([1_000 * seconds - 500]) {
+            network.run(began + at * MS - network.now);
+            let check = network.connect(0, 1);
+            assert!(network.finish(check).is_ok());
+        }
+        network.script = Box::new(|it| if it.bytes[0] == kind::FROM_CALLER { vec![] } else { on_time() });
+        let call = network.call(0, 1, ECHO, payload(10));
+        network.run(800 * MS);
+        network.connect(0, 1);
+        network.run(MS);
+        network.script = Box::new(|_| on_time());
+        assert_eq!(network.finish(call), Ok(payload(10)), "after {seconds} s");
+    }
+}
+
+/// The first answer after each pause comes too late for its call. The caller's clock gains what a crystal's may.
+#[test]
+fn a_caller_follows_a_drifting_clock_though_every_reading_names_a_call_that_has_ended() {
+    let mut network = Network::new(2);
+    let call_within = |network: &mut Network, timeout| {
+        let call = NewCall { issued: network.clock(0), timeout, ..network.new_call(1, ECHO, payload(10)) };
+        network.start(0, call).0
+    };
+    delay(&mut network, Duration::ZERO, 4 * MS);
+    network.echo(0, 1, 10);
+    for _ in 0..4_000 {
+        network.run(500 * MS);
+        network.hosts[0].ahead += MS / 20;
+        call_within(&mut network, 3 * MS);
+        network.run(5 * MS);
+        let call = call_within(&mut network, 100 * MS);
+        assert!(network.finish(call).is_ok());
+    }
+    let executed = network.executed.len();
+    delay(&mut network, 101 * MS, 4 * MS);
+    call_within(&mut network, 100 * MS);
+    network.run(1_000 * MS);
+    assert_eq!(network.executed.len(), executed);
+}

@@ -28,13 +28,14 @@ impl<T> Caller<T> {
         let packet = Sealed::<SessionHeader>::parse(packet)?;
         let id = SessionId(packet.header.session.get());
         let channel = &mut self.sessions.get_mut(&id).ok_or(Dropped::Stray)?.channel;
+        let (path, number) = Path::unpack(packet.header.number.get());
+        let is_latest = channel.is_latest(number);
         let (peer, mut body) = (channel.peer, channel.open(&packet, scratch)?);
         self.stop_watching(now, peer);
-        let (path, _) = Path::unpack(packet.header.number.get());
         self.paths.on_packet(path);
         let mut read_frames = || {
             while let Some((frame, data)) = Frame::read(&mut body)? {
-                self.handle_frame((now, arrived_at), (id, path), frame, data, shared)?;
+                self.handle_frame((now, arrived_at), (id, path, is_latest), frame, data, shared)?;
             }
             Ok(())
         };
@@ -46,15 +47,15 @@ impl<T> Caller<T> {
     fn handle_frame(
         &mut self,
         (now, arrived_at): (Time, Time),
-        (id, path): (SessionId, Path),
+        (id, path, is_latest): (SessionId, Path, bool),
         Frame { seq, says }: Frame,
         data: &[u8],
         shared: &mut Shared<T>,
     ) -> Result<(), Dropped> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         if let Says::Clock(reading) = says {
-            // Only an open call shows that the reading is not so old as to have come round (rule D4).
-            if session.find(seq).is_some() {
+            // Either shows that the reading is not so old as to have come round (rule D4).
+            if session.find(seq).is_some() || is_latest && session.has_had_answer(now) {
                 session.clock.on_reading((now, arrived_at), reading);
             }
             return Ok(());

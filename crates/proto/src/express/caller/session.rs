@@ -25,6 +25,8 @@ use crate::wire::frame::{Echo, Says};
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
 /// An unused session is forgotten after this long, well before its server forgets it.
 pub(super) const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// So is one that has had no answer for this long, well before its server would replace it under an open call (rule D4).
+const UNANSWERED_FOR: Duration = Duration::from_secs(20 * 60);
 /// When this many calls have ended unknown to the server, it is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
 
@@ -164,12 +166,20 @@ impl Session {
 
     /// When to look at the session again, or `None` to forget it. An unused one gives up its spare memory.
     pub fn review(&mut self, now: Time) -> Option<Time> {
+        if self.open.is_empty() && !self.has_had_answer(now) {
+            return None;
+        }
         if !self.open.is_empty() || now < self.used_at + CALL_LIFETIME {
             return Some(now + CALL_LIFETIME);
         }
         self.open.shrink_to_fit();
         self.unacknowledged = Ranges::default();
         Some(self.used_at + FORGET_AFTER).filter(|&at| at > now)
+    }
+
+    /// Whether it was opened, or had a call answered, so lately that no reading since can have come round (rule D4).
+    pub fn has_had_answer(&self, now: Time) -> bool {
+        now < self.timed_at + UNANSWERED_FOR
     }
 
     /// Gives a call the next number.
