@@ -72,3 +72,6 @@ A second review attacked the new rules. Real engines with a cache each shared a 
 
 A third review, with stand-ins, undid 27 of the rules one at a time. A test failed for each but LMCache's use of the list, which now has one. It also found that the list was compared before the files were hashed,
 so a mount during those minutes gave the old weights the new ones' identity. It is now compared afterwards: `test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`.
+
+A fourth found that comparing only afterwards missed a mount that went away during the hashing, which had been seen before. The list is now compared at both times:
+`test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`. A mount that both comes and goes between two comparisons is not seen.

@@ -58,13 +58,14 @@ def identify(
     try:
         if load_format not in _FORMATS_THAT_READ_THE_FILES:
             raise Unidentified(f"they were loaded as {load_format}")
+        had_changed = have_changed()
         if os.path.exists(path):
             found = digest(path, stamp(path))
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
-        # Only now, since hashing can take minutes.
-        if have_changed():
+        # Hashing can take minutes, in which a mount may come or go.
+        if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
         if doubt:
             raise Unidentified(doubt)

@@ -207,6 +207,29 @@ def test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_
     assert "weights" in differences(ours, layout(load, model=str(tmp_path)))
 
 
+def test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded(
+    load, tmp_path, monkeypatch
+):
+    executor = sys.modules["vllm.v1.executor.abstract"].Executor = Unset(get_class=lambda vllm_config: None)
+    load("_connector")
+    extra, model, digest = {}, tmp_path / "model", _weights.digest
+    for name in ["loaded", "other"]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "model.safetensors").write_text(name)
+
+    def mount(name):
+        model.unlink(missing_ok=True)
+        model.symlink_to(name)
+
+    mount("loaded")
+    transfer = Unset(kv_connector_extra_config=extra)
+    executor.get_class(Unset(model_config=Unset(model=str(model)), kv_transfer_config=transfer))
+    mount("other")
+    theirs = layout(load, model=str(model))
+    monkeypatch.setattr(_weights, "digest", lambda *files: (digest(*files), mount("loaded"))[0])
+    assert "weights" in differences(layout(load, model=str(model), extra=extra), theirs)
+
+
 def test_an_engine_that_has_its_weights_from_those_that_it_joined_agrees_with_none(load, monkeypatch):
     first = layout(load)
     monkeypatch.setenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH", "1")
