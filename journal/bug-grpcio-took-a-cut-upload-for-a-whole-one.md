@@ -5,7 +5,8 @@ Found as: an independent review
 Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
-or of its standby, a sandbox, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio.
+or of its standby, a sandbox, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio,
+but for one whose cause is not known.
 
 ## How it showed
 
@@ -60,6 +61,8 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 - Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
   Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike. A server of 1.86 with `grpc.per_message_decompression` off does the same.
   Sending no cut would show a clean end to all their handlers, also those that parse, so this is the lesser harm.
+- The proxy is killed on busy cores, with its standby alive. In three series, 1 of 3,300 (as above), none of 1,920 and 1 of 2,240 looked complete. The cause was not found, so it has no test of its own.
+  It may be the race with a slow handler.
 - grpcio 1.49, on which every ending that was tried failed.
 
 ## Test
@@ -128,3 +131,7 @@ The changed tests are as strict. That of the death of both processes now stops t
 
 A sixth read the fifth's changes, and found no fault. It added the refusal in sandboxes and the start without `/proc`, whose tests in `test_proxies.py` failed before. The test that a write which cannot be spliced is not staged
 became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, and its cause was not found. Before the change none of 1,920 did, and earlier 1 of 3,300.
+
+A seventh attacked the refusal, and changed no behaviour. Bursts of 200 first uploads all passed, and a killed proxy's upload was cut: as root and not, without `/proc`, and under Python's command with and without it.
+All of 4,146 uploads passed while the standby was killed 21 times. With a standby that took 4 s to start, uploads waited and passed, or met their deadlines with no handler begun. With one more descriptor free at each try,
+11 uploads were refused, of which none reached a handler, and the next passed. The new tests passed twenty times beside busy loops. The changed test is as strict: it has the same socket, and the refusal has a test of its own.

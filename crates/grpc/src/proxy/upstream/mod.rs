@@ -79,6 +79,7 @@ impl Upstream {
     /// Has a second process tell a server on gRPC's C core that its uploads were cut short, if this one dies or is paused
     /// past their deadlines. `command` must run [`stand_by`], and is started for the first such upload.
     /// Where it cannot be, or a sandbox forbids what it needs, such uploads are refused as not executed.
+    /// It must leave its standard input and output to `stand_by`: uploads wait until that has written to the output.
     #[must_use]
     pub fn with_standby(self, command: Command) -> Self {
         Self { standby: Some(Arc::new(Standby::new(command))), ..self }
