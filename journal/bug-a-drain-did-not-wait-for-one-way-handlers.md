@@ -33,3 +33,5 @@ An inline handler must not block, and one that waits for a drain hangs, whether 
 
 Each further `drain` began the two seconds anew, for the earlier ones too. So beside a stuck handler, a program that asked every second never saw one end. They now count from the first:
 `a_second_drain_gives_the_handlers_of_one_way_messages_no_more_time`. A message that was still queued then has only what is left of them.
+
+A second review saw that test fail without the change, and found nothing more by reading. The tests that run in real time passed twenty times beside a build.

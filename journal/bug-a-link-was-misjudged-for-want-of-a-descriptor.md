@@ -25,3 +25,7 @@ A shortage is passed on, and so is waited out as any other is.
 ## Cost
 
 None.
+
+## Review
+
+An independent review tried served links to a FIFO, to a folder that may not be read, to nothing, to themselves and out of the served folder. None hung, and only the second was taken for a folder.

@@ -65,6 +65,21 @@ fn a_server_that_may_not_look_at_its_path_notices_a_mount_over_it() {
 }
 
 #[test]
+fn a_server_that_may_not_look_at_its_path_goes_on_when_a_link_is_made_anew_as_it_was() {
+    let outer = TempDir::new().unwrap();
+    let link = outer.path().join("link");
+    fs::create_dir(outer.path().join("served")).unwrap();
+    symlink("served", &link).unwrap();
+    let root = Root::open(&link).unwrap();
+    fs::remove_file(&link).unwrap();
+    symlink("served", &link).unwrap();
+    assert!(root.folder().is_ok());
+    expect_failure("bug-a-server-that-cannot-look-misses-a-mount", "it refused", || {
+        assert!(is_usable_without(outer.path(), &root), "it refused");
+    });
+}
+
+#[test]
 fn a_path_that_has_become_a_loop_leads_to_no_folder() {
     let outer = TempDir::new().unwrap();
     let link = outer.path().join("link");
