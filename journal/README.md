@@ -163,7 +163,8 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
 | [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
-| [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | |
+| [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | in part, [what the third fixes cost](what-the-third-fixes-cost.md) |
+| [What the third fixes cost](what-the-third-fixes-cost.md) | The same, on a calm machine and on a contended one | |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [A third search of the protocol](a-third-search-of-the-protocol.md) | Wire version 2, read for wrong answers: none, but four lesser bugs. The model and the swarm now close servers | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |

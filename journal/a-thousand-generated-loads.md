@@ -16,3 +16,15 @@ Of those six, `relapse-small` fails 39 calls, which is [the shrunk relapse](bug-
 They were not traced, but each overloads the network, as in [the lost call that waits for its retry](bug-lost-call-waits-for-its-retry.md), whose entry lists them. Outside the rules, `shallow-800` fails ten calls.
 
 At 3947977a, before those fixes, the 22 cases from `overload` on are much the same, but `paused-200` fails no call, and `overload-shallow-5` stalls for only 448 ms. The others were not run there.
+
+## After the last fixes of the protocol
+
+These ran at 44562d8, on other new seeds, with overflow checks.
+
+    lanebreak survey --seeds 8000..8145             # and likewise from 10008000 and so on to 60008000
+    lanebreak swarm --seeds 88200000..88220000      # and likewise in each of its four later ranges
+
+None of the 100,000 seeds of the swarm fails. None of the 1,015 loads has an error, but **four stall for 500 ms or more**, all [amid jitter](bug-jitter-at-every-port-stalls-messages.md): 30008048 and 60008049, and with their bulk left out 30008084 and 60008042.
+
+At cc55e22, a little earlier, each fuzzer ran for ten minutes and found nothing: `insider` 103,989 inputs, `outsider` 43,769, and `parser` 118 million.
+Each of the 59 planted bugs was caught by a test (`QUICK=1 lab/planted/run`), in three runs on commits from c88de13 on. One patch no longer built, and one kept four tests from ending, so the script now stops those.

@@ -75,3 +75,5 @@ so a mount during those minutes gave the old weights the new ones' identity. It 
 
 A fourth found that comparing only afterwards missed a mount that went away during the hashing, which had been seen before. The list is now compared at both times:
 `test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`. A mount that both comes and goes between two comparisons is not seen.
+
+The last of those changes, which compares the files before they are hashed as well as after, was read by somebody else. It can only turn a hit into a miss.

@@ -41,3 +41,5 @@ With all of the window's fixes, two rows of the table of scenarios moved. The go
 ## Review
 
 An independent review saw the test fail without the fix. Of [145 more seeds](a-thousand-generated-loads.md) of that range, none has an error or a stall of 500 ms.
+
+Four of [a later thousand loads](a-thousand-generated-loads.md#after-the-last-fixes-of-the-protocol) stall, and were not traced. The worst is 30008048, with 12 ms of jitter beside a neighbour: 965 ms, for 905 before the fixes. In 60008042 the jitter is at one port, and the hosts pause.

@@ -45,3 +45,5 @@ On 32 idle cores, `lanebreak lab starve` then failed no call in seven runs, wher
 [Those fixes](bug-a-backlog-of-pages-feeds-itself.md) apply to pushes too. On eight cores of a busy machine, `lab starve --seed 2` failed no call in two plain and two tuned runs, where 416700f failed 1,209 of 6,906 in one plain run.
 Pushed pages failed none, for 5,304 and 25,805. 
 The whole scenario then ran on 32 idle cores, on random seeds. Plain hosts failed no call in six runs. Tuned ones failed none in 14 runs of 16, 279 in one and 4,797 in another, so this stays open.
+
+[Later](what-the-third-fixes-cost.md) one tuned run of four failed calls on a calm machine. While a hypervisor took the cores away, all four tuned runs did, and one plain run of four.
