@@ -158,6 +158,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [A third search of streams and gRPC](a-third-search-of-streams.md) | A reading, and a stress with an oracle under kills, pauses and loss | |
 | [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
 | [An audit after the second fixes](audit-after-the-second-fixes.md) | Both parts and the black box, on wire version 2 | |
+| [An audit after the third fixes](audit-after-the-third-fixes.md) | Both parts and five layers of the black box, on new seeds | |
 | [A thousand generated loads](a-thousand-generated-loads.md) | New seeds of `survey`, the swarm and `recovery`, after the fixes to the window | |
 | [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
 | [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
