@@ -79,7 +79,7 @@ pub(crate) enum Says {
     Answered(Echo),
     /// Server: there will be no response.
     Verdict(Verdict),
-    /// Server: my clock showed this, or more, when this packet left. It is about no call.
+    /// Server: my clock showed this, or more, when this packet left. Its number is that of the frame which it precedes.
     Clock(Reading),
     /// Server: I am going. No call from this one on has run, or ever will.
     Closed,

@@ -87,7 +87,7 @@ impl Reset {
 }
 
 /// Hints that a hello had the wrong key or version or, as `MISDIRECTED`, that it was meant for another server.
-/// It only changes the error that a call gets at its deadline.
+/// It only words a call's error, unless no welcome contradicts it for long (rule F3).
 pub(crate) type Reject = Preamble;
 
 const _: () = assert!(size_of::<Welcome>() + size_of::<Reading>() <= size_of::<Hello>());
