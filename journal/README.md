@@ -224,7 +224,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | an independent review |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | reading the code |
 | [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | an independent review |
-| [grpcio's asyncio server lost the tail of a finished upload, and took the rest for all of it](bug-grpcio-lost-the-tail-of-a-finished-upload.md) | an independent review |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
@@ -375,6 +374,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A server kept a cut stream's handler for over two seconds](bug-a-server-ended-a-cut-stream-late.md) | an independent review |
 | [A gRPC server was told of time that its client had already spent](bug-a-server-was-told-of-time-already-spent.md) | an independent review |
 | [A grpcio server that had turned `deflate` off refused every upload through `proxy out`](bug-a-server-without-deflate-refused-every-upload.md) | an independent review |
+| [grpcio's asyncio server lost the tail of a finished upload, and took the rest for all of it](bug-grpcio-lost-the-tail-of-a-finished-upload.md) | an independent review |
 | [A pause of 0.88 s ended a stream on a long path](bug-a-servers-own-hold-counted-as-silence.md) | an independent review |
 | [A fast stream ended if either endpoint had little memory](bug-a-stream-outgrew-a-small-endpoints-memory.md) | reading the code |
 | [A stream that ended in the middle of an item looked complete](bug-a-stream-that-ended-inside-an-item-looked-complete.md) | an independent review |
