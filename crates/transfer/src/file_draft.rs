@@ -3,15 +3,21 @@
 //! A draft that was left over is trusted only as far as it is ours and on disk. A draft is written and committed only
 //! while its path still leads to it, so that the object gets the name as it is then. Only whoever holds a draft's
 //! lock renames or removes it. A commit succeeds only when the file and every folder on its path are on disk.
+//!
+//! A commit first gives the draft a [name that belongs to its folder](finished_name), and then renames it by its whole path.
+//! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
 
 use std::fs::{File, Metadata};
 use std::ops::Deref;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::time::SystemTime;
 use std::{io, process};
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
-use rustix::fs::Advice;
+use rustix::fs::{Advice, renameat};
+use rustix::io::Errno;
 
 use crate::commit::{publish, start_again};
 use crate::descriptors::{Allowance, is_shortage, patiently};
@@ -44,10 +50,20 @@ impl FileDraft {
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
             format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
-        let file = match left_over(&folder, &hidden_name)? {
+        let mut file = match left_over(&folder, &hidden_name)? {
             Some(file) => file,
             None => locked(&folder, &hidden_name, create(&folder, &hidden_name)?)?,
         };
+        // Only now, since no draft can get that name while this one is locked.
+        let finished_name = finished_name(&folder, &hidden_name)?;
+        let finished = left_over(&folder, &finished_name);
+        if finished.is_err() && file.metadata()?.len() == 0 {
+            folder.remove_file(&hidden_name)?;
+        }
+        if let Some(finished) = finished? {
+            folder.rename(&finished_name, &folder, &hidden_name)?;
+            file = finished;
+        }
         let held = file.metadata()?.len().min(length);
         file.set_len(held)?;
         Ok(Self { place, hidden_name, file, held, replaces, has_failed: false, _allowance })
@@ -59,6 +75,34 @@ impl FileDraft {
             Some(folder) if is_named(&folder, &self.hidden_name, &self.file)? => Ok(folder),
             _ => Err(start_again()),
         }
+    }
+
+    /// Makes this the object. The destination is never a path, which a switched link could lead anywhere.
+    fn rename(&self, folder: &Dir) -> io::Result<()> {
+        let rename = |from: BorrowedFd<'_>, path: &Path| {
+            #[cfg(test)]
+            tests::before_rename();
+            renameat(from, path.join(&self.hidden_name), folder, &self.place.name)
+        };
+        for (from, path) in self.place.routes() {
+            match rename(from, &path) {
+                // What was renamed was a copy, in a folder that has taken the place of this one.
+                Ok(()) if is_named(folder, &self.hidden_name, &self.file).unwrap_or(false) => {
+                    return Err(start_again());
+                }
+                // Either the folder has gone, or this route is closed to this process.
+                Err(
+                    Errno::NOENT
+                    | Errno::NOTDIR
+                    | Errno::LOOP
+                    | Errno::XDEV
+                    | Errno::ACCESS
+                    | Errno::NAMETOOLONG,
+                ) => drop(patiently(|| self.folder())?),
+                result => return Ok(result?),
+            }
+        }
+        Ok(rename(folder.as_fd(), Path::new(""))?)
     }
 
     /// Leaves nothing to resume from.
@@ -93,7 +137,7 @@ impl Draft for FileDraft {
         Ok(())
     }
 
-    fn commit(self: Box<Self>) -> io::Result<()> {
+    fn commit(mut self: Box<Self>) -> io::Result<()> {
         if self.has_failed {
             return Err(start_again());
         }
@@ -108,7 +152,13 @@ impl Draft for FileDraft {
             wait_out_tick(&*self.file, new.mtime(), new.mtime_nsec());
         }
 
-        // That may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
+        let folder = patiently(|| self.folder())?;
+        let finished_name = finished_name(&folder, &self.hidden_name)?;
+        if_found(folder.rename(&self.hidden_name, &folder, &finished_name))?.ok_or_else(start_again)?;
+        self.hidden_name = finished_name;
+        drop(folder);
+
+        // The syncs may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
         let (folder_to_sync, old, folder) = patiently(|| {
             let folder = self.folder()?;
             // While the old file is held, the rename does not have to free its blocks, and so is quick.
@@ -117,11 +167,15 @@ impl Draft for FileDraft {
         if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
             return Err(start_again());
         }
-        #[cfg(test)]
-        tests::before_rename();
-        publish(|| folder.rename(&self.hidden_name, &folder, &self.place.name).map(|()| version_of(&new)))?;
+        publish(|| self.rename(&folder).map(|()| version_of(&new)))?;
         sync(&folder_to_sync)
     }
+}
+
+/// No draft in another folder has this name. A draft does not have it from the start, since it could then not be resumed
+/// where a folder's number changes between mounts, and an unfinished copy of it could be taken for it.
+fn finished_name(folder: &Dir, hidden_name: &str) -> io::Result<String> {
+    Ok(format!("{hidden_name}-{:x}", folder.dir_metadata()?.ino()))
 }
 
 fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use lanebreak::{Endpoint, Key};
-use lanebreak_test_support::{expect_failure, skip};
+use lanebreak_test_support::skip;
 use tempfile::TempDir;
 
 use super::*;
@@ -30,7 +30,7 @@ enum Synced {
 
 pub(crate) fn before_sync(file: &File) -> io::Result<()> {
     SYNCED_INODES.with_borrow_mut(|inodes| inodes.push(file.metadata().unwrap().ino()));
-    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap_or_default();
     let is_for_this = |(folder, synced, _): &mut (PathBuf, Synced, Hook)| match synced {
         Synced::Draft => path.parent() == Some(folder),
         Synced::Folder => path == *folder,
@@ -394,17 +394,80 @@ fn a_link_is_not_misjudged_for_want_of_a_descriptor_to_follow_it_with() {
     });
 }
 
-/// As when the server is paused just there.
+fn before_the_next_rename(hook: impl FnOnce() -> io::Result<()> + Send + 'static) {
+    BEFORE_RENAME.set(Some(Box::new(hook)));
+}
+
+/// As when the process is paused just there.
 #[test]
 fn a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file() {
-    expect_failure("bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file", "was replaced", || {
-        let outer = TempDir::new().unwrap();
-        let [latest, archive] = ["latest", "archive"].map(|name| outer.path().join(name));
-        fs::create_dir(&latest).unwrap();
-        fs::write(latest.join("file"), "old").unwrap();
-        let (draft, archived) = (filled_draft(&Folder::open(&latest).unwrap()), archive.join("file"));
-        BEFORE_RENAME.set(Some(Box::new(|| fs::rename(latest, archive))));
-        let _ = draft.commit();
-        assert_eq!(fs::read_to_string(archived).unwrap(), "old", "the archived file was replaced");
+    let successors: [fn(&Path) -> io::Result<()>; 3] = [
+        |_| Ok(()),
+        |path| {
+            fs::create_dir_all(path)?;
+            Folder::open(path)?.draft("file", 9)?.write_at(0, b"half")
+        },
+        |path| {
+            fs::create_dir_all(path.parent().unwrap())?;
+            std::os::unix::fs::symlink(path.ancestors().nth(3).unwrap().join("outside"), path)
+        },
+    ];
+    for (is_served, renamed) in [true, false].into_iter().flat_map(|is| [0, 1, 2].map(|up| (is, up))) {
+        for make_successor in successors {
+            let outer = TempDir::new().unwrap();
+            let [inner, outside, archive] =
+                ["above/served/inner", "outside", "archive"].map(|to| outer.path().join(to));
+            [&inner, &outside].into_iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+            drop(filled_draft(&Folder::open(&outside).unwrap()));
+            fs::write(inner.join("file"), "old").unwrap();
+            let mut draft = if is_served {
+                Folder::open(inner.parent().unwrap()).unwrap().draft("inner/file", 3).unwrap()
+            } else {
+                Box::new(FileDraft::open(Place::local(&inner.join("file")).unwrap(), 3).unwrap())
+            };
+            draft.write_at(0, b"new").unwrap();
+            let (renamed, path) = (inner.ancestors().nth(renamed).unwrap().to_owned(), inner.clone());
+            let archived = archive.join(inner.strip_prefix(&renamed).unwrap()).join("file");
+            before_the_next_rename(move || fs::rename(renamed, archive).and_then(|()| make_successor(&path)));
+            let result = draft.commit();
+            assert_eq!(fs::read_to_string(archived).unwrap(), "old", "the archived file was replaced");
+            assert!(result.is_err() && !inner.join("file").exists());
+            assert_eq!(fs::read(draft_in(&outside)).unwrap(), b"new");
+        }
+    }
+}
+
+#[test]
+fn a_draft_keeps_rivals_out_until_it_is_the_object_and_they_leave_nothing_behind() {
+    let root = TempDir::new().unwrap();
+    let rival = Folder::open(&root).unwrap();
+    before_the_next_rename(move || {
+        assert_eq!(rival.draft("file", 3).err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
+        Ok(())
     });
+    filled_draft(&Folder::open(&root).unwrap()).commit().unwrap();
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
+}
+
+#[test]
+fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
+    let root = TempDir::new().unwrap();
+    let folder = Folder::open(&root).unwrap();
+    before_the_next_rename(fail);
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| filled_draft(&folder).commit())).unwrap_err();
+    let draft = folder.draft("file", 3).unwrap();
+    assert_eq!(draft.held(), 3);
+    draft.commit().unwrap();
+    assert_eq!(fs::read(root.path().join("file")).unwrap(), b"new");
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
+}
+
+#[test]
+fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
+    let root = TempDir::new().unwrap();
+    let room = libc::PATH_MAX as usize - 20 - root.path().canonicalize().unwrap().as_os_str().len();
+    let name = format!("{}/", "n".repeat(199)).repeat(21)[..room].to_owned() + "n/file";
+    let folder = Folder::open(&root).unwrap();
+    folder.draft(&name, 0).unwrap().commit().unwrap();
+    folder.source(&name).unwrap();
 }

@@ -4,13 +4,14 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Buf;
 use cap_std::fs::Dir;
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use crate::descriptors::is_shortage;
 use crate::root::Root;
@@ -74,6 +75,14 @@ impl Place {
             Base::Local(Some(here)) => rustix::fs::openat(&**here, &self.path, flags, mode)?.into(),
             Base::Local(None) => rustix::fs::open(&self.path, flags, mode)?.into(),
         })
+    }
+
+    /// Paths to the folder, each with where it starts. The first is the whole one.
+    pub fn routes(&self) -> Vec<(BorrowedFd<'_>, PathBuf)> {
+        match &self.base {
+            Base::Served(root) => root.routes().map(|(from, path)| (from, path.join(&self.path))).collect(),
+            Base::Local(here) => vec![(here.as_ref().map_or(CWD, |here| here.as_fd()), self.path.clone())],
+        }
     }
 
     /// All of them, since whichever push made a folder may not have got as far as its own commit.

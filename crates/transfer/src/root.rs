@@ -3,11 +3,11 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Component, Path, PathBuf};
 
 use cap_std::fs::Dir;
-use rustix::fs::{Mode, OFlags, Stat, fstat, stat};
+use rustix::fs::{CWD, Mode, OFlags, Stat, fstat, stat};
 use rustix::io::Errno;
 
 #[derive(Debug)]
@@ -46,6 +46,14 @@ impl Root {
             return Err(io::Error::other(reason));
         }
         Ok(&self.folder)
+    }
+
+    /// Paths to the folder, each with where it starts. The later ones are for a server that may not take the first.
+    pub fn routes(&self) -> impl Iterator<Item = (BorrowedFd<'_>, PathBuf)> {
+        let name = self.real_paths[0].as_deref().and_then(Path::file_name);
+        let by_its_name = name.map(|name| Path::new("..").join(name));
+        let from_itself = by_its_name.into_iter().chain([".".into()]).map(|path| (self.folder.as_fd(), path));
+        [(CWD, self.opened_as.clone())].into_iter().chain(from_itself)
     }
 
     fn has_moved(&self) -> bool {
