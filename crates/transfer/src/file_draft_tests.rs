@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use lanebreak::{Endpoint, Key};
-use lanebreak_test_support::skip;
+use lanebreak_test_support::{expect_failure, skip};
 use tempfile::TempDir;
 
 use super::*;
@@ -470,4 +470,53 @@ fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
     let folder = Folder::open(&root).unwrap();
     folder.draft(&name, 0).unwrap().commit().unwrap();
     folder.source(&name).unwrap();
+}
+
+/// The server may not enter `private`, in which it serves `served`. Its host archives `renamed` as it commits.
+#[allow(unsafe_code)]
+fn commit_without_the_right_to_look(served: &str, renamed: &str) {
+    // SAFETY: it takes no pointer. It sets the rights over files of this thread alone.
+    let act_as = |user| _ = unsafe { libc::setfsuid(user) };
+    let outer = TempDir::new().unwrap();
+    let [private, archive] = ["private", "archive"].map(|name| outer.path().join(name));
+    let (inner, renamed) = (private.join(served).join("inner"), private.join(renamed));
+    fs::create_dir_all(&inner).unwrap();
+    for folder in inner.ancestors().take_while(|folder| *folder != private) {
+        chown(folder, Some(NOBODY), None).unwrap();
+    }
+    fs::set_permissions(&private, PermissionsExt::from_mode(0o700)).unwrap();
+    let folder = Folder::open(private.join(served)).unwrap();
+    let archived = archive.join(inner.strip_prefix(&renamed).unwrap()).join("file");
+    let mut hook: Hook = Box::new(move || {
+        act_as(0);
+        fs::rename(renamed, archive).map(|()| act_as(NOBODY))
+    });
+    // It waits out the renames that are forbidden: by the whole path, and by the folder's own name if that is in `private`.
+    for _ in 0..if served.contains('/') { 1 } else { 2 } {
+        hook = Box::new(|| {
+            before_the_next_rename(hook);
+            Ok(())
+        });
+    }
+    let server = move || {
+        act_as(NOBODY);
+        folder.draft("inner/file", 0).unwrap().commit().unwrap();
+        let mut draft = folder.draft("inner/file", 3).unwrap();
+        before_the_next_rename(hook);
+        let _ = draft.write_at(0, b"new").and_then(|()| draft.commit());
+    };
+    std::thread::spawn(server).join().unwrap();
+    assert_eq!(fs::read_to_string(archived).unwrap(), "", "the archived file was replaced");
+}
+
+#[test]
+fn a_server_that_may_not_look_at_its_path_spares_a_folder_that_is_renamed_after_its_last_look() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("it needs root");
+    }
+    commit_without_the_right_to_look("served", "served/inner");
+    commit_without_the_right_to_look("above/served", "above/served");
+    expect_failure("bug-a-server-that-cannot-look-misses-a-mount", "was replaced", || {
+        commit_without_the_right_to_look("served", "served")
+    });
 }

@@ -22,6 +22,7 @@
 //! `docs/transfers.md` is the guide.
 
 mod buffers;
+mod clues;
 mod commit;
 mod delivery;
 mod descriptors;

@@ -45,23 +45,91 @@ fn a_server_that_may_not_look_at_its_path_still_notices_a_rename_or_a_switched_l
     assert_eq!(usable(), [true, false, false, false]);
 }
 
+fn run(command: &str, arguments: &[&Path]) {
+    assert!(Command::new(command).args(arguments).status().unwrap().success());
+}
+
+/// Whether `root` can be used after `chroot`. That needs a process of its own.
+fn is_usable_within(jail: &Path, root: &Root) -> bool {
+    std::env::set_current_dir("/").unwrap();
+    chroot(jail).unwrap();
+    let is_usable = root.folder().is_ok();
+    chroot(".").unwrap();
+    is_usable
+}
+
 #[test]
 fn a_server_that_may_not_look_at_its_path_notices_a_mount_over_it() {
-    let test = || {
+    in_own_network(|| {
         let (outer, other) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let at = |path| outer.path().join(path);
+        for folder in ["a b\\c/served/inner", "a b\\c/serve", "links"] {
+            fs::create_dir_all(at(folder)).unwrap();
+        }
+        symlink("../a b\\c/served", at("links/link")).unwrap();
+        let root = Root::open(&at("links/link")).unwrap();
+        let usable = || [is_usable_without(outer.path(), &root), is_usable_within(other.path(), &root)];
+        let (in_the_way, beside) =
+            (["a b\\c/served", "a b\\c", "links"], ["a b\\c/served/inner", "a b\\c/serve"]);
+        for point in in_the_way.into_iter().chain(beside) {
+            run("mount", &["--bind".as_ref(), other.path(), &at(point)]);
+            let (at_first, again) = (usable(), usable());
+            run("umount", &[&at(point)]);
+            assert_eq!([at_first, again], [[beside.contains(&point); 2]; 2], "with a mount at {point}");
+            assert_eq!(usable(), [true; 2]);
+        }
+    });
+}
+
+#[test]
+fn a_server_that_has_called_chroot_notices_a_rename_or_a_switched_link() {
+    in_own_network(|| {
+        for changed in ["above/served", "above", "link", "link to be removed"] {
+            let outer = TempDir::new().unwrap();
+            let at = |path| outer.path().join(path);
+            fs::create_dir_all(at("above/served/inner")).unwrap();
+            symlink("link to be removed", at("link")).unwrap();
+            symlink("above/served", at("link to be removed")).unwrap();
+            let (root, jail) = (Root::open(&at("link")).unwrap(), TempDir::new().unwrap());
+            fs::rename(at("above/served/inner"), at("beside")).unwrap();
+            assert!(is_usable_within(&at("above/served"), &root) && is_usable_within(jail.path(), &root));
+            match changed {
+                "link to be removed" => fs::remove_file(at(changed)).unwrap(),
+                _ => fs::rename(at(changed), at("archive")).unwrap(),
+            }
+            assert!(!is_usable_within(jail.path(), &root), "it missed {changed}");
+        }
+    });
+}
+
+#[test]
+fn a_server_that_has_no_proc_does_not_go_on_with_a_folder_that_may_have_been_renamed() {
+    in_own_network(|| {
+        let outer = TempDir::new().unwrap();
         let served = outer.path().join("served");
         fs::create_dir(&served).unwrap();
-        let root = Root::open(&served).unwrap();
-        assert!(
-            Command::new("mount").arg("--bind").args([other.path(), &served]).status().unwrap().success()
-        );
-        let is_usable = is_usable_without(outer.path(), &root);
-        assert!(Command::new("umount").arg(&served).status().unwrap().success());
-        assert!(!is_usable, "it went on beneath the mount");
-    };
-    in_own_network(|| {
-        expect_failure("bug-a-server-that-cannot-look-misses-a-mount", "beneath the mount", test)
+        let with_proc = Root::open(&served).unwrap();
+        run("mount", &["-t", "tmpfs", "none", "/proc"].map(Path::new));
+        let without = Root::open(&served).unwrap();
+        assert!(without.folder().is_ok() && is_usable_without(outer.path(), &with_proc));
+        fs::rename(&served, outer.path().join("archive")).unwrap();
+        assert_eq!([with_proc, without].map(|root| is_usable_without(outer.path(), &root)), [false; 2]);
     });
+}
+
+#[test]
+fn a_server_that_may_look_at_a_link_but_not_follow_it_goes_on_when_that_is_made_anew_as_it_was() {
+    let outer = TempDir::new().unwrap();
+    fs::set_permissions(&outer, PermissionsExt::from_mode(0o755)).unwrap();
+    let [link, private] = ["link", "private"].map(|name| outer.path().join(name));
+    ["served", "other"].into_iter().for_each(|name| fs::create_dir_all(private.join(name)).unwrap());
+    symlink("private/served", &link).unwrap();
+    let root = Root::open(&link).unwrap();
+    for target in ["private/served", "private/other", "private/served"] {
+        fs::remove_file(&link).unwrap();
+        symlink(target, &link).unwrap();
+        assert_eq!(is_usable_without(&private, &root), target == "private/served");
+    }
 }
 
 #[test]
