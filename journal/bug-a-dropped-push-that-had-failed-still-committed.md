@@ -37,4 +37,7 @@ It now tells both. The test is `a_push_that_was_resumed_at_another_address_of_it
 
 A process that ends as soon as its push has failed, as `cp` does, may still tell nobody. The server then has the old object or all of the new.
 
-A second review saw the new test fail without the change. By reading, a push that is dropped after a failure, and not resumed, tells only the address at which it asked to commit.
+A second review saw the new test fail without the change.
+
+A push that was dropped after a failure, and not resumed, still told only the address at which it had asked to commit. If that was dead, the object was replaced, though the server had another that worked.
+A withdrawal now goes to every address of the name at once, which costs a short call to each. `a_push_that_is_dropped_while_one_address_of_its_server_is_dead_withdraws_its_commit_at_another` failed before that.

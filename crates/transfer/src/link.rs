@@ -62,6 +62,8 @@ pub(crate) enum Reply {
 pub(crate) struct Link<'a> {
     pub endpoint: Endpoint,
     pub peer: SocketAddr,
+    /// Those of the peer's name, of which `peer` is one.
+    pub addresses: Arc<[SocketAddr]>,
     pub name: &'a str,
     /// Whether its pieces go to the peer.
     pub is_push: bool,
@@ -99,12 +101,13 @@ impl<'a> Link<'a> {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, reason).into());
         }
         let addresses = endpoint.resolve(peer).map_err(TransferError::Call)?;
-        let peer = choose(addresses, controls.silences.load(SeqCst), endpoint);
+        let peer = choose(addresses.clone(), controls.silences.load(SeqCst), endpoint);
         let (endpoint, waker) = (endpoint.with_timeout(MAX_TIMEOUT), crate::park::waker());
         Ok(Self {
             watch: Watch::new(&endpoint, peer),
             endpoint,
             peer,
+            addresses: addresses.into(),
             name,
             is_push: false,
             controls,

@@ -48,11 +48,11 @@ impl Push {
             }
             self.commit(link, draft.ticket)
         });
-        match (result, self.last_commit) {
+        match (result, self.last_commit.clone()) {
             (Err(TransferError::Cancelled), Some(commit)) => {
                 // It may have moved on from a dead address to another server, or to the same one.
                 if commit.peer != link.peer {
-                    commit.withdraw_in_the_background(link.endpoint.clone());
+                    commit.clone().withdraw_in_the_background(link.endpoint.clone());
                 }
                 AskedCommit { peer: link.peer, ..commit }.withdraw(&link.endpoint, link.name)
             }
@@ -66,8 +66,8 @@ impl Push {
         if link.controls.is_cancelled() {
             return Err(TransferError::Cancelled.into());
         }
-        self.last_commit = Some(AskedCommit { peer: link.peer, ticket });
-        *lock(&link.controls.unanswered_commit) = self.last_commit;
+        self.last_commit = Some(AskedCommit { peer: link.peer, addresses: link.addresses.clone(), ticket });
+        *lock(&link.controls.unanswered_commit) = self.last_commit.clone();
         let result = link.ask(&link.header(Verb::Commit, ticket, 0..0));
         use TransferError::{Call, Silent, Stalled};
         if !matches!(result, Err(AttemptError::Failed(Silent { .. } | Stalled { .. } | Call(_)))) {

@@ -1,6 +1,7 @@
 //! Taking back a commit that a push has asked for. The peer may be in a sync of minutes, and would replace the object after it.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,10 +20,12 @@ const RESULT_WITHIN: Duration = Duration::from_millis(if cfg!(test) { 2_000 } el
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
 /// A commit that has been asked for. That may be done with no answer, or be going on after its push has failed or been resumed.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct AskedCommit {
     /// A push that is resumed may be at another by now.
     pub peer: SocketAddr,
+    /// All that the peer's name had. Any may be the same server's, and no other server knows the ticket.
+    pub addresses: Arc<[SocketAddr]>,
     pub ticket: Ticket,
 }
 
@@ -43,13 +46,23 @@ impl AskedCommit {
         let _ = thread::Builder::new().name("lb-withdraw".into()).spawn(move || drop(self.forbid(&endpoint)));
     }
 
-    fn forbid(self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {
-        self.ask(endpoint, WITHDRAW_METHOD, &self.ticket.0.to_le_bytes(), WITHDRAW_WITHIN)
+    fn forbid(&self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {
+        let (request, urgent) =
+            (self.ticket.0.to_le_bytes(), endpoint.urgent().with_timeout(WITHDRAW_WITHIN));
+        // They go on while the peer is asked, since the commit does not wait for a dead address to time out.
+        let others = self.addresses.iter().filter(|address| **address != self.peer);
+        let others =
+            Vec::from_iter(others.map(|address| urgent.call(*address, WITHDRAW_METHOD, request.to_vec())));
+        let answer = self.ask(endpoint, WITHDRAW_METHOD, &request, WITHDRAW_WITHIN);
+        if answer.is_none() {
+            others.into_iter().for_each(|call| drop(call.wait()));
+        }
+        answer
     }
 
     /// `None` if the peer has not answered within `limit`, or only that it is busy.
     fn ask(
-        self,
+        &self,
         endpoint: &Endpoint,
         method: &str,
         request: &[u8],

@@ -105,3 +105,24 @@ fn a_push_that_was_resumed_at_another_address_of_its_server_withdraws_its_commit
         assert_eq!(store.get("a"), None, "it was made afterwards");
     });
 }
+
+#[test]
+fn a_push_that_is_dropped_while_one_address_of_its_server_is_dead_withdraws_its_commit_at_another() {
+    in_own_network(|| {
+        let Some([first, _]) = name_with_two_addresses() else { return };
+        let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+        let _server = builder().serve(gate.before(store.clone())).bind("0.0.0.0:7400").unwrap();
+        let mut push = client.push("two.test:7400", "a", "");
+        gate.wait_for_commits_under_way(1);
+        if !cut(&format!("ip daddr {}", first.ip()), &gate) {
+            return;
+        }
+        assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+        let address = client.address();
+        drop((push, client));
+        eventually("the push has let go of its endpoint", || UdpSocket::bind(address).is_ok());
+        gate.open();
+        gate.wait_for_commits_under_way(0);
+        assert_eq!(store.get("a"), None, "it was made afterwards");
+    });
+}
