@@ -231,7 +231,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A folder that was renamed in the instant of a commit still got the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | an independent review |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
-| [The child of a killed process keeps its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
+| [The child of a killed process kept its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |

@@ -25,8 +25,8 @@ It is given up explicitly, by the process that took it.
 
 ## Cost
 
-None. A process that is killed gives up nothing, so a child that outlives it [still keeps the lock](bug-an-orphan-keeps-a-draft-locked.md).
+None. A process that is killed gives up nothing, so a child that outlives it [still kept the lock](bug-an-orphan-keeps-a-draft-locked.md).
 
 ## Review
 
-An independent review saw the test fail without the fix. It showed with real processes that a killed parent's lock stays, which is now an open bug.
+An independent review saw the test fail without the fix. It showed with real processes that a killed parent's lock stays, which has since been mended.

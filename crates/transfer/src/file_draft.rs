@@ -8,12 +8,11 @@
 //! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
 
 use std::fs::{File, Metadata};
-use std::ops::Deref;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::SystemTime;
-use std::{io, process};
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
 use rustix::fs::{Advice, renameat};
@@ -22,6 +21,7 @@ use rustix::io::Errno;
 use crate::commit::{publish, start_again};
 use crate::descriptors::{Allowance, is_shortage, patiently};
 use crate::file_times::{is_coarse, wait_out_tick};
+use crate::locked::Locked;
 use crate::message::Ticket;
 use crate::place::{Place, version_of};
 use crate::store::if_found;
@@ -237,32 +237,8 @@ fn create(folder: &Dir, name: &str) -> io::Result<File> {
     }
 }
 
-/// Closing a file does not unlock it while a child of `fork` has a copy of its descriptor.
-struct Locked {
-    file: File,
-    process: u32,
-}
-
-impl Deref for Locked {
-    type Target = File;
-
-    fn deref(&self) -> &File {
-        &self.file
-    }
-}
-
-impl Drop for Locked {
-    fn drop(&mut self) {
-        // The child must not unlock what its parent still writes to.
-        if self.process == process::id() {
-            let _ = self.file.unlock();
-        }
-    }
-}
-
 fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
-    file.try_lock()?;
-    let file = Locked { file, process: process::id() };
+    let file = Locked::new(file)?;
     // Whoever had the lock until now may have made this file the object.
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }

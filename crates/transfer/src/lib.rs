@@ -35,6 +35,7 @@ mod file_times;
 mod folder;
 mod handle;
 mod link;
+mod locked;
 mod memory_store;
 mod message;
 mod pace;

@@ -370,6 +370,7 @@ fn a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives() {
     let test = || {
         let there = TempDir::new().unwrap();
         let (store, (mut reader, writer)) = (folder(&there), std::io::pipe().unwrap());
+        let (mut has_started, starting) = std::io::pipe().unwrap();
         // SAFETY: no other thread of this process is at work, and the children end without unwinding.
         unsafe {
             let parent = libc::fork();
@@ -378,15 +379,43 @@ fn a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives() {
                 if libc::fork() == 0 {
                     // It lives until the test ends.
                     libc::close(writer.as_raw_fd());
+                    libc::close(starting.as_raw_fd());
                     let _ = reader.read(&mut [0]);
                 }
                 libc::_exit(0);
             }
             assert_eq!(libc::waitpid(parent, std::ptr::null_mut(), 0), parent);
         }
+        drop(starting);
+        assert_eq!(has_started.read(&mut [0]).unwrap(), 0);
         assert_eq!(store.draft("a", 1).err().map(|error| error.kind()), None);
     };
+    lanebreak_test_support::in_own_process(test);
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_fork_takes_no_draft_from_the_parent_and_no_other_descriptor_from_the_child() {
     lanebreak_test_support::in_own_process(|| {
-        lanebreak_test_support::expect_failure("bug-an-orphan-keeps-a-draft-locked", "WouldBlock", test)
+        let there = TempDir::new().unwrap();
+        let store = folder(&there);
+        drop(store.draft("closed", 1).unwrap());
+        // One of these has the number that that draft had.
+        let others = [(); 8].map(|()| tempfile::tempfile().unwrap());
+        let (mut draft, mut status) = (store.draft("a", 1).unwrap(), 0);
+        // SAFETY: no other thread of this process is at work, and the child ends without unwinding.
+        unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                let is_refused = draft.write_at(0, b"c").is_err();
+                drop(draft);
+                let has_the_others = others.iter().all(|file| file.write_all_at(b"x", 0).is_ok());
+                libc::_exit(i32::from(!(is_refused && has_the_others)));
+            }
+            assert_eq!((libc::waitpid(child, &raw mut status, 0), status), (child, 0));
+        }
+        assert_eq!(store.draft("a", 1).err().map(|error| error.kind()), Some(std::io::ErrorKind::WouldBlock));
+        draft.write_at(0, b"p").and_then(|()| draft.commit()).unwrap();
+        assert_eq!(fs::read(there.path().join("a")).unwrap(), b"p");
     });
 }

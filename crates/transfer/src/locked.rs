@@ -1,0 +1,82 @@
+//! A file lock that ends when it is dropped, or with its process.
+//!
+//! The kernel's lock belongs to the open file, which a child of `fork` shares. So such a child closes its copies as it
+//! starts. It has none of the threads that would use them.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::ops::Deref;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
+use std::{io, process};
+
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::lock;
+
+/// The descriptor of each [`Locked`] that this process has made.
+static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+thread_local!(static FORKING: Cell<Option<MutexGuard<'static, Vec<RawFd>>>> = const { Cell::new(None) });
+
+pub(crate) struct Locked {
+    file: File,
+    process: u32,
+}
+
+impl Locked {
+    /// Fails with `WouldBlock` if another has the lock.
+    pub fn new(file: File) -> io::Result<Self> {
+        mind_forks();
+        lock(&DESCRIPTORS).push(file.as_raw_fd());
+        let locked = Self { file, process: process::id() };
+        locked.file.try_lock()?;
+        Ok(locked)
+    }
+}
+
+impl Deref for Locked {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // A child that was made by a bare system call has kept its copy. It must not unlock what its parent still
+        // writes to, and the parent cannot unlock by closing.
+        if self.process == process::id() {
+            let _ = self.file.unlock();
+            lock(&DESCRIPTORS).retain(|descriptor| *descriptor != self.file.as_raw_fd());
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn mind_forks() {
+    extern "C" fn before() {
+        let _ = FORKING.try_with(|forking| forking.set(Some(lock(&DESCRIPTORS))));
+    }
+    extern "C" fn in_the_parent() {
+        let _ = FORKING.try_with(Cell::take);
+    }
+    extern "C" fn in_the_child() {
+        let Ok(Some(mut descriptors)) = FORKING.try_with(Cell::take) else { return };
+        for descriptor in descriptors.drain(..) {
+            // Its number stays taken, since a `File` still owns that.
+            let Ok(stand_in) = eventfd(0, EventfdFlags::CLOEXEC) else { continue };
+            // SAFETY: it takes no pointer, and the descriptor is that of a `Locked`, which is listed only while it is open.
+            unsafe { libc::dup3(stand_in.as_raw_fd(), descriptor, libc::O_CLOEXEC) };
+        }
+    }
+    // Not a `Once`, for which the child of a `fork` just now would wait for ever.
+    static IS_MINDED: AtomicBool = AtomicBool::new(false);
+    if !IS_MINDED.swap(true, Relaxed) {
+        // SAFETY: in the child, the handler neither allocates nor waits for a lock.
+        unsafe { libc::pthread_atfork(Some(before), Some(in_the_parent), Some(in_the_child)) };
+    }
+}
