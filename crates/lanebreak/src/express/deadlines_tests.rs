@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
 use super::*;
+use crate::express::partition::IN_TURN;
 use crate::wait::block_for;
-use crate::{Call, Doubt, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal};
+use crate::{Call, Doubt, Endpoint, Failure, Handler, MAX_TIMEOUT, Outcome, Refusal, Role};
 
 const PROMISED: Duration = Duration::from_secs(2);
 /// What the promise allows beyond a call's timeout.
@@ -120,17 +121,68 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
 }
 
-#[test]
-fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
-    let (server, client) = (endpoint(), endpoint());
-    let ((stopped, trapped), held) = (trap_own_thread(&client), hold_locks(&client));
-    let (runtime, (tell, told)) = (runtime(), mpsc::channel());
+/// Has this thread stop, with the lock, in its next turn that ends a call. It says so, and goes on once it is `released`.
+fn stop_in_turn(spring: mpsc::Sender<()>, released: crossbeam_channel::Receiver<()>) {
+    IN_TURN.set(Some(Box::new(move || _ = (spring.send(()), released.recv()))));
+}
+
+/// Asserts that the calls of a thread and of a task end, though `client` can take no turn.
+fn assert_that_calls_end(client: &Endpoint) {
+    let (server, runtime, (tell, told)) = (endpoint(), runtime(), mpsc::channel());
     let call = client.call(server.address(), "echo", "");
     runtime.spawn(async move { tell.send(call.await) });
     let blocking = block_for(pin!(client.call(server.address(), "echo", "")), HUNG_AFTER);
     for result in [blocking, told.recv_timeout(HUNG_AFTER).ok()] {
         assert_eq!(result.expect("the call hung").unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
+}
+
+#[test]
+fn a_waiter_that_stops_past_its_deadline_in_the_turn_that_cancels_its_call_is_told_not_executed() {
+    let (server, client, (_socket, dead)) = (endpoint(), endpoint(), silent_peer());
+    let ((spring, sprung), (release, released)) = (mpsc::channel(), crossbeam_channel::bounded(0));
+    let caller = client.clone();
+    let holder = thread::spawn(move || {
+        loop {
+            let call = caller.call(dead, "echo", "");
+            stop_in_turn(spring.clone(), released.clone());
+            call.cancel();
+            // Otherwise the endpoint's own thread had the lock, and took the cancellation.
+            if IN_TURN.take().is_none() {
+                return call.wait();
+            }
+            call.wait().unwrap_err();
+        }
+    });
+    sprung.recv().unwrap();
+    assert_that_calls_end(&client);
+    drop(release);
+    assert_eq!(holder.join().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
+    assert_eq!(client.call(server.address(), "echo", "after").wait().unwrap(), "after");
+}
+
+#[test]
+fn calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn() {
+    let ((spring, sprung), (release, released)) = (mpsc::channel(), crossbeam_channel::bounded(0));
+    let trap = move |role| {
+        _ = matches!(role, Role::Express(_)).then(|| stop_in_turn(spring.clone(), released.clone()))
+    };
+    let client = Endpoint::builder().without_keys().on_thread_start(trap).bind("127.0.0.1:0").unwrap();
+    // Dropped before the client, whose close waits for its own thread.
+    let (release, (_socket, dead)) = (release, silent_peer());
+    // Nobody waits for this call, so the endpoint's own thread fires its timer.
+    let start = || client.with_timeout(Duration::from_millis(100)).call(dead, "echo", "");
+    let trapped = std::iter::repeat_with(start).find(|_| sprung.recv_timeout(PROMISED).is_ok()).unwrap();
+    assert_that_calls_end(&client);
+    drop(release);
+    block_for(pin!(trapped), HUNG_AFTER).expect("the trapped call hung").unwrap_err();
+}
+
+#[test]
+fn calls_end_though_the_own_thread_stops_in_a_waker_and_another_in_a_turn() {
+    let client = endpoint();
+    let ((stopped, trapped), held) = (trap_own_thread(&client), hold_locks(&client));
+    assert_that_calls_end(&client);
     drop((stopped, held));
     block_for(pin!(trapped), HUNG_AFTER).expect("the trapped call hung").unwrap_err();
 }
