@@ -12,6 +12,13 @@ It then compared the guides with those of 416700f and with [the promises](the-pr
 | `a_task_that_is_woken_waits_behind_fewer_requests_if_they_are_slow`, and its opposite | They passed with no count if a burst took over 950 ms, or was never served | They judge the first burst that gives a count, and fail if none of 30 does. They passed 60 of 60, 40 of them on crowded cores, and each failed with the bound switched the wrong way |
 | The audit's `exchange.needless` | What ends at its timeout for another reason moved to `exchange.reason`, where any drain excused it | A drain that began after the handler excuses neither |
 
+A later review found two more, which are put right too:
+
+| Check | How | Now |
+|---|---|---|
+| The two tests of a stopped turn, once in `api/taking_over.rs` | They stopped a thread in a request's destructor, which no longer runs under the lock. Their successors only held the lock. So *not executed* was demanded only of a call that had been seen to end, and not of a waiter that was itself stopped in the turn. The own thread was stopped in a waker, by a call of 10 ms and not 100 | A hook stops a thread in a real turn, as the destructor did. `a_waiter_that_stops_past_its_deadline_in_the_turn_that_cancels_its_call_is_told_not_executed` and `calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn` demand what the first forms did, with 100 ms. The code passed both as it was. The successors stay |
+| That a server [validates no session after 29 minutes](bug-a-deadline-came-round.md) without a call | Callers came to give a session up after 20, so no test of the protocol failed without that check | `a_server_validates_no_session_that_it_is_about_to_give_up` does. Its caller's clock stands still for half of the time |
+
 ## As strict, or stricter
 
 | Check | Verdict |

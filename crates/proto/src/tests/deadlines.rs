@@ -360,6 +360,32 @@ fn a_first_call_after_half_an_hour_of_checks_is_not_lost_with_its_session() {
     }
 }
 
+/// The caller's clock stands still for half of the time, so it does not give the session up before its server does.
+#[test]
+fn a_server_validates_no_session_that_it_is_about_to_give_up() {
+    for last_check_ms in [1_799_700, 1_780_000, 1_745_000, 1_730_000] {
+        let mut network = Network::new(2);
+        network.hosts[0].ahead = Duration::from_secs(3_600);
+        let began = network.now;
+        for at in (0..last_check_ms).step_by(20_000).chain([last_check_ms]) {
+            let half = (began + at * MS - network.now) / 2;
+            network.hosts[0].frozen = true;
+            network.run(half);
+            network.hosts[0].ahead -= half;
+            network.hosts[0].frozen = false;
+            network.run(half);
+            let check = network.connect(0, 1);
+            assert!(network.finish(check).is_ok());
+        }
+        let sessions = network.hosts[1].express.counters().sessions_opened;
+        network.run(500 * MS);
+        let call = NewCall { issued: network.clock(0), ..network.new_call(1, ECHO, payload(10)) };
+        let call = network.start(0, call).0;
+        assert_eq!(network.finish(call), Ok(payload(10)), "after {last_check_ms} ms");
+        assert_eq!(sessions, 1 + u64::from(last_check_ms >= 29 * 60_000), "after {last_check_ms} ms");
+    }
+}
+
 /// The first answer after each pause comes too late for its call. The caller's clock gains what a crystal's may.
 #[test]
 fn a_caller_follows_a_drifting_clock_though_every_reading_names_a_call_that_has_ended() {
