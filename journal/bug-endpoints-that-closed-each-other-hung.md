@@ -30,4 +30,4 @@ One close of such a ring returns before its ports are free.
 ## Review
 
 An independent review saw the test fail without the fix. It ran 150 rounds in which two to five endpoints each closed all of them at once, some with Tokio handlers too. None hung, and all ports came free with no further `close`.
-The list of waits has one lock for the process, which a child of `fork` could inherit held. Only a lane's thread that closes an endpoint takes it, and not while it waits. That was left.
+The list of waits has one lock for the process, which a child of `fork` could inherit held. That [is mended](bug-a-forked-child-could-inherit-a-held-lock.md).

@@ -8,6 +8,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use crate::per_process::PerProcess;
+
 /// The threads of one endpoint's two lanes.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Crew(u64);
@@ -52,6 +54,10 @@ impl Crew {
 }
 
 fn waits() -> MutexGuard<'static, Vec<Wait>> {
-    static WAITS: Mutex<Vec<Wait>> = Mutex::new(Vec::new());
-    WAITS.lock().unwrap_or_else(PoisonError::into_inner)
+    static WAITS: PerProcess<Mutex<Vec<Wait>>> = PerProcess::new();
+    WAITS.get().lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+#[cfg(test)]
+#[path = "crew_tests.rs"]
+mod tests;

@@ -70,6 +70,7 @@ mod meter;
 mod metrics;
 mod names;
 mod peer;
+mod per_process;
 mod quorum;
 mod serve;
 mod slot;

@@ -57,6 +57,21 @@ pub fn in_own_process(test: impl FnOnce()) {
     run_again(&[], None).unwrap_or_else(|output| panic!("{output}"));
 }
 
+/// Whether a child of `fork` gets through `work` within 20 s. Use it [`in_own_process`], where no other test holds a lock.
+#[allow(unsafe_code)]
+pub fn forked_child_finishes(work: impl FnOnce()) -> bool {
+    let mut status = 0;
+    // SAFETY: the child runs only `work`, and ends without returning.
+    unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            libc::alarm(20);
+            libc::_exit(panic::catch_unwind(AssertUnwindSafe(work)).is_err().into());
+        }
+        child > 0 && libc::waitpid(child, &mut status, 0) == child && status == 0
+    }
+}
+
 /// Runs a test in a process with its own mounts and its own network, which has only loopback. That needs root.
 pub fn in_own_network(test: impl FnOnce()) {
     if env::var(APART).is_ok_and(|wrapper| wrapper == UNSHARE[0]) {

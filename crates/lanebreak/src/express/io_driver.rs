@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::{Handle, Id};
 
+use crate::per_process::PerProcess;
+
 /// How long a call waits for the answer. It goes on without, and asks again when it is next polled.
 pub(super) const CALLS_PATIENCE: Duration = Duration::from_millis(50);
 /// A handler's runtime is offered the sockets only once, when the handler is added.
@@ -29,10 +31,12 @@ struct Question {
     answer: Option<bool>,
 }
 
-static QUESTIONS: Mutex<VecDeque<Question>> = Mutex::new(VecDeque::new());
-static ANSWERED: Condvar = Condvar::new();
+static QUESTIONS: PerProcess<Mutex<VecDeque<Question>>> = PerProcess::new();
+static ANSWERED: PerProcess<Condvar> = PerProcess::new();
+/// Held while the hook is swapped.
+static ONE_AT_A_TIME: PerProcess<Mutex<()>> = PerProcess::new();
 thread_local! {
-    /// Spares calls the lock above, which a `fork` could catch held.
+    /// Spares calls the lock of the questions.
     static LAST_ANSWER: Cell<Option<(Id, bool)>> = const { Cell::new(None) };
     static IS_ASKING: Cell<bool> = const { Cell::new(false) };
 }
@@ -58,7 +62,7 @@ fn ask(
     patience: Duration,
     register: impl FnOnce() + Send + 'static,
 ) -> Option<bool> {
-    let mut questions = QUESTIONS.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut questions = QUESTIONS.get().lock().unwrap_or_else(PoisonError::into_inner);
     if !questions.iter().any(|question| question.runtime == runtime.id()) {
         let (asked, question) =
             (runtime.clone(), Question { runtime: runtime.id(), at: Instant::now(), answer: None });
@@ -76,18 +80,18 @@ fn ask(
             return question.answer;
         }
         let left = patience.checked_sub(question.at.elapsed())?;
-        questions = ANSWERED.wait_timeout(questions, left).unwrap_or_else(PoisonError::into_inner).0;
+        questions = ANSWERED.get().wait_timeout(questions, left).unwrap_or_else(PoisonError::into_inner).0;
     }
 }
 
 fn answer(runtime: Id, has_io: bool, panics_unwind: bool) {
-    let mut questions = QUESTIONS.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut questions = QUESTIONS.get().lock().unwrap_or_else(PoisonError::into_inner);
     questions
         .iter_mut()
         .filter(|question| question.runtime == runtime)
         .for_each(|it| it.answer = Some(has_io));
     drop(questions);
-    ANSWERED.notify_all();
+    ANSWERED.get().notify_all();
     if !has_io {
         let advice =
             if panics_unwind { "use `enable_io`" } else { "if it can, say so with `Builder::tokio_has_io`" };
@@ -97,8 +101,7 @@ fn answer(runtime: Id, has_io: bool, panics_unwind: bool) {
 
 /// Runs `work`, or gives `None` if it panics. Meanwhile the hook hears only of other threads' panics.
 fn unheard<T>(work: impl FnOnce() -> T) -> Option<T> {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let _alone = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let _alone = ONE_AT_A_TIME.get().lock().unwrap_or_else(PoisonError::into_inner);
     let theirs = Arc::new(Mutex::new(None::<Hook>));
     let passed_on = theirs.clone();
     let ours: Hook = Box::new(move |info| {

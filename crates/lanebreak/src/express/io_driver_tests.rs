@@ -17,6 +17,15 @@ fn no_runtime_is_asked_where_a_panic_would_abort() {
 }
 
 #[test]
+fn a_child_that_was_forked_while_a_runtime_was_asked_may_ask_its_own() {
+    let ask_own = || assert_eq!(ask(runtime().handle(), true, PATIENCE, || ()), Some(true));
+    lanebreak_test_support::in_own_process(|| {
+        let _held = (QUESTIONS.get().lock(), ONE_AT_A_TIME.get().lock());
+        assert!(lanebreak_test_support::forked_child_finishes(ask_own), "the child hung");
+    });
+}
+
+#[test]
 fn the_applications_hook_hears_every_panic_but_the_answer() {
     static HEARD: AtomicUsize = AtomicUsize::new(0);
     lanebreak_test_support::in_own_process(|| {

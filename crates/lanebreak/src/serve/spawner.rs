@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 
 use super::task::Pending;
 use crate::express::Relay;
+use crate::per_process::PerProcess;
 
 /// A request gets its task at once while a worker has fewer unstarted. Each may go to the global queue, which a busy
 /// worker visits seldom. It is more than one, since a worker can keep one where no other can take it.
@@ -33,6 +34,8 @@ const MAX_UNSTARTED_PER_WORKER: usize = 30;
 const MAX_UNSTARTED_TIME: Duration = Duration::from_micros(500);
 /// The time of a first poll is averaged over so many, since on a busy core one in dozens loses a time slice.
 const AVERAGED_POLLS: u64 = 64;
+
+static ALL: PerProcess<Mutex<Vec<Weak<Spawner>>>> = PerProcess::new();
 
 pub(crate) struct Spawner {
     pub runtime: Handle,
@@ -54,15 +57,14 @@ struct State {
 /// Held by a task until its first poll.
 struct Permit(Option<Arc<Spawner>>);
 
-/// Held by a task from when it goes to sleep on a call until it has the result.
+/// Stands for a task from when it goes to sleep on a call until that call ends or is dropped.
 pub(crate) struct Waiter(Arc<Spawner>);
 
 impl Spawner {
     /// That of the current runtime.
     pub fn current() -> Arc<Self> {
-        static ALL: Mutex<Vec<Weak<Spawner>>> = Mutex::new(Vec::new());
         let runtime = Handle::current();
-        let mut all = ALL.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut all = ALL.get().lock().unwrap_or_else(PoisonError::into_inner);
         all.retain(|spawner| spawner.strong_count() > 0);
         let known = all.iter().filter_map(Weak::upgrade).find(|spawner| spawner.runtime.id() == runtime.id());
         known.unwrap_or_else(|| {
@@ -160,3 +162,7 @@ impl Drop for Permit {
         drop(queue);
     }
 }
+
+#[cfg(test)]
+#[path = "spawner_tests.rs"]
+mod tests;
