@@ -271,6 +271,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A handler started long after its call's deadline](bug-a-held-request-starts-after-its-deadline.md) | proto-8 |
 | [Endpoints that closed each other from inline handlers hung](bug-endpoints-that-closed-each-other-hung.md) | an independent review |
 | [A child of `fork` could inherit a held lock, and hang](bug-a-forked-child-could-inherit-a-held-lock.md) | an independent review |
+| [A call that was kept, and no longer awaited, held slow handlers back for good](bug-a-kept-call-held-slow-handlers-back.md) | an independent review |
 | [A thread that stopped while it read the stats held up others](bug-a-stopped-reader-of-stats-held-up-others.md) | an independent review |
 | [A turn that lost its core took that time from the requests that it then opened](bug-a-held-up-turn-took-time-from-a-request.md) | an independent review |
 | [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |

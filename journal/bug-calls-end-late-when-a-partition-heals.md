@@ -116,4 +116,4 @@ A second review attacked those three fixes. The triple buffer is sound by readin
 A third review saw the tests of these two, and of 5 and 6, fail without their fixes. The triple buffer [has since been replaced](bug-a-stopped-reader-of-stats-held-up-others.md).
 It asked whether 6 costs an ordinary load any calls. The guard acts only after a call's timeout, so the 1.9 s are whole.
 A caller on three cores made 14,000 calls a second with timeouts of 100 ms, to handlers that slept for 1 to 120 ms and to a dead peer, with the guard held at 20 ms.
-The guard ended none of about 430,000 calls, half of them beside six busy loops. A `Call` that a task has slept on, and then keeps without awaiting it, keeps the bound of 4 on until it is dropped.
+The guard ended none of about 430,000 calls, half of them beside six busy loops. A `Call` that a task has slept on, and then keeps without awaiting it, kept the bound of 4 on until it was dropped. That [is mended](bug-a-kept-call-held-slow-handlers-back.md).

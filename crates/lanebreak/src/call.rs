@@ -27,8 +27,6 @@ pub struct Call<T = Bytes> {
     polls: Polls,
     /// Held while the waiter cannot read the reply itself.
     summons: Option<Summons>,
-    #[cfg(feature = "tokio")]
-    waiter: Option<crate::serve::Waiter>,
     deadline_is_watched: bool,
     cancel_on_drop: bool,
     result_taken: bool,
@@ -49,8 +47,6 @@ impl<T> Call<T> {
             span: Span::none(),
             polls: Polls::default(),
             summons: None,
-            #[cfg(feature = "tokio")]
-            waiter: None,
             deadline_is_watched: false,
             cancel_on_drop: true,
             result_taken: false,
@@ -111,8 +107,6 @@ impl<T> Call<T> {
     pub(crate) fn take_result(&mut self) -> Result<T, CallError> {
         let result = self.slot.take_result().expect("a call gives its result only once");
         (self.result_taken, self.summons) = (true, None);
-        #[cfg(feature = "tokio")]
-        drop(self.waiter.take());
         spans::end_call(&mut self.span, &result);
         result.map(|response| (self.output)(response, &self.slot))
     }
@@ -138,8 +132,8 @@ impl<T> Call<T> {
         #[cfg(feature = "tokio")]
         if !polls_again && !self.slot.has_ended() {
             let relay = self.relay();
-            self.waiter = relay.as_ref().map(|relay| relay.before_sleep());
-            self.slot.wake_by(relay);
+            let waiter = relay.as_ref().map(|relay| relay.before_sleep());
+            self.slot.wake_by(relay.zip(waiter));
         }
         if self.slot.has_ended() || self.slot.watch(context.waker()) {
             return Poll::Ready(());
@@ -234,6 +228,10 @@ impl<T> Drop for Call<T> {
     fn drop(&mut self) {
         if self.cancel_on_drop {
             self.cancel();
+        }
+        #[cfg(feature = "tokio")]
+        if !self.slot.has_ended() {
+            self.slot.wake_by(None);
         }
     }
 }

@@ -36,9 +36,9 @@ struct Contents {
     /// The caller's own buffer, filled.
     buffer: Option<Box<dyn Any + Send>>,
     waker: Option<Guarded<Waker>>,
-    /// The way to the waker's runtime, if it is a task's.
+    /// If the waker is a task's: the way to its runtime, and its place among that runtime's waiters.
     #[cfg(feature = "tokio")]
-    relay: Option<Arc<crate::express::Relay>>,
+    relay: Option<(Arc<crate::express::Relay>, crate::serve::Waiter)>,
     /// The peer's name, if it was called by one.
     name: Weak<Name>,
 }
@@ -66,10 +66,13 @@ impl Slot {
         self.has_ended()
     }
 
-    /// Has the waker called by way of `relay`.
+    /// Has the waker called by way of `relay`. Its task counts as a waiter until then, whether or not it comes back.
     #[cfg(feature = "tokio")]
-    pub fn wake_by(&self, relay: Option<Arc<crate::express::Relay>>) {
-        self.contents().relay = relay;
+    pub fn wake_by(&self, relay: Option<(Arc<crate::express::Relay>, crate::serve::Waiter)>) {
+        let mut contents = self.contents();
+        if !self.has_ended() {
+            contents.relay = relay;
+        }
     }
 
     pub fn unwatch(&self) {
@@ -153,7 +156,7 @@ impl Slot {
         let relay = contents.relay.take();
         drop((contents, unwanted));
         #[cfg(feature = "tokio")]
-        if let Some(relay) = relay {
+        if let Some((relay, _waiter)) = relay {
             return waker.into_iter().for_each(|waker| relay.wake(waker));
         }
         waker.into_iter().map(Guarded::into_inner).for_each(callbacks::wake);

@@ -99,6 +99,25 @@ fn slow_requests_keep_their_share_of_a_runtime_whose_calls_have_ended() {
     assert!(ahead >= 10, "only {ahead} had tasks");
 }
 
+#[test]
+fn slow_requests_keep_their_share_of_a_runtime_whose_task_has_slept_on_a_call_and_left_it() {
+    let (client, (_socket, dead)) = (bind(builder()), silent_peer());
+    for is_kept in [true, false] {
+        let kept = Mutex::new(Vec::new());
+        let ahead = slow_requests_ahead(|runtime| {
+            let call = client.call(dead, "echo", "").detached();
+            let (call, waiter) = await_elsewhere(runtime, call, Arc::default());
+            waiter.abort();
+            let _ = runtime.block_on(waiter);
+            if is_kept {
+                end(&call);
+                kept.lock().unwrap().push(call);
+            }
+        });
+        assert!(ahead >= 10, "only {ahead} had tasks, and the call was kept: {is_kept}");
+    }
+}
+
 /// How many of a burst of slow requests go before a task that is spawned among them. A burst gives no count if the host
 /// stood still for so long that it may have run out of time, so the first count is the one that is judged.
 fn slow_requests_ahead(prepare: impl Fn(&Runtime)) -> usize {
