@@ -341,6 +341,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [With `handler_on`, a stream's handler started after its stream had timed out](bug-a-streams-handler-started-after-its-timeout.md) | streams-14 |
 | [If a closing server's one packet was lost, its caller's next call ended "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
 | [If a caller's wall clock stepped forward, a held request could start after its deadline](bug-a-clock-that-steps-forward-puts-deadlines-off.md) | an independent review |
+| [After a step forward of the wall clock, a busy socket went on losing packets](bug-packets-were-dropped-long-after-a-step-of-the-clock.md) | an independent review |
 | [A forged welcome to `0.0.0.0` made a caller ask for untied ones](bug-a-forged-welcome-untied-the-next.md) | an independent review |
 | [If a caller's wall clock stepped twice between two reads, a held request could start late](bug-two-steps-of-a-callers-clock-put-deadlines-off.md) | an independent review |
 | [An answer that was held for 36 minutes let a later request start late](bug-a-reading-came-round.md) | an independent review |

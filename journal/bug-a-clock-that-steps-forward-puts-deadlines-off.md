@@ -30,5 +30,4 @@ No more readings of a clock. A step forward can cost what one socket holds at th
 ## Review
 
 An independent review saw the test fail without the fix. It found that [two steps between two reads](bug-two-steps-of-a-callers-clock-put-deadlines-off.md) could still start a handler late, which is mended.
-The dropping goes on until the socket has once been emptied, for every packet that has waited for longer than the step. A second review confirmed that on a real socket, with a feigned step, and left it.
-Those packets are dropped unopened, which itself shortens the queue, and younger ones are taken. To a caller it is a loss like any other.
+The dropping went on until the socket had once been emptied, for every packet that had waited for longer than the step. That [is mended](bug-packets-were-dropped-long-after-a-step-of-the-clock.md) too.

@@ -7,7 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, SystemTime};
 
 use lanebreak_proto::{Destination, Route, Time};
@@ -28,12 +28,15 @@ pub(crate) struct Port {
     /// How far the wall clock was ahead of ours then, at least and at most, in nanoseconds.
     wall_ahead: [AtomicU64; 2],
     read_at: AtomicU64,
+    /// When the latest step forward was first seen, and how far ahead it left the wall clock, in nanoseconds.
+    stepped_at: AtomicU64,
+    stepped_to: AtomicU64,
 }
 
 /// What one read brought.
 pub(super) struct Arrivals<'a> {
     lanes: &'a Lanes,
-    socket: &'a Socket,
+    port: &'a Port,
     inbox: &'a mut Inbox,
     /// Between these two times.
     since: Time,
@@ -62,7 +65,8 @@ impl Port {
         let open = |socket: Socket| {
             // A refusal is among the socket's fallbacks.
             let _ = socket.stamp_arrivals();
-            Self { socket, emptied_at: 0.into(), wall_ahead: Default::default(), read_at: 0.into() }
+            let (emptied_at, wall_ahead, read_at, stepped_at, stepped_to) = Default::default();
+            Self { socket, emptied_at, wall_ahead, read_at, stepped_at, stepped_to }
         };
         Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
     }
@@ -88,7 +92,20 @@ impl Port {
                 bound.store(ahead.as_nanos() as u64, Relaxed);
             }
         }
-        Arrivals { lanes, socket: &self.socket, inbox, since, now, wall_was_ahead }
+        Arrivals { lanes, port: self, inbox, since, now, wall_was_ahead }
+    }
+
+    /// The wall clock has stepped forward `since` the socket was last empty, and is `now` so far `ahead`. Returns how long
+    /// ago that step was first seen.
+    fn age_of_step(&self, ahead: Duration, since: Time, now: Time) -> Duration {
+        let known_ahead = Duration::from_nanos(self.stepped_to.load(Acquire));
+        let seen_at = Time(self.stepped_at.load(Relaxed));
+        if seen_at > since && ahead < known_ahead + MIN_STEP {
+            return now - seen_at.min(now);
+        }
+        self.stepped_at.fetch_max(now.0, Relaxed);
+        self.stepped_to.store(ahead.as_nanos() as u64, Release);
+        Duration::ZERO
     }
 }
 
@@ -110,9 +127,14 @@ impl Arrivals<'_> {
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
         let [least, most] = self.wall_was_ahead;
         let step_back = least.saturating_sub(wall_ahead(wall_clock, before));
-        let step_forward = wall_ahead(wall_clock, now).saturating_sub(most);
+        let ahead = wall_ahead(wall_clock, now);
+        let mut step_forward = ahead.saturating_sub(most);
+        if step_forward >= MIN_STEP {
+            // A packet from before the step seems older by the time since then too, so later ones are not taken for such.
+            step_forward += self.port.age_of_step(ahead, self.since, now);
+        }
         for batch in self.inbox.iter_mut() {
-            self.lanes.settings.watch.see(Lane::Express, self.socket, &batch);
+            self.lanes.settings.watch.see(Lane::Express, &self.port.socket, &batch);
             // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule S8).
             if batch.to.is_some_and(|to| to.is_unspecified()) {
                 continue;
@@ -122,7 +144,7 @@ impl Arrivals<'_> {
             else {
                 continue;
             };
-            let arrival = Arrival { from: batch.from, to: self.socket.destination_of(&batch), at };
+            let arrival = Arrival { from: batch.from, to: self.port.socket.destination_of(&batch), at };
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 take(Destination::of(packet).partition(self.lanes.express.each), arrival, packet);
             }

@@ -55,6 +55,32 @@ fn a_step_forward_of_the_wall_clock_lengthens_no_wait() {
     }
 }
 
+/// The socket is never found empty after the step, as under a steady load.
+#[test]
+fn a_step_forward_of_the_wall_clock_costs_no_packet_that_comes_after_it_was_seen() {
+    const LATER: usize = 20;
+    let endpoint = crate::Endpoint::builder().without_keys().bind("127.0.0.1:0").unwrap();
+    let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
+    let (lanes, port, peer) = (endpoint.lanes(), &ports[0], UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (mut inbox, mut later, began) = (Inbox::eager(1), 0, Instant::now());
+    let mut read = || {
+        let mut arrivals = port.read(lanes, &mut inbox, lanes.clock.now());
+        arrivals.for_each(|_, _, packet| later += usize::from(packet.len() == 41));
+        later
+    };
+    let send = |bytes| peer.send_to(&vec![0; bytes], port.socket.local_addr()).unwrap();
+    read();
+    port.wall_ahead.iter().for_each(|ns| _ = ns.fetch_sub(5_000_000, Relaxed));
+    send(40);
+    std::thread::sleep(10 * MS);
+    read();
+    (0..LATER).for_each(|_| _ = send(41));
+    std::thread::sleep(20 * MS);
+    while read() < LATER {
+        assert!(began.elapsed() < Duration::from_secs(20), "only {} of {LATER} were taken", read());
+    }
+}
+
 #[test]
 fn hellos_wait_in_a_socket_of_their_own_and_hold_up_no_call() {
     let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
