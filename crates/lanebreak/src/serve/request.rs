@@ -87,8 +87,9 @@ impl Request {
         self.metadata.as_deref().map_or(&[], |metadata| metadata)
     }
 
-    /// When the caller stops waiting, at the latest: this does not count the time that the request spent on its way. Whether
-    /// the handler may start does.
+    /// When the caller stops waiting.
+    ///
+    /// An open bug, listed in the README, makes it late by the time that the request spent on its way.
     pub fn deadline(&self) -> Instant {
         self.deadline
     }

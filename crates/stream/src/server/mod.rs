@@ -45,7 +45,9 @@ pub struct Exchange {
     pub method: Method,
     /// What the client sent [beside](lanebreak::Endpoint::with_metadata) its requests.
     pub metadata: Bytes,
-    /// When the client stops waiting, if ever. That is at the latest: it does not count the time that the call spent on its way.
+    /// When the client stops waiting, if ever.
+    ///
+    /// An open bug, listed in the README, makes it late by the time that the call spent on its way.
     pub deadline: Option<std::time::Instant>,
     /// The client's items. If the stream is cut short they end with [`Interrupted`](lanebreak::Fault::Interrupted).
     pub requests: Receiver,
