@@ -19,6 +19,12 @@ The server cannot tell which is nearer the truth. A request that was held looks 
 
 Handlers were shown the stated deadline, and still stopped by the later one. That was undone after the review below.
 
+Then the server measured the hold itself, by the caller's stamps: how much longer a request had lagged behind its stamp than the session's quickest, the hello included. It took that off the one deadline by which a handler is both told and stopped.
+That needs no change to the wire. The test below passed with it, and so did the one that the first fix broke.
+But a caller whose clock has stood still, as in a paused virtual machine, sends the very same packets as one whose request was held. Its handlers were stopped early, and its calls failed, against rule D1:
+`a_clock_that_has_stood_still_costs_no_call` and `a_call_has_all_of_its_time_though_its_callers_clock_has_just_stood_still` both fail with it. It was not kept.
+So no rule that looks only at the request can be right in both cases. A fix needs a further exchange with the caller, or a clock that goes on through a pause.
+
 These were not built:
 
 - To stop handlers by the stated deadline too. It is far too early if the server's clock was held up on its way, so calls that can succeed would fail.

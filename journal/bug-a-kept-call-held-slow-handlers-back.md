@@ -26,3 +26,4 @@ It counts until the call ends or is dropped. By then the task has been woken, or
 ## Cost
 
 Dropping a call that has not ended takes one more lock. A kept call still counts for its own time, at most 2 s.
+The latest call of `healing.rs` was 51 to 107 ms late with this, and 61 to 154 without (nine runs each, in alternation).

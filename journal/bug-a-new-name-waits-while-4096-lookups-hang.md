@@ -23,6 +23,10 @@ Two ways to take a thread back were tried in a C program, on glibc 2.36 with a n
   through its own frames, so the thread would have to be written in C. It would also trust every NSS module of the host to release its locks when cancelled. If one did not, all lookups of the process would hang for good,
   which is worse than this bug. It was not built into the library.
 
+A process can be killed safely, so lookups by `getent ahosts` were tried in a script, against the same server. Behind 600 that hung, `localhost` resolved in 5 ms. Each took 135 kB, and all were gone 27 ms after they were killed.
+But `getent` ends with the same status for an outage as for a name that does not exist, and only the first may leave a name its last address. Small images lack it, and the library would start processes inside its
+application's, which a sandbox may punish and a handler of `SIGCHLD` would see. That is too much for this case, so it was not built in either.
+
 ## Test
 
 `crates/lanebreak/tests/names.rs`. It depends on how many threads the host allows, so it only reports its result.

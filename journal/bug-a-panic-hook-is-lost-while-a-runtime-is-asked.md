@@ -16,6 +16,8 @@ Whether a runtime has I/O is found out by a caught panic, which is kept from the
 
 Tokio 1.55 was searched for another way to tell, and has none that is stable. Without the swap, a hook that exits ends a program whose runtime has no I/O, which is worse. `std::panic::update_hook` would mend it, once that is stable.
 No order of the two calls helps: `set_hook` destroys whichever hook is there, so a loss could be noticed but not undone.
+A way to tell with no panic was tried: a runtime with I/O is woken by a write to a descriptor, which `/proc/thread-self/io` counts when another thread spawns a task. It recognised an idle runtime of one worker 100 times of 100.
+It never recognised one of four workers, a current-thread one that was not running, or one whose own task asked, which is the usual case. It was not kept.
 A program is safe if it sets its hook before its first call or handler on a runtime, or if it says `Builder::tokio_has_io`.
 
 ## Test

@@ -67,6 +67,16 @@ Ten runs each way, in alternation, with the servers on the caller's two cores an
 Of 28 more runs with both, on a machine whose other cores were busy, four failed, with 111 to 141. A guard that always waits 20 ms had 38 to 67 (6 runs). It was not kept: on any host, one hiccup of 20 ms would turn "not executed" into "unknown".
 To be that early at no such cost, the guard would have to know, without the partition's lock, whether a call has left.
 
+Last, the guard was made early in advance, as soon as a reader found 64 packets unopened. Nine runs each way, in alternation, on four cores of a busy machine:
+
+| | The latest call, in ms | Its median | Succeeded (median) | Ended "unknown" (median) |
+|---|---|---|---|---|
+| As it is | 51 to 107 | 66 | 133,000 | 50,000 |
+| Early in advance | 47 to 110 | 63 | 128,000 | 49,000 |
+| That, and waiting 5 ms and not 20 | 26 to 78 | 54 | 126,000 | 54,000 |
+
+Neither was kept. The first gains nothing. The second can gain only 15 of the 40 ms that have been seen, and any burst of replies would let a hiccup of 5 ms turn "not executed" into "unknown".
+
 ## Test
 
 What is mended:

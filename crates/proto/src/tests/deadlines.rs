@@ -410,3 +410,25 @@ fn a_caller_follows_a_drifting_clock_though_every_reading_names_a_call_that_has_
     network.run(1_000 * MS);
     assert_eq!(network.executed.len(), executed);
 }
+
+/// To the server its request is the same as one that was held for a second.
+#[test]
+fn a_call_has_all_of_its_time_though_its_callers_clock_has_just_stood_still() {
+    let mut network = Network::new(2);
+    network.hosts[0].ahead = Duration::from_secs(60);
+    let call = |network: &mut Network, method| {
+        let call = NewCall { issued: network.clock(0), ..network.new_call(1, method, payload(10)) };
+        network.start(0, call).0
+    };
+    let first = call(&mut network, ECHO);
+    assert!(network.finish(first).is_ok());
+    network.hosts[0].frozen = true;
+    network.run(1_000 * MS);
+    network.hosts[0].ahead -= 1_000 * MS;
+    network.hosts[0].frozen = false;
+    let slow = call(&mut network, HOLD);
+    network.run(1_200 * MS);
+    let (now, id) = (network.now, network.executed[1].1.id);
+    network.hosts[1].express.answer(now, id, Answer::Response(payload(10).into()));
+    assert_eq!(network.finish(slow), Ok(payload(10)));
+}
