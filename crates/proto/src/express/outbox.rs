@@ -255,7 +255,8 @@ impl Outbox {
         let priority = self.next_priority().expect("`next_session` found a frame");
         let queue = &mut self.frames[priority.level()];
         let owner = (channel.side, channel.id);
-        let (mut others, mut left, mut has_answer) = (0, channel.queued_bytes.get(), false);
+        let (mut others, mut left) = (0, channel.queued_bytes.get());
+        let (mut has_answer, mut has_closed) = (false, false);
         let tells_clock = channel.side == Side::Server && now >= channel.clock_due;
         if tells_clock {
             channel.clock_due = now + TELL_CLOCK_EVERY;
@@ -265,10 +266,15 @@ impl Outbox {
             batch.add(Frame { seq: next.frame.seq, says: Says::Clock(Reading::of(now)) }, Bytes::new());
         }
         for (_, slot) in queue.iter_mut() {
-            // The notice of an answer must not be lost with it (rule R3).
-            let is_notice = |waiting: &Waiting| matches!(waiting.frame.says, Says::Answered(_));
-            match slot.take_if(|waiting| waiting.owner == owner && !(has_answer && is_notice(waiting))) {
+            // The notice of an answer must not be lost with it (rule R3), nor one CLOSED with the other (rule S3).
+            let goes_apart = |waiting: &Waiting| match waiting.frame.says {
+                Says::Answered(_) => has_answer,
+                Says::Closed => has_closed,
+                _ => false,
+            };
+            match slot.take_if(|waiting| waiting.owner == owner && !goes_apart(waiting)) {
                 Some(waiting) => {
+                    has_closed |= matches!(waiting.frame.says, Says::Closed);
                     has_answer |= matches!(waiting.frame.says, Says::Response { .. } | Says::Verdict(_));
                     self.backlog.remove(&waiting, priority);
                     left -= waiting.bytes();

@@ -67,7 +67,7 @@ fn a_goodbye_that_is_lost_once_still_spares_the_next_call() {
 /// Rule S3.
 #[test]
 fn any_one_packet_of_a_goodbye_spares_the_next_call() {
-    for spared in 0..3 {
+    for spared in 0..4 {
         let (mut network, mut count) = (Network::new(2), 0..);
         network.echo(0, 1, 10);
         network.script = Box::new(move |_| if count.next() == Some(spared) { on_time() } else { vec![] });
@@ -77,6 +77,40 @@ fn any_one_packet_of_a_goodbye_spares_the_next_call() {
         network.restart(1);
         network.echo(0, 1, 10);
     }
+}
+
+/// Rule S3.
+#[test]
+fn a_call_that_crosses_a_goodbye_is_not_executed_whichever_one_packet_of_it_is_lost() {
+    for lost in 0..4 {
+        let (mut network, mut count) = (Network::new(2), 0..);
+        network.echo(0, 1, 10);
+        network.script =
+            Box::new(
+                move |packet| {
+                    if packet.to == address(0) && count.next() == Some(lost) { vec![] } else { on_time() }
+                },
+            );
+        let crossing = network.call(0, 1, ECHO, payload(10));
+        close(&mut network);
+        assert_eq!(network.finish(crossing).unwrap_err().outcome(), Outcome::NotExecuted, "packet {lost}");
+    }
+}
+
+/// Rule S3.
+#[test]
+fn a_goodbye_that_is_lost_altogether_still_spares_the_next_call() {
+    expect_failure("bug-a-goodbye-that-is-all-lost-costs-the-next-call", "Unknown", || {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        network.script = Box::new(|_| vec![]);
+        close(&mut network);
+        network.run(100 * MS);
+        network.script = Box::new(|_| on_time());
+        network.restart(1);
+        let call = network.call(0, 1, ECHO, payload(10));
+        assert_eq!(network.finish(call), Ok(payload(10)));
+    });
 }
 
 /// Host 1 says goodbye, and reads nothing more.

@@ -38,8 +38,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(20);
 /// A silent session is forgotten after this long (rule S3).
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// Nobody is left to repeat a goodbye that is lost. With its frame it is three packets, of which any one will do.
-const GOODBYE_RESETS: usize = 2;
+/// Nobody is left to repeat a goodbye that is lost. So its frame and its hint are each sent this many times.
+const GOODBYE_COPIES: usize = 2;
 
 /// What all the sessions of a server share.
 #[derive(Default)]
@@ -222,10 +222,8 @@ impl Server {
         let in_use = self.sessions.values().filter(|session| {
             session.is_confirmed && (session.is_awaited || now < session.heard_at + CALL_LIFETIME)
         });
-        for session in in_use.clone() {
+        for session in std::iter::repeat_n(in_use, GOODBYE_COPIES).flatten() {
             shared.outbox.say(&session.channel, session.first_unheard(), Says::Closed);
-        }
-        for session in std::iter::repeat_n(in_use, GOODBYE_RESETS).flatten() {
             let Channel { id, local, peer, path, .. } = session.channel;
             // A full queue loses the hint as the network might.
             let _ = shared.outbox.push_handshake(local, (peer, path), &[Reset::new(id.0.into()).as_bytes()]);
