@@ -237,6 +237,13 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
 | [A closed endpoint keeps its descriptors until it is dropped](bug-a-closed-endpoint-keeps-its-descriptors.md) | an independent review |
+| [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | an independent review |
+| [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | an independent review |
+| [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | an independent review |
+| [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | an independent review |
+| [Thousands of long messages that wait for memory can go over 500 ms without a byte](bug-a-backlog-beyond-the-memory-stalls.md) | an independent review |
+| [Long requests that have no time to wait get the same caller's short calls refused](bug-hasty-long-requests-take-short-calls-room.md) | an independent review |
+| [Behind a bottleneck of 200 Mbit/s or less, a host that knows a faster link fills it with turns](bug-turns-fill-a-very-slow-bottleneck.md) | an independent review |
 
 ## Mended bugs
 

@@ -14,10 +14,10 @@ A close sends one RESET for each session, once (rule S3). Without it the caller 
 
 ## Fix
 
-A goodbye is now three packets, of which any one ends the caller's trust. One is a sealed CLOSED frame, which names the first call that the server has not heard of, and promises that none from there on will run (rule S3).
+A goodbye is now four packets, of which any one ends the caller's trust. Two have a sealed CLOSED frame, which names the first call that the server has not heard of, and promises that none from there on will run (rule S3).
 So a call that crosses the goodbye ends "not executed", with no need for the server to stay. It ends when it did before: when a successor answers, or at its deadline.
 
-No goodbye can be sure to arrive. If all three packets are lost, the close is a crash to that caller. If the CLOSED is, a call that crossed it ends unknown.
+No goodbye can be sure to arrive. The loss of all four packets, or of both CLOSEDs, is [an open bug](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md).
 
 ## Test
 
@@ -27,7 +27,7 @@ No goodbye can be sure to arrive. If all three packets are lost, the close is a 
 
 ## Cost
 
-A new frame in wire version 2. A close sends three packets to each recent caller, where it sent one.
+A new frame in wire version 2. A close sends four packets to each recent caller, where it sent one.
 
 ## Review
 
@@ -37,3 +37,6 @@ It found that a session which had been idle for 2 s got no goodbye, though a wel
 A session's [first call](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) still gets none.
 
 A second review ran the test of closes on 5,000 more seeds, with that goodbye in place, and found no false "not executed".
+
+A third found that there was only one CLOSED, so its loss left a crossing call unknown. It is now sent twice, in packets of their own.
+`a_call_that_crosses_a_goodbye_is_not_executed_whichever_one_packet_of_it_is_lost` failed before.

@@ -22,7 +22,7 @@ The room is made to last (rule A5). Once an eighth of it is used, a waiting mess
 A peer may take only as much as is left, so some always remains for a peer that has sent little.
 
 Three loads of 1,400 to 4,000 messages, from one to four peers into 16 MB, then had no stall of 500 ms. The room is still finite, as it must be: about 2,900 chunks for one peer.
-A backlog that needs more than that beyond `memory_bytes` still waits.
+A backlog that needs more than that beyond `memory_bytes` still waits, which is [an open bug](bug-a-backlog-beyond-the-memory-stalls.md).
 
 ## Test
 

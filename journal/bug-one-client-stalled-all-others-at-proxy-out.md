@@ -30,7 +30,7 @@ share connections as before, and are not refused. At both proxies each frame is 
 A descriptor for each open call, in `proxy out` and in the server, and a TCP handshake for a call that finds no idle connection. One more copy of responses' bytes.
 With this fix and [the gate](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md), 64 grpc-go callers made 8,100 to 10,000 small calls a second through both proxies,
 against 10,300 to 12,000 (development builds on four shared cores, three runs each). One caller, and messages of 1 MB, showed no difference beyond the noise.
-Calls that have to share can still stall each other. When the server first runs out, new calls wait 1.5 s before they share. A server with few descriptors may now have all of them taken by calls.
+Calls that have to share can still stall each other, which is [an open bug](bug-calls-that-share-a-connection-stall-each-other.md). When the server first runs out, new calls wait 1.5 s before they share. A server with few descriptors may now have all of them taken by calls.
 
 ## Review
 

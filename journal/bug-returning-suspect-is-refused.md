@@ -30,7 +30,7 @@ The test of the order of paths now also demands every path in any ten tries.
 
 ## Cost
 
-A lone dead host gets ten probes a second from each caller, where it got 2.5. With more than 30 watched peers, one that returns behind a dead path can still need three probes, 400 ms apart.
+A lone dead host gets ten probes a second from each caller, where it got 2.5. One dead path delays no return beyond a second, however many peers are watched. Two or more can, which is [an open bug](bug-one-of-many-suspects-returns-late.md).
 
 ## Review
 

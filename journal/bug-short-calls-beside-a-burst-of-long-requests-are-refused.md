@@ -31,14 +31,7 @@ A session has a sixth fewer long requests under way before the rest wait.
 An independent review found that the test lost its mark of expected failure and nothing else. It passes, and fails if long requests have the same share as other calls.
 On the same virtual network, no call failed with 20,000 or 40,000 long requests, nor when three more callers added 5,000 each.
 
-**The fix does not cover long requests with 0.7 s or less left.** They do not wait, so they can still take the room that is kept for short calls. With the test's load, and shorter timeouts for the long requests:
-
-| Their timeout | Short calls refused, of 100 | Without the fix | Long requests that failed, of 10,000 | Without the fix |
-|---|---|---|---|---|
-| 1 s | 0 | 36 | 0 | 0 |
-| 0.8 s | 3 | 26 | 1,494 | 1,572 |
-| 0.6 s | 0 | 0 | 7,167 | 7,167 |
-
-No figure is worse with the fix, and no test shows these cases.
+It also found that long requests with 0.7 s or less left did not wait, and so still took that room: with a timeout of 0.8 s, 3 short calls were refused.
+[They now wait too](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md), and that load fails no call with timeouts from 0.3 s up. Long requests that do not fit their timeouts are [an open bug](bug-hasty-long-requests-take-short-calls-room.md).
 
 From reading the code: the room kept is a thirtieth of what other sessions leave free, so "2 MiB or more" holds only for a session that is alone.

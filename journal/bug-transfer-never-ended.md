@@ -37,7 +37,7 @@ that goes first. With that it moved over a link of 100 kbit/s.
 A new method, `lanebreak.transfer.outlook`; against a server without it, a refused transfer waits for an hour. A sync of over an hour now
 ends its push as `Stalled`. A transfer whose path is broken waits for up to 10 minutes while others crowd its server. One that is crowded
 out for 30 s by traffic other than that server's transfers ends as `Stalled`, where it might have waited. Each request takes one more lock
-twice; not measured.
+twice; not measured. The limits of ten minutes and an hour are [an open bug](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md).
 
 ## Review
 

@@ -1,3 +1,5 @@
+use lanebreak_test_support::expect_failure;
+
 use super::*;
 use crate::delivery::{from_words, to_words};
 
@@ -82,4 +84,23 @@ fn a_push_does_not_take_its_earlier_pieces_for_a_crowd_when_one_does_not_reach_t
         let expected = if others_finish > 0 { Advice::Crowded } else { Advice::GoOn };
         assert_eq!(Vec::from_iter(advice)[4], expected);
     }
+}
+
+#[test]
+fn a_crowd_that_overflows_a_queue_is_waited_out_however_long_it_lasts() {
+    expect_failure("bug-a-transfer-cannot-tell-long-load-from-a-dead-end", "load ends it", || {
+        let sender = Tally { offered: 1, granted: 1, served: 1, chunks_sent: 10, ..Tally::default() };
+        let receiver =
+            Tally { announced: 1, grants_sent: 1, chunks_received: 1, finished: 100, ..Tally::default() };
+        let advice = advice_at(sender, receiver);
+        assert!(advice.iter().all(|advice| *advice == Advice::Crowded), "load ends it: {advice:?}");
+    });
+}
+
+#[test]
+fn a_sync_that_hangs_is_given_up_within_a_minute() {
+    expect_failure("bug-a-transfer-cannot-tell-long-load-from-a-dead-end", "it waits for", || {
+        let minutes = minutes_of(Advice::GiveUp, |_| Some(Outlook::Committing))[0];
+        assert!(minutes <= 1, "it waits for {minutes} minutes");
+    });
 }

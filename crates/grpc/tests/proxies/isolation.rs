@@ -7,10 +7,10 @@ use futures_util::{StreamExt, stream};
 use lanebreak::Endpoint;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
 use lanebreak_grpc_testbed::{Note, Witness, eventually};
-use lanebreak_test_support::in_own_process;
+use lanebreak_test_support::{in_own_process, may_fail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 
@@ -20,18 +20,42 @@ async fn assert_answers_another_client(proxy: &Endpoint) {
     soon(TalkClient::new(channel_to(proxy)).say(Note::default())).await.unwrap();
 }
 
+async fn start_uploads_that_nobody_reads(proxy: &Endpoint) {
+    for _ in 0..2 {
+        let rest = stream::iter(1..).map(|number| Note::new(0, number, 50_000));
+        let upload = stream::iter([Note::new(0, 0, 1).delayed(1_000_000)]).chain(rest);
+        let mut client = TalkClient::new(channel_to(proxy));
+        tokio::spawn(async move { client.gather(upload).await });
+    }
+    sleep(Duration::from_millis(500)).await;
+}
+
 #[tokio::test]
 async fn handlers_that_stop_reading_hold_up_no_other_call() {
     let (process, witness) = (Process::start(), Witness::default());
     let proxy = proxy_out(process.serve(&witness, Server::builder()));
-    for _ in 0..2 {
-        let rest = stream::iter(1..).map(|number| Note::new(0, number, 50_000));
-        let upload = stream::iter([Note::new(0, 0, 1).delayed(1_000_000)]).chain(rest);
-        let mut client = TalkClient::new(channel_to(&proxy));
-        tokio::spawn(async move { client.gather(upload).await });
-    }
-    sleep(Duration::from_millis(500)).await;
+    start_uploads_that_nobody_reads(&proxy).await;
     assert_answers_another_client(&proxy).await;
+}
+
+#[test]
+fn handlers_that_stop_reading_hold_up_no_call_that_shares_their_connection() {
+    may_fail("bug-calls-that-share-a-connection-stall-each-other", || {
+        let limit = |files| Rlimit { current: Some(files), ..getrlimit(Resource::Nofile) };
+        block_on(async {
+            let process = Process::start();
+            let server = process.serve(&Witness::default(), Server::builder());
+            // This leaves the proxy one connection.
+            setrlimit(Resource::Nofile, limit(129)).unwrap();
+            let proxy = proxy_out(server);
+            setrlimit(Resource::Nofile, limit(400)).unwrap();
+            assert_answers_another_client(&proxy).await;
+            start_uploads_that_nobody_reads(&proxy).await;
+            let mut client = TalkClient::new(channel_to(&proxy));
+            let answer = timeout(Duration::from_secs(1), client.say(Note::new(0, 0, 50_000))).await;
+            answer.expect("another client's call was held up").unwrap();
+        });
+    });
 }
 
 #[tokio::test]

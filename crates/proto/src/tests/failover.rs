@@ -197,6 +197,35 @@ fn a_suspect_that_returns_is_served_within_a_second_whichever_path_is_dead() {
     }
 }
 
+/// The longest that a suspect stays so after its return, beside 40 others, if nothing passes by the `dead` paths.
+fn slowest_return_beside_dozens(dead: &'static [usize]) -> Duration {
+    let times = (0..4_400).step_by(400).map(|idle| {
+        let mut network = with_a_suspect();
+        network.script =
+            Box::new(|packet| if dead.contains(&packet.path.index()) { vec![] } else { on_time() });
+        for _ in 0..3 {
+            (10..50).for_each(|host| _ = fail_fast(&mut network, host));
+            network.run(1_000 * MS);
+        }
+        network.run((idle + 10) * MS);
+        network.restart(1);
+        let back_at = network.now;
+        network.run_until(back_at + 5_000 * MS, |network| !suspects(network).contains(&1));
+        network.now - back_at
+    });
+    times.max().unwrap()
+}
+
+/// Rules F2 and P2.
+#[test]
+fn a_suspect_that_returns_behind_two_dead_paths_is_served_within_a_second_beside_dozens_of_others() {
+    assert!(slowest_return_beside_dozens(&[0]) < 1_000 * MS, "CONTROL: one dead path is too many");
+    lanebreak_test_support::expect_failure("bug-one-of-many-suspects-returns-late", "it took", || {
+        let time = slowest_return_beside_dozens(&[0, 4]);
+        assert!(time < 1_000 * MS, "it took {time:?}");
+    });
+}
+
 /// Rule F2.
 #[test]
 fn a_suspect_is_adopted_unless_it_has_answered_lately_and_is_then_probed() {

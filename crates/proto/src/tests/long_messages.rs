@@ -277,6 +277,24 @@ fn a_message_keeps_moving_while_other_peers_fill_the_memory() {
     assert!(network.longest_stall < 500 * MS, "it stalled for {:?}", network.longest_stall);
 }
 
+/// Rule A5. The link needs 1.2 s for all.
+#[test]
+fn thousands_of_messages_keep_moving_at_a_receiver_with_little_memory() {
+    let longest_stall = |memory_bytes| {
+        let mut network = Network::with(9, Config { memory_bytes, ..Config::default() });
+        network.port_rate = Rate::from_gbps(1.0);
+        let page = payload(23_000);
+        let calls = Vec::from_iter((0..6_000).map(|nth| network.call(1 + nth % 8, 0, SINK, page.clone())));
+        assert!(calls.into_iter().all(|call| network.finish(call).is_ok()));
+        network.longest_stall
+    };
+    assert!(longest_stall(2_000_000_000) < 500 * MS, "CONTROL: one stalls with much memory too");
+    lanebreak_test_support::expect_failure("bug-a-backlog-beyond-the-memory-stalls", "one stalled", || {
+        let stall = longest_stall(4_000_000);
+        assert!(stall < 500 * MS, "one stalled for {stall:?}");
+    });
+}
+
 /// Rule G6. Repeats go before all other turns, so they are only for a sender that is heard.
 #[test]
 fn the_turns_of_a_dead_sender_are_not_repeated() {
@@ -376,6 +394,30 @@ fn short_calls_beside_a_burst_of_long_requests_are_served() {
     let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
     assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
     assert!(failures.is_empty(), "{} short calls were refused: {:?}", failures.len(), failures[0]);
+}
+
+/// Rule O7. The link has time for under two thirds of the long requests, and the short calls add next to nothing.
+#[test]
+fn short_calls_beside_long_requests_that_have_no_time_to_wait_are_served() {
+    let mut network = Network::with(2, Config { memory_bytes: 128 << 20, ..Config::default() });
+    network.echo(1, 0, 10);
+    let page = payload(20_000);
+    for _ in 0..10_000 {
+        network.start(1, NewCall { timeout: 100 * MS, ..network.new_call(0, SINK, page.clone()) });
+    }
+    let calls = Vec::from_iter((0..100).map(|_| {
+        network.run(2 * MS);
+        network.call(1, 0, ECHO, payload(10))
+    }));
+    let failures = Vec::from_iter(calls.into_iter().filter_map(|call| network.finish(call).err()));
+    assert!(failures.iter().all(|failure| matches!(failure, Failure::NotExecuted(_))), "{failures:?}");
+    lanebreak_test_support::expect_failure(
+        "bug-hasty-long-requests-take-short-calls-room",
+        "refused",
+        || {
+            assert!(failures.is_empty(), "{} short calls were refused", failures.len());
+        },
+    );
 }
 
 /// Rule O7. The link needs 0.1 s for all.

@@ -106,6 +106,22 @@ fn waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority() {
     assert!(known.0, "{}", known.1);
 }
 
+/// The uplink has a twentieth of the least rate that turns take a share of. The pages are 70% of it.
+#[test]
+fn waiting_pages_do_not_fail_calls_behind_a_very_slow_bottleneck() {
+    let topology = Topology { port_buffer_bytes: 500_000, ..Topology::new(2, 51, 25.0, 0.05) };
+    let workload = pages(topology, (51, 50), 0.7 * 0.05, 250);
+    let [unknown, known] = [true, false].map(|no_link_rate| {
+        let options = Options { hosts: Hosts::Tuned, no_link_rate, ..Options::default() };
+        errors_and_stall_ms(&run(&workload, options))
+    });
+    assert!(matches!(unknown, (0, ..500)), "CONTROL: with no known rate, {unknown:?}");
+    expect_failure("bug-turns-fill-a-very-slow-bottleneck", "errors, and a stall", || {
+        let (errors, stall_ms) = known;
+        assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+    });
+}
+
 /// Pages for 80% of a link of 3 Gbit/s with a port of 500 KB, and two messages of 48 MB that have to pass them.
 fn beside_long_messages(host_cores: u64, delay_ns: Option<u64>, seed: u64) -> History {
     let topology =
