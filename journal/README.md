@@ -333,6 +333,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A restarted cache stored a value under another's key](bug-cache-value-under-anothers-key.md) | storage-14 |
 | [`proxy in` dropped a client's connection, and a retry ran a handler twice](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md) | streams-1 |
 | [A stream whose handler never began was called *executed*](bug-a-stream-whose-handler-never-began-was-called-executed.md) | an independent review |
+| [A tuned host of the lab had no seat for a thread that its endpoint added](bug-a-tuned-host-had-no-seat-for-an-added-thread.md) | a run of the lab |
 | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md) | streams-2 |
 | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md) | streams-3 |
 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md) | streams-4 |

@@ -96,10 +96,15 @@ fn tune(mut builder: Builder, plan: &HostPlan, tuned: Tuned) -> Builder {
         .polling(Lane::Express, polling(&tuned.express))
         .polling(Lane::Bulk, polling(&tuned.bulk))
         .on_thread_start(move |role| match role {
-            Role::Express(nth) => tuned.express[nth].take(),
-            Role::Bulk(nth) => tuned.bulk[nth].take(),
+            Role::Express(nth) => seat_of(&tuned.express, nth).take(),
+            Role::Bulk(nth) => seat_of(&tuned.bulk, nth).take(),
             Role::Worker => pool.take(),
         })
+}
+
+/// An express lane that sleeps adds threads under load, beyond those that have been given seats.
+fn seat_of(lane: &[Seat], nth: usize) -> &Seat {
+    &lane[nth % lane.len()]
 }
 
 fn polling(lane: &[Seat]) -> Polling {
@@ -149,3 +154,7 @@ fn reply(result: Result<Bytes, CallError>) -> Reply {
         lanebreak::Outcome::Unknown => Outcome::Unknown,
     })
 }
+
+#[cfg(test)]
+#[path = "library_tests.rs"]
+mod tests;
