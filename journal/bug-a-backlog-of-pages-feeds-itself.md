@@ -37,7 +37,7 @@ Real, and allowed to fail, in `lab/cli/tests/lab/processes.rs`: `cargo test -p l
 
 ## Cost
 
-Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50. In the simulated `starve` on
+Behind a lasting backlog of hundreds of messages or more, one gets a packet every 250 ms or so, and not every 50, which is [an open bug](bug-turns-are-rare-behind-a-lasting-backlog.md). In the simulated `starve` on
 plain hosts the longest stall is 145 ms for 94, and for those pages on four cores 129 for 51. A send of grants may exceed the cap by two quanta. The wire is unchanged.
 
 The fixes of the bulk lane together moved the table of simulated scenarios. Worse by over 3%: `backlog` (short P99 3,757 us for 3,592, and 3,668 drops

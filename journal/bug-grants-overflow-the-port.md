@@ -64,3 +64,8 @@ Neither reached 400, and on a loaded machine each collapsed in a round in which 
 Pages of 17 KB for only 40% of the link lost 670 packets in one run and 14,053 in another, with no failed call.
 
 An independent review also read the changes to `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing` and `a_message_with_little_laxity_is_urgent_with_all_that_are_due_before_it`. Both are as strict as they were.
+
+## The pages at full scale
+
+At 8abcd68a, on 32 idle cores, the review's load of pages (20 KB each, for 80% of 3 Gbit/s, with a port of 500 KB) ran with three seeds in each of four forms: plain hosts; 40% of the link and no long messages; tuned hosts; and the kernel's rack.
+No call failed. The kernel's rack dropped 413, 278 and 429 packets, against the aim of 400. TCP was not run beside it.

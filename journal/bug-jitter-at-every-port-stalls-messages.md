@@ -42,4 +42,19 @@ With all of the window's fixes, two rows of the table of scenarios moved. The go
 
 An independent review saw the test fail without the fix. Of [145 more seeds](a-thousand-generated-loads.md) of that range, none has an error or a stall of 500 ms.
 
-Four of [a later thousand loads](a-thousand-generated-loads.md#after-the-last-fixes-of-the-protocol) stall, and were not traced. The worst is 30008048, with 12 ms of jitter beside a neighbour: 965 ms, for 905 before the fixes. In 60008042 the jitter is at one port, and the hosts pause.
+Four of [a later thousand loads](a-thousand-generated-loads.md#after-the-last-fixes-of-the-protocol) stall. The worst is 30008048, with 12 ms of jitter beside a neighbour: 965 ms, for 905 before the fixes. In 60008042 the jitter is at one port, and the hosts pause.
+
+## The four later loads
+
+None is a stall of the bulk lane. Two stall only with their long messages left out, and 60008049 has none. In 30008048 no long message goes over 84 ms without a byte once the lane has it: what waits is the calls of one caller, long and short, for its window (rule R6).
+
+In 30008048 and 60008049 a few losses amid the jitter pass for a shallow buffer. The sessions have had too few answers for their least round trips to be trusted, so the target is 4 ms on a path of 20 to 50, and the window stays at 1 to 5 for over a second.
+In 30008084 answers just over 50 ms cut it to one, as in the two seeds above. 60008042 was not traced further.
+
+| Tried | 30008048 | 60008049 | 30008084 | 60008042 |
+|---|---|---|---|---|
+| As it is | 965 ms | 507 | 573 | 554 |
+| The first falls of a round trip weigh more, so that jitter is learned sooner | 965 | 507 | 573 | 554 |
+| An untrusted path counts as no shorter than the nearest peer's | 635 | 547 | 573 | 446 |
+
+Neither was kept.

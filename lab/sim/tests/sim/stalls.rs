@@ -205,3 +205,18 @@ fn sixty_receivers_behind_one_slow_uplink_stall_no_longer_than_they_once_did() {
         assert_stalls_up_to([52.1, 235.1], stalls_ms)
     });
 }
+
+/// Rule G6. The backlog lasts over a second, and a packet for each message every 50 ms would take under a fifth of the link.
+#[test]
+fn a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms() {
+    let backlog = |messages: u32| {
+        let mut workload = Workload::new(Topology::new(1, 6, 1.0, 10.0));
+        let pull = |nth| Row::new(0, Host(0), Host(1 + nth % 5), 100, 160_000_000 / messages);
+        workload.trace.extend((0..messages).map(pull));
+        workload
+    };
+    run_without_stalls(&backlog(30), 1);
+    expect_failure("bug-turns-are-rare-behind-a-lasting-backlog", "ms with seed", || {
+        run_without_stalls(&backlog(750), 1);
+    });
+}
