@@ -245,6 +245,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Thousands of long messages that wait for memory can go over 500 ms without a byte](bug-a-backlog-beyond-the-memory-stalls.md) | an independent review |
 | [Long requests that have no time to wait get the same caller's short calls refused](bug-hasty-long-requests-take-short-calls-room.md) | an independent review |
 | [Behind a bottleneck of 200 Mbit/s or less, a host that knows a faster link fills it with turns](bug-turns-fill-a-very-slow-bottleneck.md) | an independent review |
+| [A long call fails if its handler begins by blocking its runtime's only thread](bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | an independent review |
 
 ## Mended bugs
 

@@ -15,6 +15,27 @@ async fn a_long_call_may_compute_before_its_first_await() {
     assert_eq!(client.call("").await.expect("both ends lived"), "done");
 }
 
+#[test]
+fn a_long_call_may_begin_by_blocking_its_runtimes_only_thread() {
+    lanebreak_test_support::may_fail("bug-a-long-call-dies-if-it-blocks-its-only-thread", || {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (own, server) = (
+            runtime(),
+            Server::new(async |mut stream: Exchange| {
+                std::thread::sleep(LONG);
+                Ok(stream.responses.send("done").await?)
+            }),
+        );
+        let serving =
+            builder().handle("talk", server.handler_on(own.handle().clone())).bind("127.0.0.1:0").unwrap();
+        std::thread::spawn(move || own.block_on(std::future::pending::<()>()));
+        runtime().block_on(async {
+            let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), serving.address(), "talk");
+            assert_eq!(client.call("").await.expect("both ends lived"), "done");
+        });
+    });
+}
+
 #[tokio::test]
 async fn a_stream_lives_while_the_future_that_opens_it_is_not_polled_and_ends_when_that_is_dropped() {
     let pair = Pair::new();
