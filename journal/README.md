@@ -159,6 +159,8 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [An audit with more scenes](audit-with-more-scenes.md) | The commands, the proxies, Python and the connectors, judged likewise | |
 | [An audit after the second fixes](audit-after-the-second-fixes.md) | Both parts and the black box, on wire version 2 | |
 | [An audit after the third fixes](audit-after-the-third-fixes.md) | Both parts and five layers of the black box, on new seeds | |
+| [The last audit](the-last-audit.md) | Both parts, all of the black box, and probes by hand | |
+| [The verdict on each promise](the-verdict-on-each-promise.md) | Which of the 130 held, which open bugs break the others, and what judges each | |
 | [A thousand generated loads](a-thousand-generated-loads.md) | New seeds of `survey`, the swarm and `recovery`, after the fixes to the window | |
 | [A third search of the runtime](a-third-search-of-the-runtime.md) | Lost data and wrong answers in the threads, by reading and by a stress | |
 | [A third search of transfers](a-third-search-of-transfers.md) | Transfers, the cache and their commands, read again and stressed on real processes | |
@@ -212,6 +214,8 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | W5 |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | an independent review |
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | an independent review |
+| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | the black box |
+| [The short calls of `incast` miss Fast on plain hosts, and without priority queues](bug-an-incast-misses-fast.md) | W3 |
 | [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | an independent review |
 | [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | an independent review |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | an independent review |

@@ -172,6 +172,29 @@ fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
     });
 }
 
+/// Rule D1. The successor welcomes the caller with about 80 ms left, and all else that it says is 100 ms late.
+#[test]
+fn a_long_request_that_waited_for_a_successor_and_got_no_grant_is_not_executed() {
+    expect_failure("bug-a-call-that-waited-for-a-successor-ends-unknown", "Unknown", || {
+        let mut network = Network::new(2);
+        network.echo(0, 1, 10);
+        close(&mut network);
+        network.run(100 * MS);
+        network.restart(1);
+        network.hosts[1].frozen = true;
+        let call = network.call(0, 1, ECHO, payload(35_000));
+        network.run(1_800 * MS);
+        network.hosts[1].frozen = false;
+        network.script = Box::new(|packet| match packet.bytes[0] {
+            kind::FROM_SERVER | kind::GRANT => vec![100 * MS],
+            _ => on_time(),
+        });
+        let outcome = network.finish(call).unwrap_err().outcome();
+        assert!(network.sent.iter().all(|packet| packet.bytes[0] != kind::DATA), "a chunk has left");
+        assert_eq!(outcome, Outcome::NotExecuted);
+    });
+}
+
 /// Rules S3 and O5. Calls of every kind are lost, repeated and reordered around a close.
 #[test]
 fn no_call_that_a_goodbye_calls_not_executed_has_run() {

@@ -3,11 +3,11 @@
 
 use std::sync::LazyLock;
 
-use lanebreak_sim::{Options, simulate};
+use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
 use lanebreak_workload::figures::Group;
 use lanebreak_workload::scenarios::{self, Scenario};
-use lanebreak_workload::{History, Report, Workload};
+use lanebreak_workload::{History, MS, Report, Workload};
 use rayon::prelude::*;
 
 /// Links, shards and call rates are shrunk by this, so that the table takes seconds.
@@ -103,4 +103,25 @@ fn neighbours_without_ecn_drop_little_even_after_an_unlucky_start() {
         let drops = simulate(&workload, options, |_| ()).unwrap().counters.switch_drops;
         assert!(drops < 600, "{drops} drops with seed {seed}");
     }
+}
+
+/// Plays `incast` at its full rates, up to 0.3 s into its first wave.
+fn assert_an_incast_is_fast(options: Options) {
+    let mut workload = scenarios::find("incast").unwrap().build(1, 1.0);
+    workload.trace.retain(|row| row.start_ns < 1_800 * MS);
+    let history = simulate(&workload, Options { seed: 1, stand_ins: true, ..options }, |_| ()).unwrap();
+    let report = Report::new(&workload, &history).to_string();
+    assert!(report.contains("Fast kept"), "{report}");
+}
+
+#[test]
+fn short_calls_stay_fast_in_an_incast_at_tuned_hosts() {
+    assert_an_incast_is_fast(Options::default());
+}
+
+#[test]
+fn short_calls_stay_fast_in_an_incast_at_plain_hosts() {
+    expect_failure("bug-an-incast-misses-fast", "Fast missed", || {
+        assert_an_incast_is_fast(Options { hosts: Hosts::Plain, ..Options::default() });
+    });
 }

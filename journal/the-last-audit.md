@@ -1,0 +1,67 @@
+# The last audit
+
+An independent review, by someone who wrote none of the library, ran [the audit](../lab/audit/README.md) and the black box against [the promises](the-promises.md). These are all of its runs, with a section for each commit.
+No failure was run again. [The verdict on each promise](the-verdict-on-each-promise.md) rests on them.
+
+## On 8abcd68
+
+That is "Record an audit after the third fixes". The machine's other cores were busy.
+
+**No data was lost and no answer was wrong. Both parts of the audit held. Three layers of the black box failed, two of them by a known bug. Two bugs are new:**
+
+- [A call that waited for a successor ended "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md), once in 10,521 (P31).
+- [The simulated `incast` misses Fast](bug-an-incast-misses-fast.md), which no bug listed (P4).
+
+### The audit
+
+| Command | Cores | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 101` | 10 | 72 promises held, none was broken, and 58 were not judged |
+| `lab/audit/programs/run --seed 31` | 5, which four simulations shared during `copies` | All 58 of its promises held |
+
+The first had 1,565,154 calls, 2,946 streams, 2,913 gRPC calls, 1,287 transfers and 40,623 cache requests, through 30 kills, 37 pauses and 45 cuts. Every rule of both parts caught a doctored record.
+The short calls' P99 in `incast` was 2.9 and 2.7 times their unloaded median. In `overload` 27, 26 and 27 shards finished, where 24, 27 and 28 fitted.
+2,749 calls outlasted their timer by over 100 ms, pauses included, and none of them while the sleeping threads were on time.
+
+### The black box
+
+Each of its twelve layers ran once, on five cores, with 30 s of faults: `lab/blackbox/run.py --seed 251 LAYER`.
+
+| Layer | Requests | Verdict |
+|---|---|---|
+| `rust` | 168,003 calls, 683 transfers | Held |
+| `tuned` | 165,744 calls, 411 transfers | Held |
+| `tuned-rolling` | 152,051 calls, 441 transfers | **P31 broken** by [one call](bug-a-call-that-waited-for-a-successor-ends-unknown.md) |
+| `tuned-named` | 163,327 calls, 405 transfers | Held. One timeout was late with its core |
+| `tuned-surge` | 156,739 calls, 352 transfers | Held. Likewise |
+| `paths` | 173,259 calls, 645 transfers | Held |
+| `python` | 41,773 calls, 503 transfers | Held |
+| `grpc` | 8,076 calls | Held |
+| `cache` | 2,976 stores and loads | Held |
+| `stated-overload` | 400 calls | Held: 13 of 13 finished in each flood |
+| `overload` | 400 calls | **P23 broken** in 1 flood of 10, which finished 23 of 29. It is [an open bug](bug-an-overloaded-receiver-finishes-less-than-fits.md) |
+| `tuned-overload` | 400 calls | **P23 broken** likewise in 7 of 10, of which the worst finished 5 of 9 |
+
+### Tests
+
+The 60 tests that the verdicts name were read, and run once, one of them on a later commit. All passed.
+
+### By hand
+
+These probe what no rule or test judges. Each was a few lines of Python or a command, on loopback or in the simulator, and was not kept.
+
+| | Probe | Result |
+|---|---|---|
+| P4 | `lanebreak sim incast`, with plain and tuned hosts, with and without priorities | **Missed**, unless hosts are tuned and have priorities or open sessions: [the figures](bug-an-incast-misses-fast.md) |
+| P7 | A server whose monotonic clock is ten days ahead, and one a minute behind (`unshare -T`) | 400 calls of 400 came back whole |
+| P8, P46 | A request, a response and a stream's item of 256 MiB, and of one byte more | Whole, and refused |
+| P32 | `serve` gets SIGTERM while a puller is frozen, once and twice | It exits 0 after 1.95 s, and ends at the second signal |
+| P75 | Keys of 1,024 and 1,025 bytes. Values of 1 byte, 256 MiB and one byte more | Whole within the limits, and refused beyond |
+| P93 | Either end of a stream holds the GIL for 3 s | All 200 items came, in order |
+| P104, P126 | A capture of calls of 9 B to 900 KB, between MTUs of 1,300 and 9,000 either way | No packet was longer than the smaller, all forbade fragments, and none showed the body or the method's name. A first capture also counted the kernel's ICMP |
+| P115 | A caller is killed amid long calls | Its bytes were freed after 2.0 s, and its session after 60.1, looking every 0.25 s |
+| P116 | 1, 30 and 300 peers call in turn | 29 threads throughout, and 39, 39 and 43 descriptors |
+| P117 | Requests of 16 MiB, and then none | The server had 30 MiB, then 111 for ten seconds, and 31 by fifteen |
+| P123 | Calls of 10 B and 5 MB, as the user `nobody` | Whole |
+| P127 | A peer that states version 200 | The error names 200 and 2 |
+| P129 | `lanebreak sim incast --no-priorities`, plain and tuned | No packet was dropped. Which message went first was not looked at |
