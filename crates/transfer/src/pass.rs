@@ -149,3 +149,7 @@ impl<D: Direction> Pass<'_, '_, D> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+#[path = "pass_tests.rs"]
+mod tests;
