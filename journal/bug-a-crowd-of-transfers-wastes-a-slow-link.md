@@ -16,7 +16,7 @@ The link is slower than the least rate that the bulk lane assumes, so its queue 
 ## What was tried
 
 A transfer now adds up the time that its smallest pieces lose, up to 8 s. It rests for that long after a piece that took over 600 ms, and each piece that gets through takes a quarter off.
-`pace_tests.rs` has that rule. These were measured, two or three times each:
+`pace_tests.rs` has that rule, and `pass_tests.rs` fails if a pass does not follow it. These were measured, two or three times each:
 
 | Tried | MB | Why it was not kept |
 |---|---|---|
@@ -25,6 +25,17 @@ A transfer now adds up the time that its smallest pieces lose, up to 8 s. It res
 | An eighth off | 14 to 20 | A lone transfer on a slow link could rest for a minute in all after one outage |
 | Random lengths of rest | 13 to 14 | No gain |
 | A rest after each failure too | 14 to 19 | A broken path would be noticed later, and a starved transfer would wait longer for its smallest piece |
+
+Then a window was built that an endpoint's transfers to one peer share, in place of the rests. They take turns at it, a lost smallest piece halves it, and quick pieces widen it. The rests alone gave 8 to 13 MB in those runs, and the test asks for 17.5.
+
+| A slow piece | Who waits for a turn | MB | Why it was not kept |
+|---|---|---|---|
+| narrows it | all | 18.4 to 18.9 | It never opens again where every piece is slow. 24 pushes to a disk that takes 0.7 s for each, and once stalled for 3 s, still moved 0.7 MB in 15 s half a minute later, against 8.4 |
+| narrows it | those whose last piece got through | 17.3 to 18.1 | The same |
+| widens it a little | all | 15.8 to 17.3 | That disk is unharmed. But it falls short, and a transfer on a broken path waits up to 8 s between tries |
+| widens it a little | those whose last piece got through | 13.6 to 14.5 | Little gain |
+
+No such window helps a crowd of processes with one transfer each.
 
 ## Test
 
