@@ -1,8 +1,8 @@
-# A folder that was renamed in the instant of a commit still got the new file
+# A folder that is renamed in the instant of a commit can still get the new file
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -29,15 +29,21 @@ The destination is still a descriptor, so a switched link cannot send the file e
 If the whole path is closed to the process (too long, forbidden, or through a newer mount of the same folder), it looks again and takes the longest part that is open.
 So [a server that may not look](bug-a-server-that-cannot-look-misses-a-mount.md) keeps the gap for the folders that it cannot see.
 
-A name is all that the kernel checks. A program that, within the same instant, also puts a copy of the finished draft at the old path has that copy renamed into the old folder, and the transfer starts again.
-That is a case of writing to the server's folder in that instant, [which no fence sees](../docs/transfers.md#limits).
+A folder may also be renamed and copied back within that instant, finished draft and all. So the rename runs on a thread that Landlock forbids to move a file between folders (`same_folder.rs`).
+
+## What is left, and why no fix is possible
+
+Without Landlock, a folder that is both renamed and copied back in that instant has its file replaced by the draft's copy. The transfer is not confirmed, and the copied folder has the old file.
+Whoever may switch a link on the path could plant such a copy on purpose. Landlock needs Linux 5.13. It is not tried under a seccomp filter, as in Docker, since a filter may kill the process for it, and cannot be read.
+
+A plain `rename` checks names alone, and a copy has the same names. Giving its destination by path too would let a switched link send the file to any folder.
 
 ## Test
 
-`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and the three after it.
+`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and those after it. The one whose name ends in `may_not_use_landlock` is expected to fail.
 
     cargo test -p lanebreak-transfer --lib file_draft
 
 ## Cost
 
-A second rename for each file. Where a rename is a copy, as on a mounted object store, that is a second copy.
+A second rename, and a thread for an instant, for each file. Where a rename is a copy, as on a mounted object store, that is a second copy.

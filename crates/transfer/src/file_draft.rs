@@ -24,6 +24,7 @@ use crate::file_times::{is_coarse, wait_out_tick};
 use crate::locked::Locked;
 use crate::message::Ticket;
 use crate::place::{Place, version_of};
+use crate::same_folder::within_one_folder;
 use crate::store::if_found;
 use crate::workload::as_a_commit;
 use crate::{Draft, Version};
@@ -82,11 +83,11 @@ impl FileDraft {
         let rename = |from: BorrowedFd<'_>, path: &Path| {
             #[cfg(test)]
             tests::before_rename();
-            renameat(from, path.join(&self.hidden_name), folder, &self.place.name)
+            within_one_folder(|| renameat(from, path.join(&self.hidden_name), folder, &self.place.name))
         };
         for (from, path) in self.place.routes() {
             match rename(from, &path) {
-                // What was renamed was a copy, in a folder that has taken the place of this one.
+                // This host has let a copy be renamed, from a folder that has taken the place of this one.
                 Ok(()) if is_named(folder, &self.hidden_name, &self.file).unwrap_or(false) => {
                     return Err(start_again());
                 }

@@ -437,6 +437,55 @@ fn a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file() {
     }
 }
 
+fn commit_as_the_folder_is_archived_and_copied_back() {
+    let outer = TempDir::new().unwrap();
+    let [latest, archive] = ["latest", "archive"].map(|name| outer.path().join(name));
+    fs::create_dir(&latest).unwrap();
+    fs::write(latest.join("file"), "old").unwrap();
+    let (draft, archived) = (filled_draft(&Folder::open(&latest).unwrap()), archive.join("file"));
+    before_the_next_rename(move || {
+        fs::rename(&latest, &archive).and_then(|()| fs::create_dir(&latest))?;
+        let draft = draft_in(&archive);
+        fs::copy(&draft, latest.join(draft.file_name().unwrap())).map(drop)
+    });
+    draft.commit().unwrap_err();
+    assert_eq!(fs::read_to_string(archived).unwrap(), "old", "the archived file was replaced");
+}
+
+#[test]
+fn a_folder_that_is_renamed_and_copied_back_after_a_commits_last_look_keeps_its_file() {
+    if !std::thread::spawn(crate::same_folder::confine_this_thread).join().unwrap() {
+        return skip("it needs Landlock, and no seccomp filter");
+    }
+    commit_as_the_folder_is_archived_and_copied_back();
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_folder_that_is_renamed_and_copied_back_keeps_its_file_in_a_process_that_may_not_use_landlock() {
+    lanebreak_test_support::in_own_process(|| {
+        let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+            step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_landlock_create_ruleset as u32),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_KILL_PROCESS),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        ];
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        let [no, yes, mode]: [libc::c_ulong; 3] = [0, 1, libc::SECCOMP_MODE_FILTER.into()];
+        // SAFETY: the filter outlives the call, which copies it.
+        let is_filtered = unsafe {
+            libc::prctl(libc::PR_SET_NO_NEW_PRIVS, yes, no, no, no) == 0
+                && libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const filter) == 0
+        };
+        if !is_filtered {
+            return skip("it needs seccomp");
+        }
+        let bug = "bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file";
+        expect_failure(bug, "was replaced", commit_as_the_folder_is_archived_and_copied_back);
+    });
+}
+
 #[test]
 fn a_draft_keeps_rivals_out_until_it_is_the_object_and_they_leave_nothing_behind() {
     let root = TempDir::new().unwrap();

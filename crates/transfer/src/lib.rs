@@ -48,6 +48,7 @@ mod pull;
 mod push;
 mod quota;
 mod root;
+mod same_folder;
 mod service;
 mod source;
 mod stand_in;
