@@ -369,6 +369,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Thousands of answers that are ready at one instant end "response refused"](bug-a-burst-of-answers-is-refused.md) | an independent review |
 | [A burst of some thousands of long requests from one caller was refused in part](bug-a-burst-of-long-requests-was-refused.md) | an independent review |
 | [A burst of thousands of long requests with a short timeout is refused in part](bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) | an independent review |
+| [One cut upload in some thousands looked complete to grpcio](bug-a-cut-fell-between-two-of-grpcios-reads.md) | an independent review |
 | [A short upload that was cancelled at once reached grpcio as a whole, empty one](bug-a-cancelled-short-upload-reached-grpcio-as-an-empty-one.md) | an attack on the proxies |
 | [If the wall clock steps forward and back again while a server is paused, a handler could start after its deadline](bug-a-clock-that-steps-forward-and-back-starts-handlers-late.md) | an independent review |
 | [One damaged hello after an outage ended a call with "wrong key"](bug-a-damaged-hello-passed-for-a-wrong-key.md) | reading the code |

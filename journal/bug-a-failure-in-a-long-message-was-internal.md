@@ -22,6 +22,9 @@ So each way out breaks something else. A message that is not held cannot be take
 reader that stops may neither stop nor fail another call. A temporary file only moves the bound: where it lies in memory, as in many containers, it could get the proxy killed,
 and elsewhere it puts messages on disk in the clear. That was not built. The status that is left is never `not-executed`, nor one that clients retry by default.
 
+A reset with an unassigned code, which tonic reads as `UNKNOWN`, was built in place of the trailers. It lost the status's text and outcome. And it would harm grpcio's client, which takes that reset for `INTERNAL`,
+while it reports trailers in the middle of a message as they are. It was not kept. So the bug shows only in clients that, like tonic, put their own parse error first.
+
 ## Test
 
 `crates/grpc/tests/proxies/cut_messages.rs`: `a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is`.

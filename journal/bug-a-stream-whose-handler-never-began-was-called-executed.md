@@ -42,3 +42,4 @@ So that is *executed* again: `a_stream_whose_first_answer_is_refused_was_execute
 
 A second review followed each way in which an answer is refused, and each status that is made before a handler begins, and found that this holds. But the cut to 184 bytes took the advice from a refused upload's status
 if its server's address had about 30 characters or more. Those statuses now leave the address out.
+`test_a_refused_upload_is_told_what_to_do_however_long_the_address_of_its_server_is`, in `crates/python/tests/test_proxies.py`, fails without that.

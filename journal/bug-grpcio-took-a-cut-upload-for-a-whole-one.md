@@ -6,7 +6,8 @@ Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
 or of its standby, a sandbox, and a server without compression. What is left is under "What was tried". In each of those cases an attempt has failed, or no fix is possible outside grpcio,
-but for one whose cause is not known.
+but for a message too long to be held, whose fix is not worth what it would take.
+The rare case on busy cores [has been explained and mended](bug-a-cut-fell-between-two-of-grpcios-reads.md).
 
 ## How it showed
 
@@ -47,29 +48,32 @@ The tests hold with grpcio 1.85.0 and 1.86.1, and but for the last case with 1.6
 and of trailers; within a message; and after a bad flag, a length of 4 GiB, `GOAWAY`, a closed window or a ping. Its socket was then closed, or reset. The asyncio server
 saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset with any of eight codes help. So some process must live to write the cut. These cases remain:
 
-- `proxy out` and its standby both die, as with their container. No fix is possible here. Only grpcio can close the case.
+- `proxy out` and its standby both die, as with their container, or the proxy dies with `--no-standby`. No fix is possible here. Only grpcio can close the case.
 - The standby finishes a message, its step overflows the server's window, and the handler begins a read within the round trip before the cut comes. The core fails that read at once.
-  It takes a handler that has not come to that message within 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now, 1 of 3,300 did, on busy cores, though that this was its cause is not shown.
+  It takes a handler that has not come to that message within 0.1 s. With steps of 512 KiB and no wait, 4 of 40 uploads to a server with a window of 64 KiB looked complete. As it is now, none of 7,900 did whose handlers took up to 50 ms for a message, on busy cores.
   The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
 - The proxy itself has that race when it resets, within a message, an upload of which the server has taken nothing for 0.2 s. So to know the window would not close it. Within a message no cut can be sent, and a reset fails
   a read that has just begun. Only a wait for the handler is safe, and one that never reads would then never be cancelled.
-- `proxy out` dies within a message of over 16 MiB for which the 1 GiB that calls share had no room. No fix is possible in bounded memory, short of failing such calls when nothing is wrong: the rest
-  of the message is not on this host, and any other bytes would reach the handler as a false message.
+- `proxy out` dies within a message of over 16 MiB for which the 1 GiB that calls share had no room, or one of which `ulimit -f` or a full `/dev/shm` allows no copy.
+  The rest of the message is not on this host, and any other bytes would reach the handler as a false message. To fail such calls at once would let one client end another's when nothing is wrong.
+  A message that is sent as stored blocks of deflate can be filled with other bytes, since it then fails its checksum: with a client that writes its own frames, all of 536 were cut. That was not built.
+  It takes an encoder for deflate and one for gzip, and makes the longest messages longer, so that a healthy one could pass the server's limit. And the filling would have the race above.
 - The server is paused until 1.2 s past the deadline. When it woke, its own timer beat the waiting cut in 3 tries of 10. With the timer ten minutes late it did in none of 10,
   but that was undone: every healthy upload's handler, and that of a unary call with a long request, was told of ten minutes that it did not have. The core has one
   deadline for both, so no setting mends both. The 1.2 s are the same fault, in small. The audit's scene `proxies` can meet this: eight long pauses gave it three times.
 - Before 1.85, with all compression off, a handler that takes raw bytes gets the cut's 16 bytes as a message, and is then cancelled. It used to see a clean end, as every handler did.
   Such a server cannot be told from a newer one: 1.84.5 and 1.85.5 answered 20 odd requests alike. A server of 1.86 with `grpc.per_message_decompression` off does the same.
   Sending no cut would show a clean end to all their handlers, also those that parse, so this is the lesser harm.
-- The proxy is killed on busy cores, with its standby alive. In three series, 1 of 3,300 (as above), none of 1,920 and 1 of 2,240 looked complete. The cause was not found, so it has no test of its own.
-  It may be the race with a slow handler.
-- grpcio 1.49, on which every ending that was tried failed.
+- grpcio 1.49, on which every ending that was tried failed, also one that comes in one read.
 
 ## Test
 
 `crates/python/tests/test_proxies.py`: all. The expected failures are:
 
 - `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`
+- `test_an_upload_that_the_death_of_a_proxy_with_no_standby_cuts_does_not_look_complete`
+- `test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_with_no_copy_does_not_look_complete`
+- `test_an_upload_that_is_cut_does_not_look_complete`, only with grpcio 1.49
 - `test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete`
 - `test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_does_not_look_complete`
 - `test_the_handler_of_an_upload_is_told_of_no_more_time_than_it_has`
@@ -130,8 +134,11 @@ It mended three things, each with a test that failed before:
 The changed tests are as strict. That of the death of both processes now stops the proxy first, or it would start another standby. That of a death in a message now lets the finished message pass, but not a false one.
 
 A sixth read the fifth's changes, and found no fault. It added the refusal in sandboxes and the start without `/proc`, whose tests in `test_proxies.py` failed before. The test that a write which cannot be spliced is not staged
-became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, and its cause was not found. Before the change none of 1,920 did, and earlier 1 of 3,300.
+became one that such a socket gets no stage. It then killed the proxy in 2,240 uploads on busy cores. One looked complete, whose cause [was found later](bug-a-cut-fell-between-two-of-grpcios-reads.md). Before the change none of 1,920 did, and earlier 1 of 3,300.
 
 A seventh attacked the refusal, and changed no behaviour. Bursts of 200 first uploads all passed, and a killed proxy's upload was cut: as root and not, without `/proc`, and under Python's command with and without it.
 All of 4,146 uploads passed while the standby was killed 21 times. With a standby that took 4 s to start, uploads waited and passed, or met their deadlines with no handler begun. With one more descriptor free at each try,
 11 uploads were refused, of which none reached a handler, and the next passed. The new tests passed twenty times beside busy loops. The changed test is as strict: it has the same socket, and the refusal has a test of its own.
+
+An eighth forbade `fork`, `socketpair`, `pipe2`, `eventfd2` and shared memory in turn. Each upload was refused, but without `socketpair` or `pipe2` its status said to allow `fork` and `exec`.
+It now names all four: `an_upload_is_refused_with_what_to_allow_whatever_a_sandbox_forbids` failed before.

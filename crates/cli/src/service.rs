@@ -13,6 +13,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::log::{self, Log, say};
 use crate::metrics_port::{self, Page};
@@ -95,7 +97,9 @@ fn reload_keys(endpoint: &Endpoint) {
 /// From now on, so that whoever started the command reads its address first. `LANEBREAK_LOG` has its own printer.
 fn print_warnings(endpoint: &Endpoint) {
     let printer = tracing_subscriber::fmt().with_ansi(false).with_max_level(Level::WARN).with_writer(|| Log);
-    if printer.log_internal_errors(false).try_init().is_ok() {
+    // h2 does not know of the ping with which `proxy out` cuts an upload, and warns of its answer.
+    let wanted = Targets::new().with_default(Level::WARN).with_target("h2::proto::ping_pong", Level::ERROR);
+    if printer.log_internal_errors(false).finish().with(wanted).try_init().is_ok() {
         endpoint
             .fallbacks()
             .iter()

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import subprocess
 import sys
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
@@ -84,11 +85,10 @@ def forbidding(call, action):
 
 
 class Rig:
-    def __init__(self, stack, descriptors=None, sandbox=(), flags=""):
+    def __init__(self, stack, descriptors=None, sandbox=(), flags="", zeros=0):
         self.stack, self.upstream, outlet, self.inlet = stack, own_address(), own_address(), own_address()
-        self.far = self.proxy(
-            f"out --listen {outlet} --upstream {self.upstream} {flags}", descriptors, sandbox
-        )
+        upstream = self.upstream.replace(":", ":" + "0" * zeros)
+        self.far = self.proxy(f"out --listen {outlet} --upstream {upstream} {flags}", descriptors, sandbox)
         self.near = self.proxy(f"in --listen {self.inlet} --peer {outlet}")
 
     def spawn(self, *command, **pipes):
@@ -150,8 +150,8 @@ async def proxied_server(*options, **of_proxy_out):
                 yield rig
 
 
-async def ending(way, encodings="all"):
-    async with proxied_server(encodings) as rig:
+async def ending(way, encodings="all", **of_proxy_out):
+    async with proxied_server(encodings, **of_proxy_out) as rig:
         call = await rig.begin_upload(timeout=1 if way == "deadline" else None)
         if way == "finish":
             await call.done_writing()
@@ -160,6 +160,9 @@ async def ending(way, encodings="all"):
         return await rig.seen()
 
 
+@pytest.mark.xfail(
+    grpc.__version__.startswith("1.49."), reason="bug-grpcio-took-a-cut-upload-for-a-whole-one"
+)
 @pytest.mark.parametrize("way", ["cancel", "deadline", "kill in"])
 def test_an_upload_that_is_cut_does_not_look_complete(way):
     assert asyncio.run(ending(way)) == "cut"
@@ -182,6 +185,11 @@ def test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_loo
             return await rig.seen()
 
     assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True, raises=AssertionError)
+def test_an_upload_that_the_death_of_a_proxy_with_no_standby_cuts_does_not_look_complete():
+    assert asyncio.run(ending("kill out", flags="--no-standby")) == "cut"
 
 
 def test_an_upload_whose_standby_dies_gets_another():
@@ -213,6 +221,14 @@ def test_an_upload_for_whose_standby_there_are_no_descriptors_is_not_executed():
             return await second.code(), (await second.trailing_metadata())["lanebreak-outcome"]
 
     assert asyncio.run(run()) == (grpc.StatusCode.UNAVAILABLE, "not-executed")
+
+
+def test_a_refused_upload_is_told_what_to_do_however_long_the_address_of_its_server_is():
+    async def run():
+        async with proxied_server("all", descriptors=128 + 2, zeros=100) as rig:
+            return await rig.channel.stream_unary("/Test/Upload")(timeout=5).details()
+
+    assert asyncio.run(run()).endswith("raise its `ulimit -n`")
 
 
 @pytest.mark.parametrize(
@@ -382,19 +398,34 @@ def test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_
     assert set(asyncio.run(run())) == {"cut"}
 
 
+async def kill_in_a_message(rig):
+    call = await rig.begin_upload()
+    rig.server.send_signal(SIGSTOP)
+    await call.write(LONG_MESSAGE)
+    await asyncio.sleep(0.3)
+    rig.far.kill()
+    rig.far.wait()
+    rig.server.send_signal(SIGCONT)
+    while (seen := await rig.seen()) == "message":
+        pass
+    return seen
+
+
 def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_complete():
     async def run():
         async with proxied_server("all") as rig:
-            call = await rig.begin_upload()
-            rig.server.send_signal(SIGSTOP)
-            await call.write(LONG_MESSAGE)
-            await asyncio.sleep(0.3)
-            rig.far.kill()
-            rig.far.wait()
-            rig.server.send_signal(SIGCONT)
-            while (seen := await rig.seen()) == "message":
-                pass
-            return seen
+            return await kill_in_a_message(rig)
+
+    assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
+def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_with_no_copy_does_not_look_complete():
+    """A limit on the size of files leaves the standby no copy, as a gigabyte of other long messages would."""
+
+    async def run():
+        async with proxied_server("all", sandbox=["sh", "-c", 'ulimit -f 1024 && exec "$@"', "sh"]) as rig:
+            return await kill_in_a_message(rig)
 
     assert asyncio.run(run()) == "cut"
 
@@ -437,6 +468,71 @@ def test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_d
         return seen
 
     assert asyncio.run(run()) == "cut"
+
+
+@asynccontextmanager
+async def recorded_server():
+    """A relay before the server adds to `rig.passed` each read of what `proxy out` sends."""
+    address, relays = own_address(), []
+
+    async def pass_bytes(reader, writer, record):
+        with suppress(OSError):
+            while data := await reader.read(1 << 16):
+                record.append(data)
+                writer.write(data)
+        writer.close()
+        with suppress(OSError):
+            await writer.wait_closed()
+
+    async def relay(from_proxy, to_proxy):
+        relays.append(asyncio.current_task())
+        from_server, to_server = await asyncio.open_connection(*address.split(":"))
+        await asyncio.gather(
+            pass_bytes(from_proxy, to_server, rig.passed), pass_bytes(from_server, to_proxy, [])
+        )
+
+    async with proxied_server("all", "unknown", address) as rig:
+        rig.passed = []
+        with closing(await asyncio.start_server(relay, *rig.upstream.split(":"))):
+            yield rig
+    await asyncio.wait(relays, timeout=10)
+
+
+@pytest.mark.parametrize("way", ["cancel", "kill out"])
+def test_an_upload_that_is_cut_at_the_end_of_one_of_its_servers_buffers_does_not_look_complete(way):
+    """The server's first buffer ends after 8 KiB of the connection, and that would be within the reset."""
+    buffer_bytes, heads_bytes, cut_bytes = 8192, 9 + 5, 9 + 21 + 13
+
+    async def run():
+        async with recorded_server() as rig:
+            call = rig.channel.stream_unary("/Test/Upload")()
+            await call.write(b"m")
+            await rig.seen()
+            # The reset would end two bytes into the next buffer, or eleven after a probe.
+            await call.write(bytes(buffer_bytes + 2 - cut_bytes - heads_bytes - sum(map(len, rig.passed))))
+            await rig.seen()
+            {"cancel": call.cancel, "kill out": rig.far.kill}[way]()
+            return await rig.seen()
+
+    assert asyncio.run(run()) == "cut"
+
+
+@pytest.mark.parametrize("way", ["cancel", "kill out"])
+def test_a_ping_comes_with_a_cut_and_nobody_is_warned_of_its_answer(way, monkeypatch):
+    """Without it a busy handler's read can overtake the reset, though only once in a thousand tries."""
+    monkeypatch.delenv("LANEBREAK_LOG")
+    reset_and_ping = rb"\0\0\x04\x03\0.{8}\0\0\x08\x06\0"
+
+    async def run():
+        async with recorded_server() as rig:
+            call = await rig.begin_upload()
+            {"cancel": call.cancel, "kill out": rig.far.kill}[way]()
+            assert await rig.seen() == "cut"
+            assert re.search(reset_and_ping, b"".join(rig.passed), re.DOTALL)
+            rig.far.terminate()
+            assert b"PING" not in await asyncio.to_thread(rig.far.stderr.read)
+
+    asyncio.run(run())
 
 
 @pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")

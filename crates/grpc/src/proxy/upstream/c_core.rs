@@ -2,7 +2,8 @@
 //!
 //! The core reports a read that a reset has failed before it reports the reset, and grpcio's asyncio server takes such a
 //! read for the clean end of the requests. It reports the reset first only if that arrives together with a message that
-//! cannot be decompressed, which no handler ever sees. So an upload that is cut ends with those two, in one write.
+//! cannot be decompressed, which no handler ever sees. So an upload that is cut ends with those two, in one write,
+//! which is [placed](super::cut) so that they come in one read too.
 //!
 //! That takes a place between two messages, so only whole ones are sent. And the request is given a `grpc-encoding`, without
 //! which cores before 1.85 hand the false message to the handler's parser. The real messages are still not compressed.

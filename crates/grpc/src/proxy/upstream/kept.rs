@@ -15,13 +15,14 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create, open};
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use super::c_core::STALLED_AFTER;
 use super::connection::PROBE_INTERVAL;
+use super::cut::Counted;
 use super::socket::{and_reset, data_frame};
 use crate::proxy::frame::{ACK, HEAD_BYTES, MAX_PAYLOAD_BYTES, SETTINGS, StreamId};
 use crate::proxy::whole_messages::PREFIX_BYTES;
@@ -66,7 +67,7 @@ impl Kept {
 
     /// Sends the rest of the message that has been written up to `left` bytes before the end of what is kept. Returns
     /// `false` if it gave up, because the server seemed to have reset `stream` for a step.
-    pub async fn finish(&self, left: u32, stream: StreamId, socket: &mut TcpStream) -> io::Result<bool> {
+    pub async fn finish(&self, left: u32, stream: StreamId, socket: &mut Counted) -> io::Result<bool> {
         let start = self.0.metadata()?.len().checked_sub(left.into()).ok_or(io::ErrorKind::UnexpectedEof)?;
         let end = self.end_of_message(start)?;
         probe(None, socket).await?;
@@ -108,10 +109,10 @@ impl AsFd for Kept {
 
 /// Returns once the server has read all that was written before, or `false` once it has reset `stream`. It asks again, since a
 /// proxy that wakes may take the answers.
-async fn probe(stream: Option<StreamId>, socket: &mut TcpStream) -> io::Result<bool> {
+async fn probe(stream: Option<StreamId>, socket: &mut Counted) -> io::Result<bool> {
     loop {
         socket.write_all(&PROBE.repeat(PROBES)).await?;
-        if let Ok(answered) = timeout(PROBE_INTERVAL, answers(stream, socket)).await {
+        if let Ok(answered) = timeout(PROBE_INTERVAL, answers(stream, &mut socket.socket)).await {
             return answered;
         }
     }

@@ -1,9 +1,11 @@
 use rustix::event::{EventfdFlags, eventfd};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
 use super::*;
 use crate::proxy::frame::{DATA, Head, RST_STREAM};
+use crate::proxy::upstream::cut::BUFFER_BYTES;
 use crate::proxy::upstream::standby::watch;
 
 const UPLOAD: StreamId = 3;
@@ -25,12 +27,17 @@ async fn data_and_rest(left: usize, responds_at: usize) -> (Vec<u8>, Vec<u8>) {
     tokio::spawn(watch(descriptors, kept, cut, std::time::Duration::ZERO));
 
     let ((mut server, _), mut data) = (listener.accept().await.unwrap(), Vec::new());
+    let mut read_bytes = 0;
     loop {
         let mut head = [0; HEAD_BYTES];
         server.read_exact(&mut head).await.unwrap();
         let head = Head::read(&head).unwrap();
         let mut payload = vec![0; head.length];
         server.read_exact(&mut payload).await.unwrap();
+        let buffer_before = read_bytes / BUFFER_BYTES;
+        read_bytes += HEAD_BYTES + head.length;
+        let is_split = (read_bytes - 1) / BUFFER_BYTES != buffer_before;
+        assert!(head.kind != RST_STREAM || !is_split, "a buffer ends in the reset");
         match head.kind {
             DATA => data.extend(payload),
             RST_STREAM => return (data, message.split_off(PREFIX_BYTES)),
@@ -53,6 +60,13 @@ async fn earlier_responses_that_look_like_a_reset_do_not_keep_a_message_from_bei
 async fn a_message_that_the_standby_gives_up_is_not_filled_with_the_bytes_of_the_cut() {
     let (data, rest) = data_and_rest(STEP_BYTES + CUT.len(), STEP_BYTES).await;
     assert!(rest.starts_with(&data), "the message ends with {}", data[STEP_BYTES..].escape_ascii());
+}
+
+#[tokio::test]
+async fn the_standby_counts_its_own_writes_in_placing_the_cut() {
+    let before_reset = 2 * PROBES * HEAD_BYTES + HEAD_BYTES + data_frame(UPLOAD, CUT).len();
+    let (data, rest) = data_and_rest(BUFFER_BYTES - 1 - before_reset, usize::MAX).await;
+    assert!(data == [&rest, CUT].concat());
 }
 
 #[test]

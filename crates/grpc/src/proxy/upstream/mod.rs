@@ -5,6 +5,7 @@
 
 mod c_core;
 mod connection;
+mod cut;
 mod kept;
 mod peeked;
 mod pool;

@@ -190,6 +190,8 @@ pub struct Socket {
     reads: watch::Sender<()>,
     /// It goes before anything more of h2's.
     unwritten: Vec<u8>,
+    /// Only a connection that calls share has more than one cut.
+    has_cut: bool,
 }
 
 impl Socket {
@@ -197,7 +199,7 @@ impl Socket {
         let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
         let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets, tcp: Arc::downgrade(&tcp) });
-        Self { tcp, tap, reads, unwritten: Vec::new() }
+        Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false }
     }
 
     fn poll_unwritten(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -244,7 +246,8 @@ impl AsyncWrite for Socket {
             Some((0, which)) => {
                 let Reset { stream, after, written } = resets.swap_remove(which);
                 let taken = after.len();
-                this.unwritten = and_reset(after, stream);
+                let is_first = !std::mem::replace(&mut this.has_cut, true);
+                this.unwritten = lock(&this.tcp).written.offset().place(&and_reset(after, stream), is_first);
                 let _ = written.send(());
                 Poll::Ready(Ok(taken))
             }

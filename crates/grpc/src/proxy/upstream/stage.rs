@@ -2,7 +2,7 @@
 //!
 //! A proxy that is killed or stopped is most often in a write, and nobody would know how much of that the socket took. But `splice` takes
 //! from the pipe just what it gives to the socket. So the pipe has exactly the rest, and then a mark, which tells a write
-//! that has all gone from one that was never staged. The mark says how much of a [kept](super::kept) message the write leaves to be sent.
+//! that has all gone from one that was never staged. The [`Mark`] says where the write leaves the socket.
 //! Between two writes the pipe is empty.
 //!
 //! Whoever takes the mark may write next. So a proxy that wakes and finds it gone writes nothing more.
@@ -16,9 +16,29 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::io::Errno;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, pipe_with, splice};
 
+use super::cut::Offset;
+
 /// Of a write and its mark. It is the usual size of a pipe.
 const MAX_BYTES: usize = 64 << 10;
-const MARK_BYTES: usize = size_of::<u32>();
+const MARK_BYTES: usize = size_of::<u64>();
+
+/// A place between two frames, from which the standby can go on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mark {
+    /// How much of what is [kept](super::kept) has yet to be sent, if this is within a message.
+    pub kept_left: u32,
+    pub offset: Offset,
+}
+
+impl Mark {
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.offset.0) << u32::BITS | u64::from(self.kept_left)
+    }
+
+    pub fn from_bits(bits: u64) -> Self {
+        Self { kept_left: bits as u32, offset: Offset((bits >> u32::BITS) as u16) }
+    }
+}
 
 #[derive(Debug)]
 pub struct Stage {
@@ -59,12 +79,12 @@ impl Stage {
     }
 
     /// All of `slices`, if they fit.
-    pub fn put(self: &Arc<Self>, slices: &[IoSlice], kept_left: u32) -> Option<Staged> {
+    pub fn put(self: &Arc<Self>, slices: &[IoSlice], mark: Mark) -> Option<Staged> {
         let bytes = slices.iter().map(|slice| slice.len()).sum();
         if bytes == 0 || bytes > self.room || self.is_taken() {
             return None;
         }
-        let mark = kept_left.to_be_bytes();
+        let mark = mark.to_bits().to_be_bytes();
         let written = rustix::io::writev(&self.writer, &[slices, &[IoSlice::new(&mark)]].concat()).ok()?;
         Some(Staged { stage: self.clone(), bytes }).filter(|_| written == bytes + MARK_BYTES)
     }
@@ -95,9 +115,9 @@ impl Drop for Staged {
 }
 
 /// Takes over what the proxy had yet to write, with its mark, if it is in a staged write or died in one.
-pub fn take_rest(reader: impl AsFd) -> Option<(Vec<u8>, u32)> {
+pub fn take_rest(reader: impl AsFd) -> Option<(Vec<u8>, Mark)> {
     let mut left = vec![0; MAX_BYTES];
     let bytes = rustix::io::read(reader, &mut left[..]).ok()?;
     let (rest, &mark) = left[..bytes].split_last_chunk()?;
-    Some((rest.to_vec(), u32::from_be_bytes(mark)))
+    Some((rest.to_vec(), Mark::from_bits(u64::from_be_bytes(mark))))
 }

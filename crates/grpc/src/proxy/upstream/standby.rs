@@ -29,9 +29,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::cut::Counted;
 use super::kept::Kept;
 use super::socket::and_reset;
-use super::stage::{self, Stage};
+use super::stage::{self, Mark, Stage};
 use crate::proxy::frame::Head;
 use crate::proxy::lock;
 
@@ -89,7 +90,7 @@ impl Standby {
 
     /// Returns once a standby is at work. That it could be spawned shows nothing, since a sandbox may kill it for its `exec`.
     pub async fn start(&self) -> Result<(), NoStandby> {
-        let failed = needs("it to fork and exec itself");
+        let failed = needs("fork, exec, socketpair and pipe2");
         lock(&self.0).channel().map_err(&failed)?;
         while !lock(&self.0).is_at_work().map_err(&failed)? {
             sleep(START_POLL_INTERVAL).await;
@@ -192,8 +193,8 @@ impl Handover {
         })
     }
 
-    pub fn offer(&mut self, kept_left: u32) {
-        let token = u64::from(kept_left) + 1;
+    pub fn offer(&mut self, mark: Mark) {
+        let token = mark.to_bits() + 1;
         self.is_on_offer = self.is_on_offer || rustix::io::write(&self.token, &token.to_ne_bytes()).is_ok();
     }
 
@@ -208,10 +209,10 @@ impl Handover {
 }
 
 /// Gives what it was offered with.
-fn take(token: &OwnedFd) -> Option<u32> {
+fn take(token: &OwnedFd) -> Option<Mark> {
     let mut value = [0; size_of::<u64>()];
     rustix::io::read(token, &mut value).ok()?;
-    (u64::from_ne_bytes(value) - 1).try_into().ok()
+    Some(Mark::from_bits(u64::from_ne_bytes(value) - 1))
 }
 
 /// An `Instant` means nothing to another process.
@@ -257,8 +258,7 @@ pub(super) async fn watch(
 ) -> io::Result<()> {
     // A pipe's reader is "writable" only once it has hung up, so no staged write wakes this.
     let stage = pipe::Sender::from_owned_fd_unchecked(stage)?;
-    let take_over =
-        || take(&token).map(|kept_left| (Vec::new(), kept_left)).or_else(|| stage::take_rest(&stage));
+    let take_over = || take(&token).map(|mark| (Vec::new(), mark)).or_else(|| stage::take_rest(&stage));
     let _ = timeout(due.saturating_sub(host_time()), stage.writable()).await;
     let mut rest = take_over();
     if rest.is_none() {
@@ -266,17 +266,18 @@ pub(super) async fn watch(
         stage.writable().await?;
         rest = take_over();
     }
-    let Some((rest, kept_left)) = rest else { return Ok(()) };
+    let Some((rest, Mark { kept_left, offset })) = rest else { return Ok(()) };
     let mut socket = TcpStream::from_std(socket.into())?;
     socket.write_all(&rest).await?;
+    let mut counted = Counted { socket, offset };
     if kept_left > 0 {
         let head = Head::read(&cut).ok_or(io::ErrorKind::NotFound)?;
-        if !kept.finish(kept_left, head.stream, &mut socket).await? {
+        if !kept.finish(kept_left, head.stream, &mut counted).await? {
             // The cut's own message could become the end of that one.
-            return deliver(&and_reset(Vec::new(), head.stream), socket).await;
+            return deliver(&and_reset(Vec::new(), head.stream), counted.socket).await;
         }
     }
-    deliver(&cut, socket).await
+    deliver(&counted.offset.place(&cut, true), counted.socket).await
 }
 
 /// Closing resets the connection, so that waits until the server has closed it. Nothing is read, since the proxy may wake.

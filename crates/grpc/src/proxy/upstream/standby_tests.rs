@@ -3,6 +3,7 @@ use std::mem::{ManuallyDrop, forget};
 use std::net::TcpListener;
 
 use rustix::pipe::SpliceFlags;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use super::*;
 
@@ -30,7 +31,7 @@ async fn written_after(dying: fn(&Arc<Stage>, &std::net::TcpStream)) -> String {
 }
 
 fn put(stage: &Arc<Stage>) -> stage::Staged {
-    stage.put(&[b"a mes", b"sage "].map(|part| IoSlice::new(part)), 0).unwrap()
+    stage.put(&[b"a mes", b"sage "].map(|part| IoSlice::new(part)), Mark::default()).unwrap()
 }
 
 #[tokio::test]
@@ -67,7 +68,44 @@ fn a_proxy_that_wakes_in_a_write_that_was_taken_over_writes_nothing_more() {
     let mut staged = put(&handover.stage);
     assert_eq!(stage::take_rest(handover.stage.reader()).unwrap().0, b"a message ");
     assert_eq!(staged.write_to(&socket, usize::MAX).unwrap_err().kind(), io::ErrorKind::TimedOut);
-    handover.offer(0);
+    handover.offer(Mark::default());
     drop(staged);
     assert!(handover.withdraw().is_err());
+}
+
+/// What an upload is told, on a thread that may make none of `calls`.
+fn refusal_without(calls: &[i64]) -> String {
+    let (rules, refuse) =
+        (calls.iter().map(|&call| (call, Vec::new())), SeccompAction::Errno(libc::EPERM as u32));
+    let architecture = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules.collect(), SeccompAction::Allow, refuse, architecture).unwrap();
+    let confined = std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (_server, socket) = io::pipe().unwrap();
+        let descriptors = Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        // It says at once that it is at work, and ends when its output is closed.
+        runtime.block_on(Standby::new(Command::new("yes")).start())?;
+        Handover::new(&socket, descriptors)
+    });
+    crate::status::not_executed(confined.join().unwrap().unwrap_err()).message().into()
+}
+
+#[test]
+fn an_upload_is_refused_with_what_to_allow_whatever_a_sandbox_forbids() {
+    #[cfg(target_arch = "x86_64")]
+    const OPEN: i64 = libc::SYS_open;
+    #[cfg(not(target_arch = "x86_64"))]
+    const OPEN: i64 = libc::SYS_openat;
+    let cases: [(&[i64], &str); 5] = [
+        (&[libc::SYS_clone, libc::SYS_clone3], "fork"),
+        (&[libc::SYS_socketpair], "socketpair"),
+        (&[libc::SYS_pipe2], "pipe2"),
+        (&[libc::SYS_eventfd2], "eventfd2"),
+        (&[libc::SYS_memfd_create, OPEN], "memfd_create"),
+    ];
+    for (calls, advice) in cases {
+        let text = refusal_without(calls);
+        assert!(text.contains(advice) && text.contains("--no-standby"), "without {advice}: {text}");
+    }
 }

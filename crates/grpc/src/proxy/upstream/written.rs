@@ -7,8 +7,9 @@ use std::task::Poll;
 
 use tokio::sync::watch;
 
+use super::cut::Offset;
 use super::kept::Kept;
-use super::stage::Staged;
+use super::stage::{Mark, Staged};
 use super::standby::Handover;
 use crate::proxy::frame::{
     CONTINUATION, DATA, END_HEADERS, END_STREAM, HEAD_BYTES, HEADERS, Head, PREFACE_BYTES, RST_STREAM,
@@ -31,6 +32,7 @@ pub struct Written {
 
 #[derive(Clone, Debug)]
 struct Place {
+    offset: Offset,
     /// As much as has been written of the next frame's head.
     next_head: Vec<u8>,
     /// The last whole head. Its length is what has yet to be written. h2 pads nothing.
@@ -50,7 +52,7 @@ struct Upload {
 impl Written {
     pub fn new() -> Self {
         let frame = Head { length: PREFACE_BYTES, ..Head::default() };
-        let place = Place { next_head: Vec::new(), frame, upload: None };
+        let place = Place { offset: Offset::default(), next_head: Vec::new(), frame, upload: None };
         Self {
             place,
             handover: None,
@@ -58,6 +60,10 @@ impl Written {
             uploaded: watch::Sender::default(),
             ended: watch::Sender::default(),
         }
+    }
+
+    pub fn offset(&self) -> Offset {
+        self.place.offset
     }
 
     /// One upload at a time is.
@@ -105,7 +111,7 @@ impl Written {
         let fitting = fitting.as_deref().map(|frames| [IoSlice::new(frames)]);
         let (slices, mut after) = (fitting.as_ref().map_or(slices, |only| only), self.place.clone());
         slices.iter().for_each(|slice| after.follow(slice, |_| {}));
-        handover.stage.put(slices, after.bytes_before_a_cut()?)
+        handover.stage.put(slices, after.mark()?)
     }
 
     /// Has `write` write some of `slices`, unless the standby has cut the upload.
@@ -134,8 +140,8 @@ impl Written {
     }
 
     fn offer_if_a_cut_may_follow(&mut self) {
-        if let Some((handover, kept_left)) = self.handover.as_mut().zip(self.place.bytes_before_a_cut()) {
-            handover.offer(kept_left);
+        if let Some((handover, mark)) = self.handover.as_mut().zip(self.place.mark()) {
+            handover.offer(mark);
         }
     }
 }
@@ -162,6 +168,7 @@ impl Place {
 
     /// Tells `ended` of each request that ends in `bytes`.
     fn follow(&mut self, mut bytes: &[u8], ended: impl Fn(StreamId)) {
+        self.offset.advance(bytes.len());
         while !bytes.is_empty() {
             let wanted =
                 if self.frame.length > 0 { self.frame.length } else { HEAD_BYTES - self.next_head.len() };
@@ -190,12 +197,14 @@ impl Place {
         }
     }
 
-    /// How much of what is kept must be written before a cut. `None` if the standby could not go on from here.
-    fn bytes_before_a_cut(&self) -> Option<u32> {
+    /// `None` if the standby could not go on from here.
+    fn mark(&self) -> Option<Mark> {
         let is_in_block = matches!(self.frame.kind, HEADERS | CONTINUATION) && !self.frame.has(END_HEADERS);
         let is_between_frames = self.frame.length == 0 && self.next_head.is_empty() && !is_in_block;
         let upload = self.upload.as_ref().filter(|_| is_between_frames)?;
-        if upload.messages.is_at_one() { Some(0) } else { Some(upload.kept_left).filter(|&left| left > 0) }
+        let kept_left =
+            if upload.messages.is_at_one() { 0 } else { Some(upload.kept_left).filter(|&left| left > 0)? };
+        Some(Mark { kept_left, offset: self.offset })
     }
 }
 
