@@ -241,7 +241,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | an independent review |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | trying [the mended bug of two interfaces](bug-one-full-interface-holds-up-the-others.md) the other way round |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | an independent review, second-10 |
-| [A closed endpoint keeps its descriptors until it is dropped](bug-a-closed-endpoint-keeps-its-descriptors.md) | an independent review |
+| [A closed endpoint kept its descriptors until it was dropped](bug-a-closed-endpoint-keeps-its-descriptors.md) | an independent review |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | an independent review |
 | [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | an independent review |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | an independent review |

@@ -14,7 +14,7 @@ A closed endpoint keeps its descriptors, and each stream is an endpoint. The tim
 
 ## Fix
 
-`close` drops every stream but one. The timeout is cut once, for both.
+`close` dropped every stream but one, until [closing an endpoint came to free its descriptors](bug-a-closed-endpoint-keeps-its-descriptors.md). The timeout is cut once, for both.
 
 ## Test
 
@@ -24,10 +24,10 @@ A closed endpoint keeps its descriptors, and each stream is an endpoint. The tim
 
 ## Cost
 
-A closed client still keeps as many as one closed endpoint does, 15 there.
+None.
 
 ## Review
 
 An independent review saw both tests fail without the fix, and pass twenty times beside busy loops.
 
-The first test now waits up to 10 s for threads that are ending. A second review found that it has the same bound, with both clients still alive, and saw it fail without the fix.
+For a while the first test waited up to 10 s for threads that were ending. It now demands that no descriptor is left when `close` returns.

@@ -22,12 +22,11 @@ Closing an endpoint frees its ports, and dropping it frees its descriptors. Pyth
 
 ## Cost
 
-After `close`, `server_of` raises `Closed`. A closed `Endpoint` [still keeps its own](bug-a-closed-endpoint-keeps-its-descriptors.md).
+After `close`, `server_of` raises `Closed`.
 
 ## Review
 
 An independent review read it for races between `close` and a batch, and found none: a batch keeps its own reference to the client.
 Another undid the fix, and its test counted 16.
 
-The test now waits up to 5 s for threads that are ending. An independent review found that it still demands that no descriptor is left, while the `Cache` is still referred to, so the bug would fail it.
-It no longer shows that they are gone at the moment when `close` returns. Only the ports are promised by then.
+For a while the test waited up to 5 s for threads that were ending. Since [closing an endpoint frees its descriptors](bug-a-closed-endpoint-keeps-its-descriptors.md), it again demands that they are gone when `close` returns.

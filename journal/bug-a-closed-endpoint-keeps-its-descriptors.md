@@ -1,25 +1,33 @@
-# A closed endpoint keeps its descriptors until it is dropped
+# A closed endpoint kept its descriptors until it was dropped
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
-After `close`, a Python `Endpoint` has freed its ports but still has about 15 descriptors. They go when nothing refers to it any more. A program that keeps its closed endpoints can run out.
+After `close`, an `Endpoint` had freed its ports but still had about 15 descriptors. They went when nothing referred to it any more. A program that kept its closed endpoints could run out.
 
 ## Cause
 
-Other threads and event loops may still wait on those descriptors, so `close` only puts something inert in each socket's place.
+Any thread that still has the endpoint uses its sockets, eventfds and timer without a lock. Closing one could have had that thread write to whatever took its number next, so `close` only put something inert in each socket's place.
 
-## Why it is open
+## Fix
 
-They are ten sockets, five eventfds and a timer, and an epoll if it serves. Their numbers are used without a lock by any thread that still has the endpoint, so closing them could have it write to whatever took the number next.
+Each use of a descriptor counts a reference to it (`closable.rs`). `close` gives up the endpoint's own, so the descriptor is closed then, or by the last thread that was using it. A later use finds none, and sends or reads nothing.
+A socket is still made inert first, so its port is free even while it is in use. Python's handler threads hold their epoll in the same way.
 
-[The cache's fix](bug-a-closed-cache-kept-its-descriptors.md) was tried by hand: once a closed Python endpoint drops both its native endpoint and its transfers, all of them go. But then none of its methods works.
-Each call, step, stream and transfer gets its `Closed` from the closed lanes, in its own form, and the address, metrics and suspects are read there too. All those would need a second way for a closed endpoint,
-and each call a lock to choose. That is too much for this bug, and would leave Rust's `Endpoint` as it is. Drop an endpoint once it is closed.
+Having only a closed Python endpoint drop its native one was tried before. Each of its methods would have needed a second way to say `Closed`, and Rust's would have stayed as it was.
 
 ## Test
 
-`test_a_closed_endpoint_keeps_no_descriptors` in `crates/python/tests/test_process.py` is expected to fail while the endpoint is kept, and passes once it is dropped.
+`close_frees_the_descriptors_though_the_endpoint_is_kept` in `crates/lanebreak/tests/api/lifecycle.rs`, and `test_a_closed_endpoint_keeps_no_descriptors` and `test_a_closed_server_keeps_no_descriptors_once_its_threads_have_left` in `crates/python/tests/test_process.py`.
+`threads_that_call_during_a_close_touch_nothing_that_takes_its_descriptors_numbers` guards against what the fix could have broken.
+
+The two tests of closed caches, which waited 5 and 10 s for threads to end, now demand that no descriptor is left when `close` returns.
+
+## Cost
+
+Two atomic operations for each system call. A closed endpoint reports no `fallbacks`.
+
+`close` does not wait for the application's threads, nor for Python's handler and stream threads. What those are using is closed as they leave it. An endpoint that is closed from one of its own threads keeps one descriptor until it is dropped, or closed from outside.

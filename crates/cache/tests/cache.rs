@@ -222,12 +222,7 @@ fn a_closed_client_keeps_no_more_file_descriptors_for_having_had_many_streams() 
             let options = Options { streams: Some(streams), ..Options::default() };
             Client::new(&["127.0.0.1:7400"], options, builder).inspect(Client::close).unwrap()
         };
-        let (before, _one) = (open(), closed_with(1));
-        let (for_one, _eight, began) = (open() - before, closed_with(8), std::time::Instant::now());
-        // A thread that is ending may still have some.
-        while open() >= before + 3 * for_one {
-            assert!(began.elapsed().as_secs() < 10, "{} for both, and {for_one} for one", open() - before);
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        let (before, _clients) = (open(), [1, 8].map(closed_with));
+        assert_eq!(open(), before);
     });
 }

@@ -227,7 +227,7 @@ impl Endpoint {
         Step::from_iter([Call::new(slot, lanes.caller(), None, |_, _| ()).detached()])
     }
 
-    /// Ends every call of ours, stops serving, and frees the ports. To be kind to callers,
+    /// Ends every call of ours, stops serving, and frees the ports and descriptors. To be kind to callers,
     /// [`drain`](Self::drain) first. On one of the endpoint's own threads, as in an inline handler, it only begins that.
     /// The same holds for one of two endpoints that close each other there.
     pub fn close(&self) {

@@ -11,6 +11,7 @@ use lanebreak_udp::Inert;
 use crate::builder::Settings;
 use crate::bulk::{BulkLane, BulkPort};
 use crate::clock::Clock;
+use crate::closable::Closable;
 use crate::crew::Crew;
 use crate::express::{Command, ExpressLane, Port};
 use crate::names::out_of_reach;
@@ -34,7 +35,7 @@ pub(crate) struct Lanes {
     pub bulk: BulkLane,
     pub source_ports: Arc<SourcePorts>,
     /// Takes the place of each socket at the close.
-    pub inert: Inert,
+    pub inert: Closable<Inert>,
     pub workers: Workers,
     pub queue: Arc<Queue>,
     /// The handlers of one-way messages that are running. They have been answered, so the protocol has forgotten them.
@@ -54,8 +55,9 @@ impl Lanes {
     ) -> Result<Arc<Self>, BindError> {
         let (ports, bulk_port) =
             if address.port() == 0 { bind_anywhere(address, &settings) } else { bind(address, &settings) }?;
-        let (address, clock) = (ports[0].socket.local_addr(), Clock::start());
-        let inert = Inert::new().map_err(|reason| BindError::Socket { address, reason })?;
+        let (address, clock) = (ports[0].address, Clock::start());
+        let inert =
+            Inert::new().map(Closable::new).map_err(|reason| BindError::Socket { address, reason })?;
         let workers = Workers::start(settings.on_thread_start.clone()).map_err(BindError::Threads)?;
         let accounting = Arc::new(Accounting::new(&settings.config));
         let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock);
@@ -142,18 +144,22 @@ impl Lanes {
         self.express.threads.is_stopping()
     }
 
-    /// Returns once every call has ended and the ports are free. A thread that the lanes' threads wait for, or that is one
-    /// of them, only begins that.
+    /// Returns once every call has ended, and the ports and descriptors are free. A thread that the lanes' threads wait for,
+    /// or that is one of them, only begins that.
     pub fn close(&self) {
         self.express.threads.ask_to_stop();
         let join = || {
             self.express.threads.join();
             self.bulk.close(&self.inert);
         };
-        if !self.crew.try_join(join) {
+        let has_joined = self.crew.try_join(join);
+        if !has_joined {
             self.bulk.ask_to_stop();
         }
         self.source_ports.close(&self.inert);
+        if has_joined {
+            self.inert.close();
+        }
     }
 }
 
@@ -171,7 +177,7 @@ pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
 /// Chooses the ports. On a host too crowded to leave room for every path, any pair will do.
 fn bind_anywhere(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort), BindError> {
     let pairs = || (0..BIND_TRIES).filter_map(|_| bind(address, settings).ok());
-    let roomy = pairs().find(|(ports, _)| SourcePorts::have_room(ports[0].socket.local_addr()));
+    let roomy = pairs().find(|(ports, _)| SourcePorts::have_room(ports[0].address));
     roomy.or_else(|| pairs().next()).map_or_else(|| bind(address, settings), Ok)
 }
 
@@ -179,7 +185,7 @@ fn bind(address: SocketAddr, settings: &Settings) -> Result<(Vec<Port>, BulkPort
     let failed = |reason| BindError::Socket { address, reason };
     let ports =
         Port::bind_all(address, ExpressLane::partitions_for(settings), settings.offloads).map_err(failed)?;
-    let address = ports[0].socket.local_addr();
+    let address = ports[0].address;
     if address.port() == u16::MAX {
         return Err(failed(std::io::ErrorKind::AddrNotAvailable.into()));
     }

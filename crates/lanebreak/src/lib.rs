@@ -51,6 +51,7 @@ mod bulk;
 mod call;
 mod callbacks;
 mod clock;
+mod closable;
 mod crew;
 mod diagnosis;
 mod endpoint;

@@ -7,13 +7,14 @@
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, Once, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::{Express, Path, bulk_address};
 use lanebreak_udp::{Inert, Options, Socket};
 
 use crate::bulk::MAX_OUTLETS;
+use crate::closable::Closable;
 
 /// How often a port that is taken is tried again. A try costs some ten system calls.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -48,8 +49,7 @@ impl Traffic {
 
 #[derive(Default)]
 struct Slot {
-    /// `None` once the endpoint has closed without it.
-    socket: OnceLock<Option<Socket>>,
+    socket: OnceLock<Closable<Socket>>,
     /// When the port was last found taken. Whoever sets `socket` holds this.
     failed_at: Mutex<Option<Instant>>,
     tries: AtomicU8,
@@ -87,26 +87,26 @@ impl SourcePorts {
     }
 
     /// The socket for `path`, unless that is the first path or its port cannot be had.
-    pub fn get(&self, traffic: Traffic, path: Path) -> Option<&Socket> {
+    pub fn get(&self, traffic: Traffic, path: Path) -> Option<Arc<Socket>> {
         if path == Path::FIRST {
             return None;
         }
         let slot = &self.slots[traffic.index()][path.index()];
-        slot.socket.get().map_or_else(|| self.open_if_due(traffic, path, Instant::now()), Option::as_ref)
+        slot.socket.get().map_or_else(|| self.open_if_due(traffic, path, Instant::now()), Closable::get)
     }
 
-    fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<&Socket> {
+    fn open_if_due(&self, traffic: Traffic, path: Path, now: Instant) -> Option<Arc<Socket>> {
         let Slot { socket, failed_at, tries } = &self.slots[traffic.index()][path.index()];
         let mut failed_at = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
         if socket.get().is_none() && failed_at.is_none_or(|at| now >= at + RETRY_EVERY) {
             let lists_holders =
                 traffic != Traffic::Express || tries.fetch_add(1, Relaxed).is_multiple_of(LIST_HOLDERS_EVERY);
             match self.open(traffic, path, lists_holders) {
-                Some(opened) => _ = socket.set(Some(opened)),
+                Some(opened) => _ = socket.set(Closable::new(opened)),
                 None => *failed_at = Some(now),
             }
         }
-        socket.get()?.as_ref()
+        socket.get()?.get()
     }
 
     fn open(&self, traffic: Traffic, path: Path, lists_holders: bool) -> Option<Socket> {
@@ -158,10 +158,10 @@ impl SourcePorts {
     }
 
     /// Frees the ports, and opens no more.
-    pub fn close(&self, inert: &Inert) {
+    pub fn close(&self, inert: &Closable<Inert>) {
         for Slot { socket, failed_at, .. } in self.slots.iter().flatten() {
             let _not_opening = failed_at.lock().unwrap_or_else(PoisonError::into_inner);
-            socket.get_or_init(|| None).iter().for_each(|socket| socket.release_to(inert));
+            socket.get_or_init(Closable::closed).release(inert);
         }
     }
 }

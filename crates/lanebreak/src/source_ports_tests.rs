@@ -17,7 +17,7 @@ fn a_port_that_was_taken_for_a_moment_is_tried_again_but_not_at_once_nor_after_c
     assert!(!opens(Traffic::Express, now + RETRY_EVERY / 2));
     assert_eq!((opens(Traffic::Express, now + RETRY_EVERY), ports.lacking.load(Relaxed)), (true, 0));
 
-    ports.close(&Inert::new().unwrap());
+    ports.close(&Closable::new(Inert::new().unwrap()));
     assert!(!opens(Traffic::Data(0), now + RETRY_EVERY));
     UdpSocket::bind(stranger.local_addr()).unwrap();
 }

@@ -18,7 +18,7 @@ use crate::sequence::listed;
 use crate::settings::Settings;
 use crate::{error, lock, message};
 
-/// `None` once it has been closed: a client has hundreds of descriptors, and Python may keep this for long after.
+/// `None` once it has been closed, since Python may keep this for long after.
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct CacheClient(ThisProcess<Mutex<Option<Arc<Client>>>>);
 

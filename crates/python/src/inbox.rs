@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use lanebreak::internal::Reader;
@@ -55,8 +55,6 @@ pub struct Inbox(pub ThisProcess<Arc<Queue>>);
 #[derive(Default)]
 pub struct Queue {
     state: Mutex<State>,
-    /// What idle handler threads sleep in.
-    reader: OnceLock<Reader>,
 }
 
 #[derive(Default)]
@@ -64,6 +62,8 @@ struct State {
     jobs: VecDeque<(usize, Waiting)>,
     /// Of an event loop that found nothing.
     waker: Option<Waker>,
+    /// What idle handler threads sleep in. The last of them to leave after the close frees its descriptors.
+    reader: Option<Arc<Reader>>,
     closed: bool,
 }
 
@@ -80,30 +80,32 @@ impl Queue {
     }
 
     pub fn serve_on_threads(&self, reader: Reader) {
-        self.reader.get_or_init(|| reader);
+        let mut state = lock(&self.state);
+        if !state.closed {
+            state.reader.get_or_insert_with(|| reader.into());
+        }
     }
 
     pub fn close(&self) {
         let mut state = lock(&self.state);
         state.closed = true;
         state.jobs.clear();
-        self.wake_a_thread();
+        state.reader.take().inspect(|reader| reader.wake());
     }
 
     pub fn put(&self, number: usize, job: Waiting) {
         let mut state = lock(&self.state);
         state.jobs.push_back((number, job));
         let (is_first, waker) = (state.jobs.len() == 1, state.waker.take());
+        let reader = state.reader.as_ref().filter(|_| is_first && READS_FOR.get() != self).cloned();
         drop(state);
-        if is_first && READS_FOR.get() != self {
-            self.wake_a_thread();
-        }
+        reader.inspect(|reader| reader.wake());
         waker.into_iter().for_each(Waker::wake);
     }
 
     /// A thread that leaves something for the others, a job or the news of the close, wakes the next.
     fn wait(&self) -> Option<(usize, Waiting)> {
-        let (reader, mut is_open) = (self.reader.get()?, true);
+        let (reader, mut is_open) = (lock(&self.state).reader.clone()?, true);
         loop {
             let mut state = lock(&self.state);
             let (job, has_more, is_over) =
@@ -119,10 +121,6 @@ impl Queue {
             is_open = reader.wait_and_read();
             READS_FOR.set(std::ptr::null());
         }
-    }
-
-    fn wake_a_thread(&self) {
-        self.reader.get().inspect(|reader| reader.wake());
     }
 }
 

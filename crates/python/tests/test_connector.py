@@ -190,16 +190,12 @@ def test_keys_that_have_no_order_are_refused(start_cache):
 
 def test_a_closed_cache_keeps_no_descriptors_and_gives_misses(start_cache):
     program = """
-        import logging, os, sys, time, lanebreak, pytest
+        import logging, os, sys, lanebreak, pytest
         logging.disable()
         before = len(os.listdir("/proc/self/fd"))
         with lanebreak.Cache([sys.argv[1]], timeout=2, streams=4) as cache:
             assert cache.set(["key"], [bytes(100_000)]) == [True]
-        # A thread that is ending may still have some.
-        until = time.monotonic() + 5
-        while (kept := len(os.listdir("/proc/self/fd")) - before) and time.monotonic() < until:
-            time.sleep(0.01)
-        print(kept)
+        print(len(os.listdir("/proc/self/fd")) - before)
         room = bytearray(100_000)
         assert cache.get_into(["key"], [room]) == cache.set(["key"], [room]) == cache.exists(["key"]) == [False]
         assert (cache.get(["key"]), cache.delete(["key"]), cache.clear(), cache.stats()) == ([None], [False], False, {})

@@ -84,18 +84,7 @@ def test_a_forked_child_cannot_take_the_wake_up_of_its_parents_connector(peer):
     assert run_python(program, peer.address) == "0\n"
 
 
-@pytest.mark.parametrize(
-    "then",
-    [
-        "del endpoint",
-        pytest.param(
-            "pass",
-            marks=pytest.mark.xfail(
-                reason="bug-a-closed-endpoint-keeps-its-descriptors", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("then", ["del endpoint", "pass"])
 def test_a_closed_endpoint_keeps_no_descriptors(then):
     program = f"""
         import os, lanebreak
@@ -104,6 +93,29 @@ def test_a_closed_endpoint_keeps_no_descriptors(then):
             endpoint.connect(endpoint.address)
         {then}
         print(len(os.listdir("/proc/self/fd")) - before)
+    """
+    assert run_python(program) == "0\n"
+
+
+def test_a_closed_server_keeps_no_descriptors_once_its_threads_have_left():
+    program = """
+        import os, time, lanebreak, pytest
+
+        def count(request):
+            yield b"one"
+
+        before = len(os.listdir("/proc/self/fd"))
+        with lanebreak.Endpoint("127.0.0.1:0", {"echo": lambda request: request.body, "count": count}) as endpoint:
+            endpoint.serve_memory(lanebreak.MemoryStore(10**7))
+            endpoint.call(endpoint.address, "echo", bytes(1_000_000))
+            endpoint.push(endpoint.address, "name", bytes(1_000_000))
+            assert len(list(endpoint.stream(endpoint.address, "count", b""))) == 1
+        endpoint.handle("late", print)
+        pytest.raises(lanebreak.errors.Closed, endpoint.call, endpoint.address, "echo", b"")
+        until = time.monotonic() + 20
+        while (kept := len(os.listdir("/proc/self/fd")) - before) and time.monotonic() < until:
+            time.sleep(0.01)
+        print(kept)
     """
     assert run_python(program) == "0\n"
 

@@ -4,7 +4,6 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{PoisonError, RwLock};
 use std::time::Duration;
 
 use lanebreak::{Builder, Endpoint, MAX_TIMEOUT};
@@ -19,7 +18,7 @@ pub(super) struct Streams {
     pub timeout: Duration,
     /// The first stream, with calls that give up after `timeout`.
     pub short_calls: Endpoint,
-    endpoints: RwLock<Vec<Endpoint>>,
+    endpoints: Vec<Endpoint>,
     turn: AtomicUsize,
 }
 
@@ -45,20 +44,16 @@ impl Streams {
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
         let timeout = options.timeout.min(MAX_TIMEOUT);
         let short_calls = endpoints[0].with_timeout(timeout);
-        Ok(Self { timeout, short_calls, endpoints: endpoints.into(), turn: AtomicUsize::new(0) })
+        Ok(Self { timeout, short_calls, endpoints, turn: AtomicUsize::new(0) })
     }
 
     /// Each in turn.
-    pub fn next(&self) -> Endpoint {
-        let endpoints = self.endpoints.read().unwrap_or_else(PoisonError::into_inner);
-        endpoints[self.turn.fetch_add(1, Relaxed) % endpoints.len()].clone()
+    pub fn next(&self) -> &Endpoint {
+        &self.endpoints[self.turn.fetch_add(1, Relaxed) % self.endpoints.len()]
     }
 
-    /// A closed endpoint keeps its descriptors until it is dropped, and one is enough to refuse calls.
     pub fn close(&self) {
-        let endpoints = self.endpoints.read().unwrap_or_else(PoisonError::into_inner).clone();
-        endpoints.iter().for_each(Endpoint::close);
-        self.endpoints.write().unwrap_or_else(PoisonError::into_inner).truncate(1);
+        self.endpoints.iter().for_each(Endpoint::close);
     }
 }
 

@@ -10,6 +10,8 @@ use crossbeam_queue::SegQueue;
 use lanebreak_proto::{Time, ToBulk};
 use lanebreak_udp::{Doorbell, Socket};
 
+use crate::closable::Closable;
+
 /// More mail than this is a flood, and further packets are dropped as by a full socket.
 const MAX_FORWARDED: usize = 4_096;
 
@@ -28,7 +30,7 @@ pub(super) struct Mailbox {
     queue: SegQueue<Mail>,
     asleep: AtomicBool,
     closed: AtomicBool,
-    doorbell: Doorbell,
+    doorbell: Closable<Doorbell>,
 }
 
 impl Mailbox {
@@ -37,7 +39,7 @@ impl Mailbox {
             queue: SegQueue::new(),
             asleep: false.into(),
             closed: false.into(),
-            doorbell: Doorbell::new()?,
+            doorbell: Closable::new(Doorbell::new()?),
         })
     }
 
@@ -52,7 +54,7 @@ impl Mailbox {
         if self.is_closed() {
             self.discard();
         } else if self.asleep.load(Relaxed) && self.asleep.swap(false, Relaxed) {
-            self.doorbell.ring();
+            self.ring();
         }
     }
 
@@ -71,8 +73,11 @@ impl Mailbox {
     ) {
         self.asleep.store(true, Relaxed);
         fence(SeqCst);
-        if self.queue.is_empty() && !self.is_closed() {
-            lanebreak_udp::wait(sockets.iter().map(AsFd::as_fd), full, &self.doorbell, timeout);
+        if self.queue.is_empty()
+            && !self.is_closed()
+            && let Some(doorbell) = self.doorbell.get()
+        {
+            lanebreak_udp::wait(sockets.iter().map(AsFd::as_fd), full, &doorbell, timeout);
         }
         self.asleep.store(false, Relaxed);
     }
@@ -83,7 +88,7 @@ impl Mailbox {
 
     /// Ends the thread's sleep, or its next one, though there is no mail.
     pub fn ring(&self) {
-        self.doorbell.ring();
+        self.doorbell.get().inspect(|doorbell| doorbell.ring());
     }
 
     pub fn is_closed(&self) -> bool {
@@ -93,7 +98,8 @@ impl Mailbox {
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
         fence(SeqCst);
-        self.doorbell.ring();
+        self.ring();
+        self.doorbell.close();
         self.discard();
     }
 

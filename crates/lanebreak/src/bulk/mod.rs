@@ -27,6 +27,7 @@ use self::parking::Parking;
 use self::thread::Thread;
 use crate::builder::Settings;
 use crate::clock::Clock;
+use crate::closable::Closable;
 use crate::crew::Crew;
 use crate::latest::Latest;
 use crate::memory::BulkMemory;
@@ -249,11 +250,11 @@ impl BulkLane {
     }
 
     /// Returns once the threads have ended and the port is free. None of them may call this.
-    pub fn close(&self, inert: &Inert) {
+    pub fn close(&self, inert: &Closable<Inert>) {
         self.stop();
         // A thread that reads the lane's figures holds its sockets for a moment.
-        let held = self.shared.shards.iter().filter_map(|shard| shard.sockets.upgrade());
-        held.for_each(|sockets| sockets.iter().for_each(|socket| socket.release_to(inert)));
+        let held = self.shared.shards.iter().filter_map(|shard| shard.sockets.upgrade().zip(inert.get()));
+        held.for_each(|(sockets, inert)| sockets.iter().for_each(|socket| socket.release_to(&inert)));
     }
 
     fn stop(&self) {

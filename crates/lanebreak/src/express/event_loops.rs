@@ -46,12 +46,13 @@ impl Reader {
         let doorbell = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let event_loop = Arc::new(EventLoop { thread: thread::current().id(), doorbell });
         let reader = Self { partitions, epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, event_loop };
-        let watch =
-            |fd, key| epoll::add(&reader.epoll, fd, EventData::new_u64(key), EventFlags::IN | EventFlags::ET);
+        let watch = |fd: BorrowedFd<'_>, key| {
+            epoll::add(&reader.epoll, fd, EventData::new_u64(key), EventFlags::IN | EventFlags::ET)
+        };
         watch(reader.event_loop.doorbell.as_fd(), DOORBELL)?;
         reader.partitions.iter().for_each(|partition| event_loops(partition).push(reader.event_loop.clone()));
         for (position, partition) in (0..).zip(reader.to_read()) {
-            watch(partition.shared().port.socket.as_fd(), position)?;
+            partition.shared().port.socket.get().map_or(Ok(()), |socket| watch(socket.as_fd(), position))?;
         }
         Ok(reader)
     }

@@ -94,7 +94,10 @@ impl ExpressLane {
     }
 
     pub fn fallbacks(&self) -> impl Iterator<Item = lanebreak_udp::Fallback> {
-        self.partitions.iter().flat_map(|partition| partition.port.socket.fallbacks())
+        self.partitions
+            .iter()
+            .filter_map(|partition| partition.port.socket.get())
+            .flat_map(|socket| socket.fallbacks())
     }
 
     /// `ports` are those of [`Port::bind_all`].
@@ -184,7 +187,7 @@ impl Lanes {
     }
 
     pub fn express_stats(self: &Arc<Self>) -> Stats {
-        let mut sum = Stats { kernel_drops: self.express.hellos.socket.kernel_drops(), ..Stats::default() };
+        let mut sum = Stats { kernel_drops: self.express.hellos.kernel_drops(), ..Stats::default() };
         self.partitions().for_each(|partition| sum += &partition.stats());
         sum
     }
@@ -207,7 +210,8 @@ impl Lanes {
 
     fn close_express(self: &Arc<Self>) {
         self.partitions().for_each(|partition| partition.close());
-        self.express.hellos.socket.release_to(&self.inert);
+        self.express.hellos.socket.release(&self.inert);
+        self.express.looks.alarm.close();
         #[cfg(feature = "tokio")]
         self.express.relays.dismiss();
         self.express.threads.watchdog.stop();

@@ -6,6 +6,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, SystemTime};
@@ -15,6 +16,7 @@ use lanebreak_udp::{Inbox, Options, Socket, Sorting};
 
 use super::state::Arrival;
 use crate::Lane;
+use crate::closable::Closable;
 use crate::lanes::Lanes;
 
 /// The wall clock counts as stepped once it has lost or gained this much against the monotonic one.
@@ -22,7 +24,8 @@ const MIN_STEP: Duration = Duration::from_millis(1);
 
 /// One of the sockets.
 pub(crate) struct Port {
-    pub socket: Socket,
+    pub address: SocketAddr,
+    pub socket: Closable<Socket>,
     /// No packet that is in the socket arrived before this.
     emptied_at: AtomicU64,
     /// How far the wall clock was ahead of ours then, at least and at most, in nanoseconds.
@@ -37,6 +40,8 @@ pub(crate) struct Port {
 pub(super) struct Arrivals<'a> {
     lanes: &'a Lanes,
     port: &'a Port,
+    /// `None` if it has been closed, and then `inbox` holds nothing new.
+    socket: Option<Arc<Socket>>,
     inbox: &'a mut Inbox,
     /// Between these two times.
     since: Time,
@@ -65,10 +70,15 @@ impl Port {
         let open = |socket: Socket| {
             // A refusal is among the socket's fallbacks.
             let _ = socket.stamp_arrivals();
+            let (address, socket) = (socket.local_addr(), Closable::new(socket));
             let (emptied_at, wall_ahead, read_at, stepped_at, stepped_to) = Default::default();
-            Self { socket, emptied_at, wall_ahead, read_at, stepped_at, stepped_to }
+            Self { address, socket, emptied_at, wall_ahead, read_at, stepped_at, stepped_to }
         };
         Ok(Socket::bind_sorted(address, &options, &sorting)?.into_iter().map(open).collect())
+    }
+
+    pub(super) fn kernel_drops(&self) -> u64 {
+        self.socket.get().map_or(0, |socket| socket.kernel_drops())
     }
 
     /// When the socket was last read.
@@ -85,14 +95,14 @@ impl Port {
         let ahead = [lanes.clock.now(), now].map(|ours| wall_ahead(wall_clock, ours));
         self.read_at.store(now.0, Relaxed);
         // An error leaves the inbox empty.
-        let _ = self.socket.receive(inbox);
+        let socket = self.socket.get().inspect(|socket| _ = socket.receive(inbox));
         if inbox.emptied_socket() {
             self.emptied_at.store(now.0, Relaxed);
             for (bound, ahead) in self.wall_ahead.iter().zip(ahead) {
                 bound.store(ahead.as_nanos() as u64, Relaxed);
             }
         }
-        Arrivals { lanes, port: self, inbox, since, now, wall_was_ahead }
+        Arrivals { lanes, port: self, socket, inbox, since, now, wall_was_ahead }
     }
 
     /// The wall clock has stepped forward `since` the socket was last empty, and is `now` so far `ahead`. Returns how long
@@ -111,18 +121,16 @@ impl Port {
 
 impl Arrivals<'_> {
     pub fn batches(&self) -> usize {
-        self.inbox.len()
+        if self.socket.is_some() { self.inbox.len() } else { 0 }
     }
 
     pub fn emptied_socket(&self) -> bool {
-        self.inbox.emptied_socket()
+        self.socket.is_none() || self.inbox.emptied_socket()
     }
 
     /// Gives each packet to `take`, with the partition that it is for.
     pub fn for_each(&mut self, mut take: impl FnMut(usize, Arrival, &[u8])) {
-        if self.inbox.is_empty() {
-            return;
-        }
+        let Some(socket) = self.socket.as_ref().filter(|_| !self.inbox.is_empty()) else { return };
         let before = self.lanes.clock.now();
         let (wall_clock, now) = (SystemTime::now(), self.lanes.clock.now().max(self.now));
         let [least, most] = self.wall_was_ahead;
@@ -134,7 +142,7 @@ impl Arrivals<'_> {
             step_forward += self.port.age_of_step(ahead, self.since, now);
         }
         for batch in self.inbox.iter_mut() {
-            self.lanes.settings.watch.see(Lane::Express, &self.port.socket, &batch);
+            self.lanes.settings.watch.see(Lane::Express, socket, &batch);
             // Only a forger sends to the wildcard. The protocol would take it that we cannot tell our address (rule S8).
             if batch.to.is_some_and(|to| to.is_unspecified()) {
                 continue;
@@ -144,7 +152,7 @@ impl Arrivals<'_> {
             else {
                 continue;
             };
-            let arrival = Arrival { from: batch.from, to: self.port.socket.destination_of(&batch), at };
+            let arrival = Arrival { from: batch.from, to: socket.destination_of(&batch), at };
             for packet in batch.bytes.chunks(batch.segment_bytes) {
                 take(Destination::of(packet).partition(self.lanes.express.each), arrival, packet);
             }

@@ -68,7 +68,7 @@ fn a_step_forward_of_the_wall_clock_costs_no_packet_that_comes_after_it_was_seen
         arrivals.for_each(|_, _, packet| later += usize::from(packet.len() == 41));
         later
     };
-    let send = |bytes| peer.send_to(&vec![0; bytes], port.socket.local_addr()).unwrap();
+    let send = |bytes| peer.send_to(&vec![0; bytes], port.address).unwrap();
     read();
     port.wall_ahead.iter().for_each(|ns| _ = ns.fetch_sub(5_000_000, Relaxed));
     send(40);
@@ -86,11 +86,11 @@ fn hellos_wait_in_a_socket_of_their_own_and_hold_up_no_call() {
     let ports = Port::bind_all("127.0.0.1:0".parse().unwrap(), 1, false).unwrap();
     let (peer, mut inbox) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::eager(1));
     for kind in [Route::HELLO, Route::HELLO, Route::FROM_CALLER] {
-        peer.send_to(&[kind; 88], ports[0].socket.local_addr()).unwrap();
+        peer.send_to(&[kind; 88], ports[0].address).unwrap();
     }
     let began = Instant::now();
     for (port, kind) in [(1, Route::FROM_CALLER), (2, Route::HELLO), (2, Route::HELLO)] {
-        while ports[port].socket.receive(&mut inbox).unwrap_or(0) == 0 {
+        while ports[port].socket.get().unwrap().receive(&mut inbox).unwrap_or(0) == 0 {
             assert!(began.elapsed() < Duration::from_secs(60), "socket {port} got nothing");
             std::thread::yield_now();
         }

@@ -8,9 +8,9 @@
 //! - Any other waiter summons the endpoint's own thread, which also takes over from a reader that has stopped.
 
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanebreak_proto::driver::POLL_FOR;
@@ -21,13 +21,14 @@ use super::event_loops::EventLoops;
 use super::polls::{Pollers, Polls};
 use super::presence::{ATTENDED, VISITED, WANTED};
 use crate::Polling;
+use crate::closable::Closable;
 
 #[derive(Default)]
 pub(super) struct Readers {
     pub pollers: Pollers,
     has_leader: AtomicBool,
     /// Wakes the leader. The first makes it.
-    doorbell: OnceLock<Doorbell>,
+    doorbell: OnceLock<Closable<Doorbell>>,
     #[cfg(feature = "tokio")]
     pub runtime: super::runtimes::RuntimeReader,
     pub event_loops: EventLoops,
@@ -62,7 +63,9 @@ impl Readers {
         #[cfg(feature = "tokio")]
         self.runtime.dismiss();
         self.recall();
-        self.doorbell.get().inspect(|doorbell| doorbell.ring());
+        let doorbell = self.doorbell.get_or_init(Closable::closed);
+        doorbell.get().inspect(|doorbell| doorbell.ring());
+        doorbell.close();
         (0..100).take_while(|_| self.has_leader.load(SeqCst)).for_each(|_| std::thread::sleep(POLL_FOR));
     }
 }
@@ -96,20 +99,22 @@ impl Partition {
         emptied
     }
 
-    /// Makes this thread the leader, unless there is one or the lane polls.
+    /// Makes this thread the leader, unless there is one, the lane polls or it has closed.
     pub fn lead(&self) -> Option<Leader<'_>> {
         let Readers { doorbell, has_leader, .. } = &self.shared().readers;
         if self.lanes().express.polls {
             return None;
         }
-        let doorbell =
-            doorbell.get().or_else(|| Doorbell::new().ok().map(|new| doorbell.get_or_init(|| new)))?;
+        let doorbell = doorbell
+            .get()
+            .or_else(|| Doorbell::new().ok().map(|new| doorbell.get_or_init(|| Closable::new(new))))?
+            .get()?;
         (!has_leader.swap(true, SeqCst)).then(|| Leader(self, doorbell))
     }
 
     /// Wakes the leader.
     pub fn ring_leader(&self) {
-        self.shared().readers.doorbell.get().inspect(|doorbell| doorbell.ring());
+        self.shared().readers.doorbell.get().and_then(Closable::get).inspect(|doorbell| doorbell.ring());
     }
 
     /// Has the endpoint's own thread read the socket for as long as the result is held.
@@ -132,7 +137,7 @@ impl Drop for Summons {
 }
 
 /// The blocking thread that reads a partition's socket.
-pub(crate) struct Leader<'a>(&'a Partition, &'a Doorbell);
+pub(crate) struct Leader<'a>(&'a Partition, Arc<Doorbell>);
 
 impl Leader<'_> {
     /// Sleeps until there is something to read, a timer is due, the doorbell rings or `timeout` has passed.
@@ -141,7 +146,7 @@ impl Leader<'_> {
         self.0.leave_signs(ATTENDED | VISITED);
         // What is due already is waiting for the lock, so there is no use in hurrying.
         let timeout = timeout.min((shared.read_due().max(now) - now).max(POLL_FOR));
-        lanebreak_udp::wait_to_read([shared.port.socket.as_fd()], self.1, Some(timeout));
+        lanebreak_udp::wait_to_read(shared.port.socket.get().iter().map(AsFd::as_fd), &self.1, Some(timeout));
     }
 
     pub fn read(&self) {

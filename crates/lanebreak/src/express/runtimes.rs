@@ -80,7 +80,11 @@ impl Partition {
     pub(super) fn can_wait_on(&self, runtime: &Handle) -> bool {
         let patience = if self.serves() { io_driver::HANDLERS_PATIENCE } else { io_driver::CALLS_PATIENCE };
         self.lanes().settings.tokio_has_io
-            || io_driver::is_enabled(runtime, self.lanes().inert.as_fd(), patience)
+            || self
+                .lanes()
+                .inert
+                .get()
+                .is_some_and(|inert| io_driver::is_enabled(runtime, inert.as_fd(), patience))
     }
 
     /// Whether this thread should leave its sends to the runtime's task here.
@@ -151,7 +155,7 @@ impl ReadingTask {
         let (shared, _entered) = (self.0.shared(), runtime.enter());
         let mut readiness = shared.readers.runtime.readiness();
         self.0.lanes().is_closed() || {
-            *readiness = shared.port.socket.watch_with_tokio().ok();
+            *readiness = shared.port.socket.get().and_then(|socket| socket.watch_with_tokio().ok());
             readiness.is_some()
         }
     }

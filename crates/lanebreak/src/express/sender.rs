@@ -87,11 +87,12 @@ impl Partition {
     fn send(&self, transmit: &Transmit, bytes: &[u8]) {
         let (lanes, shared) = (self.lanes(), self.shared());
         let socket = match lanes.source_ports.get(Traffic::Express, transmit.path) {
-            Some(socket) => socket,
+            Some(socket) => Some(socket),
             // A server works out where its caller listens from the path, so a caller's packet can take no other.
             None if transmit.path != Path::FIRST && transmit.from.is_none() => return,
-            None => &shared.port.socket,
+            None => shared.port.socket.get(),
         };
+        let Some(socket) = socket else { return };
         let envelope = Envelope {
             to: transmit.to,
             from: transmit.from.filter(|_| lanes.address.ip().is_unspecified()),
@@ -104,7 +105,7 @@ impl Partition {
             let may_pass = error.kind() == ErrorKind::WouldBlock
                 && lanes.express.neighbours.may_pass(began, transmit.to.ip());
             let reserve = may_pass.then(|| match transmit.path {
-                Path::FIRST => Some(&lanes.express.hellos.socket),
+                Path::FIRST => lanes.express.hellos.socket.get(),
                 path => lanes.source_ports.get(Traffic::Reserve, path),
             });
             reserve.flatten().ok_or(error)?.send(&envelope, bytes)

@@ -11,11 +11,12 @@ use lanebreak_udp::Doorbell;
 use super::own_thread::OwnThread;
 use super::watchdog::Watchdog;
 use crate::Role;
+use crate::closable::Closable;
 use crate::lanes::Lanes;
 
 pub(crate) struct Threads {
     /// One for each thread that there may ever be, made when it starts.
-    doorbells: Box<[OnceLock<Doorbell>]>,
+    doorbells: Box<[OnceLock<Closable<Doorbell>>]>,
     /// How many threads the partitions are divided among.
     running: AtomicUsize,
     /// Threads that poll need no waking.
@@ -54,7 +55,7 @@ impl Threads {
         {
             handles.push(handle);
             self.running.store(threads + 1, SeqCst);
-            self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
+            self.ring_all();
         }
     }
 
@@ -62,14 +63,15 @@ impl Threads {
         self.running.load(SeqCst)
     }
 
-    pub(super) fn doorbell(&self, number: usize) -> &Doorbell {
-        self.doorbells[number].get().expect("a thread has its doorbell before it starts")
+    pub(super) fn doorbell(&self, number: usize) -> Option<Arc<Doorbell>> {
+        self.doorbells[number].get().expect("a thread has its doorbell before it starts").get()
     }
 
     /// Wakes the thread that has this partition.
     pub(super) fn wake(&self, partition: usize) {
         if !self.polls {
-            self.doorbell(partition % self.doorbells.len() % self.running()).ring();
+            self.doorbell(partition % self.doorbells.len() % self.running())
+                .inspect(|doorbell| doorbell.ring());
         }
     }
 
@@ -79,7 +81,15 @@ impl Threads {
 
     pub fn ask_to_stop(&self) {
         self.stopping.store(true, SeqCst);
-        self.doorbells.iter().filter_map(OnceLock::get).for_each(Doorbell::ring);
+        self.ring_all();
+        self.doorbells.iter().filter_map(OnceLock::get).for_each(Closable::close);
+    }
+
+    fn ring_all(&self) {
+        self.doorbells
+            .iter()
+            .filter_map(|doorbell| doorbell.get()?.get())
+            .for_each(|doorbell| doorbell.ring());
     }
 
     /// Returns once the threads have ended. None of them may call this.
@@ -104,7 +114,8 @@ fn spawn(lanes: &Arc<Lanes>, number: usize) -> io::Result<JoinHandle<()>> {
             }
         }
     }
-    let (lanes, _) = (lanes.clone(), lanes.express.threads.doorbells[number].set(Doorbell::new()?));
+    let (lanes, _) =
+        (lanes.clone(), lanes.express.threads.doorbells[number].set(Closable::new(Doorbell::new()?)));
     thread::Builder::new().name("lb-express".into()).spawn(move || {
         lanes.crew.enlist_this_thread();
         let _close = CloseAfter(lanes.clone(), number);

@@ -209,3 +209,50 @@ fn close_frees_the_ports_though_there_are_no_descriptors_left() {
         builder().bind(endpoint.address()).expect("the ports are free");
     });
 }
+
+fn open_descriptors() -> usize {
+    std::fs::read_dir("/proc/self/fd").unwrap().count()
+}
+
+#[test]
+fn close_frees_the_descriptors_though_the_endpoint_is_kept() {
+    lanebreak_test_support::in_own_process(|| {
+        let (before, endpoint) = (open_descriptors(), bind(builder()));
+        endpoint.ping(endpoint.address(), vec![0; 1_000_000]).wait().unwrap();
+        endpoint.close();
+        let refused = endpoint.ping(endpoint.address(), "").wait().unwrap_err();
+        assert_eq!((refused.failure, open_descriptors()), (Failure::NotExecuted(Refusal::Closed), before));
+    });
+}
+
+#[test]
+fn threads_that_call_during_a_close_touch_nothing_that_takes_its_descriptors_numbers() {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+    lanebreak_test_support::in_own_process(|| {
+        let server = bind(builder());
+        for round in 0..20 {
+            let endpoint = bind(builder());
+            let (calling, is_calling) = mpsc::channel();
+            let call_until_closed = |bytes| {
+                while endpoint.ping(server.address(), vec![0; bytes]).wait().is_ok() {
+                    calling.send(()).unwrap();
+                }
+                calling.send(()).unwrap();
+                (0..10).for_each(|_| drop((endpoint.ping(server.address(), "").wait(), endpoint.stats())));
+            };
+            let successors = std::thread::scope(|scope| {
+                for bytes in [10, 10, 100_000] {
+                    scope.spawn(move || call_until_closed(bytes));
+                }
+                is_calling.iter().take(1 + round).for_each(drop);
+                endpoint.close();
+                Vec::from_iter((0..32).flat_map(|_| <[_; 2]>::from(UnixStream::pair().unwrap())))
+            });
+            for mut successor in &successors {
+                successor.set_nonblocking(true).unwrap();
+                assert_eq!(successor.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+            }
+        }
+    });
+}
