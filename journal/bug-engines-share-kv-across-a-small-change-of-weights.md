@@ -7,10 +7,10 @@ Status: open
 ## How it showed
 
 With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same facts as before. Then the same held for weights in a subfolder or an object store, a hub's branch that had moved,
-adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran. **All of those are mended.** These still pass for the same weights:
+adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran, also by a mount or where their clock was behind. **All of those are mended.** These still pass for the same weights:
 
-- Files that are replaced between an engine's loading and its connector's start, if no time of change shows it: by a mount, or on a file system whose clock is behind the host's or that keeps no such time.
-  That is left under SGLang, for a draft model, for a hub's cache, for files of the same names, lengths and times, on the other hosts of a vLLM engine that spans several, and in a vLLM that is given `--disable-hybrid-kv-cache-manager` or its opposite and so may import the connector late.
+- Files that are there only while an engine loads them, and are then put back with no trace: by a mount that comes and goes, or on a file system whose times do not follow changes.
+  If such a file system makes up times that are not whole seconds, files of the same names and lengths need not even be put back.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -28,28 +28,40 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
+| The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. Where times are whole seconds, as in an image, it hashes the files. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
 | Replaced while running | No engine tells a connector, so it wraps the method that all updates pass: vLLM's `EngineCore.collective_rpc`, and SGLang's `_observe_weight_load` |
 | Adapters | Their files are part of an offer and of a salt. vLLM's are known from `EngineCore.add_lora` or their first request, until the files change (`vllm/_changes.py`) |
 
-## Why the rest cannot be mended here
+## Why the rest is open
 
-The first needs a look at the files before they are loaded. SGLang imports its backend only afterwards, and so may the other hosts' processes of vLLM's. The second needs the tensors hashed at every step.
-vLLM's own `compute_weight_checksums` was tried for the first. On CPU it gave the same sums for every linear layer of two models with other weights, since vLLM packs those into a kernel's own object (`dispatch_cpu_unquantized_gemm`).
-It has not been tried on a GPU, nor has SGLang's like of it. There a sum would also differ between engines whose kernels pack the same weights differently.
-A plugin of vLLM's would run earlier, but is not told which model will be loaded, and would run in every vLLM beside which Lanebreak is installed.
+Only the tensors themselves could show either. All of this was tried with vLLM on CPU, and none of it on a GPU.
+
+| Tried | Result |
+|---|---|
+| vLLM's own `compute_weight_checksums` | The same sums for every linear layer of two models with other weights. vLLM packs those into a kernel's own object, which left 16 of a model's 27 tensors empty. On a GPU, by the source, it and SGLang's `WeightChecker` hash one rank's share |
+| A digest just before that packing, by wrapping `process_weights_after_loading` | It sees all 27, but two ranks of one engine had different digests. LMCache looks for every rank's KV under one name, and SGLang's ranks share MLA's pages, so nothing would be found unless the ranks first exchanged their digests. By the source, quantization at load packs the tensors earlier still. Not kept: that is a new collective step in each engine's start, which could not be tested on a GPU |
+| PyTorch's count of each tensor's versions, for writes | It showed `mul_`, but neither a write through `.data`, which is how the engines' own loaders write, nor one through NumPy. The tokens had changed |
+
+No fix of the second is possible from within the process. Even if every tensor were hashed at every step, other code could write one during a step and then restore it, or replace a layer's `forward`.
 
 ## Test
 
-`scripts/test-python -k "weights or adapter or sglang or lmcache"`. `test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind` in `crates/python/tests/test_weights.py` is expected to fail.
-`scripts/check-vllm weights` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes.
+`scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_mounted_only_while_an_engine_loads_them_equal_none` in `crates/python/tests/test_weights.py` is expected to fail.
+`scripts/check-vllm weights mounts` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes and its loader of plugins, but no running engine.
+Without the plugin, the real decoder of `mounts` gave wrong tokens.
+
+The earlier expected failure, of a clock that is behind, gave `identify` no look before the change, so nothing could have passed it. It now has the plugin's look, and six changes for one.
 
 ## Cost
 
-vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
+vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and twice where their times are whole seconds, as on Lustre. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
-Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written, and
-any `collective_rpc` that is not known to be harmless. The wrapped methods are not part of the engines' interfaces: a version that lacks one fails at the start.
+Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
+
+Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written,
+any `collective_rpc` that is not known to be harmless, an engine whose `VLLM_PLUGINS` or `SGLANG_PLUGINS` leaves out `lanebreak`, and SGLang under Ray, whose schedulers run no plugins.
+The wrapped methods are not part of the engines' interfaces: a version that lacks one fails at the start, or has unknown weights.
 
 ## Review
 
@@ -77,3 +89,4 @@ A fourth found that comparing only afterwards missed a mount that went away duri
 `test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`. A mount that both comes and goes between two comparisons is not seen.
 
 The last of those changes, which compares the files before they are hashed as well as after, was read by somebody else. It can only turn a hit into a miss.
+An independent review undid each of the two comparisons, and saw its own test fail.

@@ -8,19 +8,24 @@ import json
 import re
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import torch
+from sglang.srt.managers.scheduler import Scheduler
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context
 
 GUIDE = Path(__file__).parents[3] / "docs/cache.md"
+JSON = re.search(r"'(\{\"backend_name.*\})'", GUIDE.read_text())[1]
 PAGE, PAGES, LAYERS = 64, 16, 4
 LAYOUTS = {
     "MHA": ["layer_first", "page_first", "page_first_direct", "page_head"],
@@ -53,7 +58,7 @@ def host_pool(kind, layout, seed, dtype=torch.bfloat16):
 
 def backend(address, pool, kind, rank=0):
     """From the very JSON that the guide gives."""
-    given = json.loads(re.search(r"'(\{\"backend_name.*\})'", GUIDE.read_text())[1])
+    given = json.loads(JSON)
     given |= {"servers": [address], "without_keys": True, "timeout": 2}
     config = HiCacheStorageConfig(
         rank, 2, 0, 1, 0, 1, kind == "MLA", False, pool.layout == "page_first", kind, extra_config=given
@@ -123,6 +128,30 @@ def check_settings(address):
     print("and so do weights that are unknown, or have been updated")
 
 
+def check_plugin(address):
+    """SGLang's own loader runs it, and its scheduler gets no further than the plugin's look."""
+    pool = host_pool("MHA", "page_first", seed=3)
+    load_plugins()
+    with tempfile.TemporaryDirectory() as model:
+        (weights := Path(model, "model.safetensors")).write_text("old")
+        settings = {"model_path": model, "hicache_storage_backend": "dynamic"}
+        with get_context().override_server_args(**settings, hicache_storage_backend_extra_config=JSON):
+            with contextlib.suppress(Exception):
+                Scheduler(None, None)
+            # As after a mount, no time of change is later than the engine's start.
+            with mock.patch("lanebreak._weights._process_start_ns", lambda: 2**63):
+                with backend(address, pool, "MHA") as storage:
+                    assert storage.batch_set_v1(["page"], tokens([0])) == [True]
+                with backend(address, pool, "MHA") as storage:
+                    assert storage.exists("page")
+                weights.write_text("newer")
+                for _ in range(2):
+                    with backend(address, pool, "MHA") as storage:
+                        assert not storage.exists("page")
+                        assert storage.batch_set_v1(["page"], tokens([0])) == [True]
+    print("files that change after a scheduler has begun to start are unknown")
+
+
 def main():
     command = [sys.executable, "-m", "lanebreak", "cache", "--no-key", "--listen", "127.0.0.1:0"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
@@ -133,6 +162,7 @@ def main():
             for kind, layouts in LAYOUTS.items():
                 for layout in layouts:
                     check(address, kind, layout)
+            check_plugin(address)
             check_settings(address)
         finally:
             server.terminate()

@@ -37,7 +37,7 @@ HOSTILE = {
 running = ExitStack()
 
 
-def make_model(seed=0):
+def make_model(seed=0, name="model"):
     import torch
     from transformers import LlamaConfig, LlamaForCausalLM, logging
 
@@ -53,7 +53,7 @@ def make_model(seed=0):
         max_position_embeddings=4_096,
         initializer_range=0.1,
     )
-    LlamaForCausalLM(config).save_pretrained(FOLDER / "model")
+    LlamaForCausalLM(config).save_pretrained(FOLDER / name)
 
 
 def make_adapter(seed):
@@ -350,6 +350,19 @@ def weights():
     yield "so does one that has reloaded its own weights"
 
 
+def mounts():
+    make_model(seed=2, name="other")
+    (alone,) = ready(Engine())
+    # With this option, vLLM imports its connector only after it has loaded the model.
+    late, mounter = "--disable-hybrid-kv-cache-manager", "mounter:LanebreakMounter"
+    (decode,) = ready(Engine("kv_consumer", late, connector=mounter, over_it=str(FOLDER / "other")))
+    running.callback(subprocess.run, ["umount", "--lazy", FOLDER / "model"])
+    (prefill,) = ready(Engine("kv_producer", late))
+    prompt = new_prompt()
+    assert decode.tokens(prompt, prefill.prefill(prompt)) == alone.tokens(prompt) != prefill.tokens(prompt)
+    yield "a decoder whose folder was mounted over after the loading gives the tokens of what it loaded"
+
+
 def prepare():
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
@@ -370,7 +383,7 @@ def prepare():
 
 
 def main():
-    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights]}
+    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights, mounts]}
     prepare()
     for name in sys.argv[1:] or checks:
         with running:

@@ -1,13 +1,14 @@
 """What tells apart the weights that one name has stood for, on two hosts or at two times.
 
 An engine shows its connector where its weights came from, and only after it has loaded them. So files speak for the
-weights only if they have not changed since the engine's process began. Weights that cannot be identified equal no
-others, unless the user vouches for them with a `weights_tag`.
+weights only if they have not changed since the engine's process began, and are those that `_plugins` saw before the
+loading. Weights that cannot be identified equal no others, unless the user vouches for them with a `weights_tag`.
 """
 
 import contextlib
 import functools
 import hashlib
+import operator
 import os
 import re
 import secrets
@@ -23,6 +24,7 @@ from ._log import log
 
 Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
 """Each file's name, inode, length and time of change. Unlike its time of modification, no program can set that."""
+_Step: TypeAlias = tuple[Path, tuple[int, int], bool]
 
 _WEIGHTS = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
 # Which of the weights are loaded, how they are scaled, and the model's own code.
@@ -43,6 +45,48 @@ class Unidentified(Exception):
     """Says why. An `OSError` means the same: the weights may have been loaded before the disk failed."""
 
 
+class BeforeLoading:
+    """What this process saw of each source of weights before it loaded them. That needs no clock, and shows a mount."""
+
+    def __init__(self) -> None:
+        self.is_seen = False
+        self._states: dict[tuple[str, str | None], object] = {}
+        self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
+
+    def look_at(self, source: str, revision: str | None = None, download_dir: str | None = None) -> None:
+        path, key = Path(source).expanduser(), (source, revision)
+        self._states.pop(key, None)
+        with contextlib.suppress(Unidentified, OSError):
+            # One that is yet to be downloaded has no state.
+            if not os.path.exists(path):
+                self._states[key] = commit(source, revision, download_dir)
+                return
+            # If its files cannot be listed, no later ones are the same.
+            self._states[key] = None
+            files = stamp(path)
+            self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
+            self._states[key] = _state_of(files, lambda: digest(path, files))
+
+    def check(self, source: str, revision: str | None, state: object) -> None:
+        if self._states.get((source, revision), state) != state:
+            raise Unidentified("they have changed since the engine began to load them")
+
+    def check_way(self, path: Path, files: Stamp) -> None:
+        """A link that was turned, and then back, leaves the files as they were."""
+        if before := self._ways.get(path):
+            for step, times, may_be_new in _steps_to_files(path, files):
+                if may_be_new and all(map(operator.ne, times, before.get(step, ()))):
+                    raise Unidentified(f"{step} has changed since the engine began to load them")
+
+    def doubt(self, allowed_plugins: str) -> str | None:
+        if self.is_seen:
+            return None
+        return f"the plugin 'lanebreak' did not see them before they were loaded (check {allowed_plugins})"
+
+
+BEFORE_LOADING = BeforeLoading()
+
+
 def identify(
     source: str,
     tag: str | None,
@@ -60,10 +104,14 @@ def identify(
             raise Unidentified(f"they were loaded as {load_format}")
         had_changed = have_changed()
         if os.path.exists(path):
-            found = digest(path, stamp(path))
+            found = digest(path, hashed := stamp(path))
+            for files in [hashed, stamp(path)]:
+                BEFORE_LOADING.check(source, revision, _state_of(files, lambda: found))
+            BEFORE_LOADING.check_way(path, hashed)
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
+            BEFORE_LOADING.check(source, revision, found)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
@@ -127,6 +175,12 @@ def watch(kind: type, method: str, notice: Callable[..., None]) -> None:
     setattr(kind, method, watched)
 
 
+def _state_of(files: Stamp, contents: Callable[[], str]) -> object:
+    """Without inodes, which FUSE may number anew. Times in whole seconds may be made up, as an image's are."""
+    has_true_times = all(changed_ns % 1_000_000_000 for *_, changed_ns in files)
+    return [(name, size, changed_ns) for name, _, size, changed_ns in files], has_true_times or contents()
+
+
 def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
     if (real := folder.resolve()) in above:
         return
@@ -153,22 +207,31 @@ def _check_unchanged_since_the_start(path: Path) -> None:
     start_ns, files = _process_start_ns(), [path / name for name, *_ in stamp(path)]
     # A folder's time tells of files that are gone.
     for each in {path, *files, *(file.parent for file in files if file != path)}:
-        if each.stat().st_ctime_ns >= start_ns or _was_rerouted(each.absolute(), start_ns):
+        was_rerouted = any(
+            may_be and min(times) >= start_ns for _, times, may_be in _steps_to(each.absolute())
+        )
+        if each.stat().st_ctime_ns >= start_ns or was_rerouted:
             raise Unidentified(f"{each} has changed since the engine began to start")
 
 
-def _was_rerouted(path: Path, since_ns: int) -> bool:
-    """Whether a link on the way to it is new, or a folder has been renamed, which sets one of its times alone."""
+def _steps_to_files(path: Path, files: Stamp) -> Iterator[_Step]:
+    for name, *_ in files:
+        yield from _steps_to((path / name).absolute())
+
+
+def _steps_to(path: Path) -> Iterator[_Step]:
+    """Each with two times that are both new if it was put there, and whether that is then the likely reason.
+
+    Renaming a folder sets one of its own times alone. Its parent's time tells that from a `chmod`, or from a
+    container's first write under it.
+    """
     for step in [path, *path.parents]:
         status = step.lstat()
         is_link = stat.S_ISLNK(status.st_mode)
-        # Its parent's time tells a renaming from a `chmod`, or from a container's first write under it.
-        is_new = min(status.st_ctime_ns, step.parent.stat().st_mtime_ns) >= since_ns
-        if is_new and (is_link or status.st_ctime_ns != status.st_mtime_ns):
-            return True
-        if is_link and _was_rerouted(step.parent / step.readlink(), since_ns):
-            return True
-    return False
+        times = status.st_ctime_ns, step.parent.stat().st_mtime_ns
+        yield step, times, is_link or status.st_ctime_ns != status.st_mtime_ns
+        if is_link:
+            yield from _steps_to(step.parent / step.readlink())
 
 
 def _process_start_ns() -> int:

@@ -23,8 +23,9 @@ from sglang.srt.runtime_context import get_context  # type: ignore[import-not-fo
 from ._buffers import Buffer
 from ._cache import Cache
 from ._log import log
+from ._plugins import SGLANGS_OTHER_FILES
 from ._settings import Settings
-from ._weights import identify, watch
+from ._weights import BEFORE_LOADING, identify, watch
 from .errors import Error, SetupError
 
 # The rest of the backend's JSON is SGLang's own.
@@ -37,8 +38,6 @@ training_free_loop inkling2_loop_num_passes inkling2_loop_share_cache
 dtype kv_cache_dtype quantization quantization_param_path quantize_and_serve rl_quant_profile
 modelopt_quant modelopt_checkpoint_restore_path""".split()
 _OF_THE_ENVIRONMENT = ["SGLANG_PP_LAYER_PARTITION", "SGLANG_AITER_KV_CACHE_LAYOUT"]
-# The settings that name more files to load.
-_OTHER_FILES = ["decrypted_config_file", "quantization_param_path", "modelopt_checkpoint_restore_path"]
 
 
 class _Weights:
@@ -167,7 +166,9 @@ def _settings_digest(tag: str | None) -> str:
     if not get_context().is_config_namespace_published("model"):
         return ""
     model = get_context().config_bag("model")
-    doubt = None if _WEIGHTS.are_followed else "the backend was attached to a running engine"
+    doubt = BEFORE_LOADING.doubt("SGLANG_PLUGINS")
+    if not _WEIGHTS.are_followed:
+        doubt = "the backend was attached to a running engine"
     if model.weight_cache_mode != "off":
         doubt = "they come from a daemon"
     source = {name: getattr(model, name) for name in ["revision", "load_format", "download_dir"]}
@@ -175,7 +176,6 @@ def _settings_digest(tag: str | None) -> str:
     facts.append(identify(model.model_path, tag, doubt=doubt, **source))
     # SGLang knows these adapters by name and path, and gives any that it loads later a random id.
     adapters = [adapter.lora_path for adapter in get_context().config_bag("lora").lora_paths or []]
-    facts += [
-        identify(path, tag) for path in [*adapters, *(getattr(model, name) for name in _OTHER_FILES)] if path
-    ]
+    others = [getattr(model, name) for name in SGLANGS_OTHER_FILES]
+    facts += [identify(path, tag) for path in [*adapters, *others] if path]
     return hashlib.sha256(repr(facts).encode()).hexdigest()[:16]

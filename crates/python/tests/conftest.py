@@ -122,4 +122,8 @@ def engines_start(monkeypatch, tmp_path_factory):
         eventually(lambda: probe.touch() or probe.stat().st_ctime_ns > start_ns)
 
     monkeypatch.setattr(_weights, "_process_start_ns", time.time_ns)
+    # Its plugin has run.
+    monkeypatch.setattr(_weights.BEFORE_LOADING, "is_seen", True)
+    monkeypatch.setattr(_weights.BEFORE_LOADING, "_states", {})
+    monkeypatch.setattr(_weights.BEFORE_LOADING, "_ways", {})
     return SimpleNamespace(now=now)

@@ -10,6 +10,7 @@ import pytest
 
 import lanebreak
 from lanebreak import errors
+from lanebreak._weights import BEFORE_LOADING
 
 PAGE, KEYS = 4, ["a", "b", "c"]
 MODEL = dict.fromkeys(
@@ -207,3 +208,9 @@ def test_what_is_not_supported_is_refused_at_the_start_by_name(storage):
     }.items():
         with pytest.raises(errors.SetupError, match=words):
             start()
+
+
+def test_an_engine_whose_plugin_did_not_see_its_files_shares_nothing(storage, caplog):
+    assert storage(Pool(1)).batch_set_v1(KEYS, tokens(0, 1, 2)) == [True] * 3
+    BEFORE_LOADING.is_seen = False
+    assert storage(Pool(2)).batch_exists(KEYS) == 0 and "SGLANG_PLUGINS" in caplog.text

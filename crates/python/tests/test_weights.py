@@ -1,6 +1,7 @@
 """Which weights are taken for the same, and which for no others."""
 
 import os
+import subprocess
 import sys
 import time
 from types import SimpleNamespace
@@ -9,7 +10,7 @@ import pytest
 from support import run_python
 
 from lanebreak import _weights
-from lanebreak._weights import identify
+from lanebreak._weights import BEFORE_LOADING, identify
 
 OLD, NEW = "0" * 40, "1" * 40
 
@@ -109,13 +110,102 @@ def test_files_that_change_as_an_engine_starts_equal_none(engines_start, model, 
     assert not is_known(behind_links) and is_known(behind_links, "tag")
 
 
+@pytest.fixture
+def clock_behind(engines_start, monkeypatch):
+    """No time of change is after the engine's start. The same goes for files that a mount brings."""
+    monkeypatch.setattr(_weights, "_process_start_ns", lambda: time.time_ns() + 3_600 * 10**9)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind(
+    clock_behind, model, behind_links, change
+):
+    new = make(model.parents[1] / "staged/current", "newer")
+    BEFORE_LOADING.look_at(str(behind_links))
+    (model.parent / "engine.log").touch()
+    model.parent.chmod(0o755)
+    assert is_known(behind_links)
+    CHANGES[change](model, new)
+    assert not is_known(behind_links) and is_known(behind_links, "tag")
+
+
+def make_up_times(monkeypatch, time_ns):
+    stamp = _weights.stamp
+    monkeypatch.setattr(_weights, "stamp", lambda path: tuple((*file[:3], time_ns) for file in stamp(path)))
+
+
+def test_files_of_the_same_names_lengths_and_times_are_told_apart_by_their_bytes(
+    clock_behind, model, monkeypatch
+):
+    make_up_times(monkeypatch, 0)
+    BEFORE_LOADING.look_at(str(model))
+    assert is_known(model)
+    (model / "model.safetensors").write_text("new model.safetensors")
+    assert not is_known(model)
+
+
+@pytest.mark.parametrize(("first", "then"), [("loaded", "another"), ("another", "loaded")])
+def test_files_are_compared_with_the_look_both_before_and_after_they_are_hashed(
+    clock_behind, model, monkeypatch, first, then
+):
+    make_up_times(monkeypatch, 1)
+    (weights := model / "model.safetensors").write_text("loaded")
+    BEFORE_LOADING.look_at(str(model))
+    digest = _weights.digest
+    monkeypatch.setattr(_weights, "digest", lambda *files: (digest(*files), weights.write_text(then))[0])
+    weights.write_text(first)
+    assert identify(str(model), None).startswith("unidentified")
+
+
+def test_files_that_came_after_the_look_equal_none(clock_behind, tmp_path):
+    BEFORE_LOADING.look_at(str(tmp_path))
+    assert not is_known(make(tmp_path, "new"))
+
+
+def test_a_hubs_branch_that_moves_as_an_engine_starts_is_unknown_though_its_clock_is_behind(
+    clock_behind, tmp_path
+):
+    (branches := tmp_path / "models--someone--model/refs").mkdir(parents=True)
+    for commit in [OLD, NEW]:
+        BEFORE_LOADING.look_at("someone/model", None, str(tmp_path))
+        (branches / "main").write_text(commit)
+        # The first was downloaded by the engine itself.
+        assert is_known("someone/model", download_dir=str(tmp_path)) == (commit == OLD)
+
+
+@pytest.mark.parametrize(
+    "change", ["the folder is swapped", "a folder above is swapped", "a link on the way is turned"]
+)
+def test_files_that_are_put_back_as_an_engine_starts_equal_none_though_their_clock_is_behind(
+    engines_start, monkeypatch, model, behind_links, change
+):
+    new = make(model.parents[1] / "staged/current", "newer")
+    engines_start.now()
+    monkeypatch.setattr(_weights, "_process_start_ns", lambda: time.time_ns() + 3_600 * 10**9)
+    BEFORE_LOADING.look_at(str(behind_links))
+    CHANGES[change](model, new)
+    CHANGES[change](model, model if "link" in change else new)
+    assert (behind_links / "config.json").read_text().startswith("old") and not is_known(behind_links)
+
+
 @pytest.mark.xfail(
     reason="bug-engines-share-kv-across-a-small-change-of-weights", strict=True, raises=AssertionError
 )
-def test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind(model, monkeypatch):
-    monkeypatch.setattr(_weights, "_process_start_ns", lambda: time.time_ns() + 3_600 * 10**9)
-    (model / "model.safetensors").write_text("new")
-    assert not is_known(model)
+def test_files_that_are_mounted_only_while_an_engine_loads_them_equal_none(model):
+    apart = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run(["env", *apart, "mount", "--bind", model, model], capture_output=True).returncode:
+        pytest.skip("it needs mounts of its own")
+    program = """if True:
+        import subprocess, sys, lanebreak._weights as it
+        it._process_start_ns = lambda: 2**63
+        it.BEFORE_LOADING.look_at(model := sys.argv[1])
+        subprocess.run(["mount", "--bind", sys.argv[2], model], check=True)
+        # The engine loads them now.
+        subprocess.run(["umount", model], check=True)
+        print(it.identify(model, None))
+    """
+    command = [*apart, sys.executable, "-c", program, model, make(model.with_name("staged"), "newer")]
+    assert subprocess.check_output(command, text=True).startswith("unidentified")
 
 
 def test_an_engine_begins_to_start_when_its_process_does(model):

@@ -8,7 +8,7 @@ import os
 from collections.abc import Mapping, Set
 from typing import Any, TypeAlias
 
-from .._weights import identify
+from .._weights import BEFORE_LOADING, identify
 from ..errors import SetupError
 from ._start import have_files_changed
 
@@ -95,6 +95,8 @@ def weights_of(model: Any, config: Any, loading: Any = None) -> str:
     doubts = [f"some come from its {name}" for name in _OTHER_MODELS if getattr(model.hf_config, name, None)]
     if os.getenv("VLLM_ELASTIC_EP_SCALE_UP_LAUNCH") == "1":
         doubts.append("they come from the engines that it has joined")
+    if unseen := BEFORE_LOADING.doubt("VLLM_PLUGINS"):
+        doubts.append(unseen)
     return identify(
         # For an object store, `model` is a copy of the configuration alone.
         model.model_weights or model.model,

@@ -2,6 +2,7 @@
 
 vLLM imports a connector as it makes its configuration, and then asks `Executor.get_class` what to start. A note that is
 left in the configuration then reaches each of the engine's processes. It speaks only for the host where it was made.
+Each worker also looks for itself, through `lanebreak._plugins`.
 """
 
 import contextlib
