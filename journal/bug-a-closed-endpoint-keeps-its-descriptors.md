@@ -25,6 +25,7 @@ Having only a closed Python endpoint drop its native one was tried before. Each 
 `threads_that_call_during_a_close_touch_nothing_that_takes_its_descriptors_numbers` guards against what the fix could have broken.
 
 The two tests of closed caches, which waited 5 and 10 s for threads to end, now demand that no descriptor is left when `close` returns.
+Beside busy loops, Python's then still counted one in 14 runs of 386: dropping an endpoint woke the thread that follows its key file, which read the file once more. It no longer does, and there was none in 780.
 
 ## Cost
 

@@ -69,7 +69,9 @@ impl KeyFile {
         let mut reload = None;
         while open_lanes().is_some() {
             reload = reload.or_else(|| reloads.recv_timeout(READ_EVERY).ok());
-            let Some((settled, lanes)) = self.read_settled().zip(open_lanes()) else { continue };
+            // Dropping the endpoint ends that wait, and then it must open no file.
+            let settled = open_lanes().is_some().then(|| self.read_settled()).flatten();
+            let Some((settled, lanes)) = settled.zip(open_lanes()) else { continue };
             if settled == self && reload.is_none() {
                 continue;
             }
