@@ -30,6 +30,9 @@ In those that were traced, the client's task got the answer 1.3 s after it had l
 - Holding the `Pull`s of a client with many streams for up to 1.3 s did not help: 7 runs of 12 failed. The burst of `Open`s is the overload. It was not kept.
 - The server kept a new stream for up to 1.9 s more while others of the same run of its client lived. That did not help, and was not kept. With and without it, 2 runs of 6 failed beside one busy loop on the same core,
   all 6 beside two, and none alone.
+- At most 2,048 `Open`s were out at a time, and the others waited. That helps: beside one or two busy loops on the same core 1 run of 16 failed, against 15. But a server holds the `Open` of a call with a short timeout until it is answered,
+  so 6,000 calls of a second each took 3.1 s where they had taken 1.3. Slow calls would hold up everybody's, and those to a dead server would end late. It was not kept.
+- Each `Open` gave its turn back as soon as its thread had slept for 20 ms, which is free of that. All 16 runs failed.
 - Refusing streams once calls are late would come too late, since the whole burst has been sent by then.
 
 ## Test
