@@ -255,38 +255,38 @@ fn long_jitter_that_begins_as_a_server_pauses_sheds_no_call() {
 
 #[test]
 fn long_jitter_that_begins_as_the_caller_pauses_sheds_no_call() {
-    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
-        assert_no_errors(&[pause_amid_new_jitter("jitter-150-ms-paused-caller", 150_000.0, 0, 500)]);
-    });
+    assert_no_errors(&[pause_amid_new_jitter("jitter-150-ms-paused-caller", 150_000.0, 0, 500)]);
 }
 
-const PAUSED_ON_A_SLOW_PATH: &str = "bug-a-paused-caller-on-a-slow-path-sheds-calls";
+/// About one seed in fourteen shows it.
+#[test]
+fn long_jitter_that_begins_as_the_caller_pauses_sheds_no_call_on_any_seed() {
+    expect_failure("bug-half-a-second-of-ambient-delay-sheds-calls", "calls failed", || {
+        assert_no_errors_on(1..25, pause_amid_new_jitter("jitter-150-ms-paused-caller", 150_000.0, 0, 500));
+    });
+}
 
 fn assert_no_errors_on(seeds: Range<u64>, load: Load) {
     assert_each_on(seeds, &[load], |load, workload, history| errors(workload, history, load.is_owed));
 }
 
-/// Rule R6. About one seed in six shows it.
+/// Rule R6. What waited in its socket meanwhile has met no queue.
 #[test]
 fn a_paused_caller_on_a_long_path_sheds_no_call() {
     let load =
         Load::new("paused-behind-150-ms", distant(4, 150), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4));
-    expect_failure(PAUSED_ON_A_SLOW_PATH, "calls failed", || {
-        assert_no_errors_on(1..25, load.with(Action::Pause, 0..1, 300..700, 0.0));
-    });
+    assert_no_errors_on(1..25, load.with(Action::Pause, 0..1, 300..700, 0.0));
 }
 
-/// Rule R6. About one seed in fifty shows it, so any change may hide it here.
+/// Rule R6.
 #[test]
 fn a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call() {
     let load = Load::new("jitter-after-a-pause", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4))
         .with(Action::Jitter, 0..1, 1_000..40_000, 50_000.0);
-    may_fail(PAUSED_ON_A_SLOW_PATH, || {
-        assert_no_errors_on(60..64, load.with(Action::Pause, 0..1, 600..1_000, 0.0))
-    });
+    assert_no_errors_on(60..64, load.with(Action::Pause, 0..1, 600..1_000, 0.0));
 }
 
-/// Rule R6. About one seed in fifty shows it, so any change may hide it here.
+/// Rule R6.
 #[test]
 fn a_paused_caller_that_is_paused_again_amid_jitter_sheds_no_call() {
     let load = Load::new("pauses-amid-jitter", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4)).with(
@@ -296,9 +296,7 @@ fn a_paused_caller_that_is_paused_again_amid_jitter_sheds_no_call() {
         120_000.0,
     );
     let pause = |load: Load, at| load.with(Action::Pause, 0..1, at..at + 100, 0.0);
-    may_fail(PAUSED_ON_A_SLOW_PATH, || {
-        assert_no_errors_on(20..24, (1_100..6_000).step_by(700).fold(load, pause))
-    });
+    assert_no_errors_on(20..24, (1_100..6_000).step_by(700).fold(load, pause));
 }
 
 /// Rule R6. A round trip grows to 0.36 s at most, on idle links, before the first trial has ended.

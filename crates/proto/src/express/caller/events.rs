@@ -17,6 +17,11 @@ use crate::wire::frame::{Echo, Frame, Says};
 use crate::wire::{Dropped, Sealed, SessionHeader};
 
 impl<T> Caller<T> {
+    /// Notes that a packet has been read, whichever half it is for.
+    pub fn note_reading(&mut self, now: Time, arrived_at: Time) {
+        self.pauses.on_packet(now, arrived_at);
+    }
+
     /// Takes a packet from a server, and the time at which it reached our host.
     pub fn handle_frames(
         &mut self,
@@ -64,7 +69,7 @@ impl<T> Caller<T> {
             session.on_closed(seq);
             return Ok(());
         }
-        let waited = now - arrived_at;
+        let (waited, paused) = (now - arrived_at, self.pauses.held(arrived_at));
         if let Some(echo) = says.echo() {
             session.queue.on_echo(now - waited, echo);
             shared.outbox.on_answer(now, says, &mut session.channel);
@@ -78,7 +83,7 @@ impl<T> Caller<T> {
             && now < self.budget.ready_at(false)
             && self.peers.first_answering().is_some();
         self.peers.on_answer(call.peer);
-        let earning = flight.hear((now, waited), says, session, &mut self.rto);
+        let earning = flight.hear((now, waited), paused, says, session, &mut self.rto);
         let (steering, is_repair) = (&mut self.peers[call.peer].steering, earning == Some(Earning::Repair));
         shared.counters.paths_changed += u64::from(steering.on_answer(path, is_repair, &mut self.paths));
         session.channel.path = steering.current();
@@ -91,7 +96,8 @@ impl<T> Caller<T> {
             is_repair || matches!(says, Says::Missing(..) | Says::Answered(_)) && !flight.is_parked();
         if earning.is_some() || shows_loss {
             let signal = session.signal(now, shows_loss.then_some(flight.timed_out_try_at), is_starved);
-            let longest_wait = says.echo().map_or(waited, |echo| echo.waited.max(waited));
+            let queued = waited.saturating_sub(paused);
+            let longest_wait = says.echo().map_or(queued, |echo| echo.waited.max(queued));
             self.window.on_answer(
                 now,
                 Signal { age: flight.age(now), met_socket_queue: longest_wait >= Echo::MAX_WAITED, ..signal },

@@ -116,13 +116,14 @@ impl Session {
     /// Takes the answer to a frame that left at `sent_at`, and returns the round trip that a timeout must allow for.
     ///
     /// That includes the wait in the server's socket, but not the wait in ours, which is read before any timer
-    /// fires. Neither wait is congestion if a thread that lacked a core can explain it.
+    /// fires. Neither wait is congestion if a thread that lacked a core can explain it, nor is the time that we were `paused`.
     ///
     /// A queue keeps order. So a frame that a later one has overtaken was not held by a queue, and the later one's
     /// round trip stands.
     pub fn time_round_trip(
         &mut self,
         (now, waited): (Time, Duration),
+        paused: Duration,
         sent_at: Time,
         echo: Echo,
     ) -> Duration {
@@ -133,7 +134,7 @@ impl Session {
         self.timed_at = sent_at;
         self.renew(sent_at);
         self.channel.on_round_trip(whole + drift_over(echo.held));
-        self.rtt = whole.saturating_sub(echo.waited + waited.min(Echo::MAX_WAITED));
+        self.rtt = whole.saturating_sub(echo.waited + waited.min(paused + Echo::MAX_WAITED));
         whole.saturating_sub(waited)
     }
 

@@ -22,11 +22,12 @@ use crate::wire::Dropped;
 use crate::wire::frame::{Echo, Piece, Says, Stamp};
 
 impl Flight {
-    /// Restarts the flight's timeout for a frame that has `waited` in the socket, and times the path by it.
-    /// Returns what it earns, if the call has got further.
+    /// Restarts the flight's timeout for a frame that has `waited` in the socket, of which we were `paused` for so long,
+    /// and times the path by it. Returns what it earns, if the call has got further.
     pub fn hear(
         &mut self,
         (now, waited): (Time, Duration),
+        paused: Duration,
         says: Says,
         session: &mut Session,
         rto: &mut Rto,
@@ -53,7 +54,7 @@ impl Flight {
         self.put_off_to = now;
         session.renew(self.started_at);
         if let Some(echo) = echo {
-            let rtt = session.time_round_trip((now, waited), self.sent_at(now, echo), echo);
+            let rtt = session.time_round_trip((now, waited), paused, self.sent_at(now, echo), echo);
             self.ceiling = Rto::ceiling(rtt);
             rto.sample(rtt);
         }
