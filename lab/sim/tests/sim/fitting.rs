@@ -451,11 +451,10 @@ fn heavy_loss_amid_a_little_jitter_is_not_taken_for_an_overflow() {
     assert_no_errors(&[loss_amid_jitter(30.0, 3_000.0)]);
 }
 
+/// Rule R6. Here the delay does not tell, but no port loses both ways.
 #[test]
 fn heavy_loss_amid_more_jitter_is_not_taken_for_an_overflow() {
-    expect_failure("bug-heavy-loss-amid-jitter-passes-for-an-overflow", "calls failed", || {
-        assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
-    });
+    assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
 }
 
 /// The port holds 640 ms, so that a call which is lost there has little time for a repair.
