@@ -384,7 +384,20 @@ fn calls_to_hosts_that_are_seldom_called_go_on_beside_a_deep_bottleneck() {
     });
 }
 
-/// The same with ports that hold 4 ms, and 10 ms of jitter, whose bursts now and then overflow the other ports too.
+/// Rule R7. Those peers answer quickly and lose nothing, so their calls are sent in place of being shed.
+#[test]
+fn few_calls_to_hosts_that_are_seldom_called_fail_beside_a_deep_bottleneck() {
+    let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 1_000_000, ..rack(10) };
+    let mut load = Load::new("quiet-bystanders", topology, Steps::new(0..5_000, 300, 1..10, 1..10));
+    load.steps.push(Steps { request_bytes: 2_048, ..Steps::new(1_000..5_000, 8_000, 1..10, 0..1) });
+    assert_each(&[load.with(Action::Jitter, 1..10, 0..9_000, 1_000.0)], |_, workload, history| {
+        let others = workload.trace.iter().zip(&history.calls).filter(|(row, _)| row.dst != Host(0));
+        let failed = others.filter(|(_, call)| call.outcome.is_error()).count();
+        (failed > 150).then(|| format!("{failed} of 1,500 calls failed"))
+    });
+}
+
+/// The same with ports that hold 4 ms, and 10 ms of jitter, whose bursts now and then delay an answer of the other peers.
 #[test]
 fn calls_that_do_not_cross_a_shallow_bottleneck_go_on_amid_jitter() {
     expect_failure("bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls", "calls failed", || {

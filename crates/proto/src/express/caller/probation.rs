@@ -41,6 +41,11 @@ impl Probation {
         self.answers >= KNOWN_AFTER && now >= self.heavy_until
     }
 
+    /// Whether no loss of the peer's still counts, however few answers it has given.
+    pub fn loses_nothing(&self, now: Time) -> bool {
+        self.losses == 0 && now >= self.heavy_until
+    }
+
     pub fn count_answer(&mut self, now: Time, is_lost: bool) {
         self.answers = self.answers.saturating_add(1);
         self.losses = match is_lost {
