@@ -203,7 +203,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | audit-2 |
 | [A handler is told of more time than it has](bug-a-handler-was-told-of-more-time-than-it-had.md) | an independent review |
 | [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | known-3 |
-| [A caller that is paused on a long path, or amid moderate jitter, now and then sheds calls](bug-a-paused-caller-on-a-slow-path-sheds-calls.md) | an independent review |
 | [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
@@ -288,6 +287,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A thread that stopped while it read the stats held up others](bug-a-stopped-reader-of-stats-held-up-others.md) | an independent review |
 | [A turn that lost its core took that time from the requests that it then opened](bug-a-held-up-turn-took-time-from-a-request.md) | an independent review |
 | [After a pause of 4.3 s a caller trusted a session that was gone](bug-a-paused-caller-trusted-a-lost-session.md) | proto-9 |
+| [A caller that was paused on a long path, or amid moderate jitter, now and then shed calls](bug-a-paused-caller-on-a-slow-path-sheds-calls.md) | an independent review |
 | [A response that arrived after a server's goodbye undid it](bug-a-late-response-undid-a-goodbye.md) | proto-10 |
 | [After a server was forked anew, a stalled push destroyed a later one, and a pull mixed two versions](bug-forked-servers-drew-the-same-tickets.md) | python-1 |
 | [One HTTP request could kill a decode engine, and a few hundred could use up its memory](bug-vllm-client-killed-or-filled-a-decoder.md) | python-2, python-9 |

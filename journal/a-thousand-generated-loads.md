@@ -13,7 +13,7 @@ An independent review ran these in the simulator, at 3fda24d3, on seeds to which
 | 43 cases of `recovery`, all but those of 2,400 hosts | Six break a rule, and `paused-200` [fails 2,853 calls](bug-full-hosts-lose-more-calls-to-a-pause.md), which has since been mended |
 
 Of those six, `relapse-small` fails 39 calls, which is [the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md). Five stall for over 500 ms: `overload-deep-5` for 1,279, `packets-burst` for 851, and `deep-burst` and both of `overload-shallow-` for about 560.
-They were not traced, but each overloads the network, as in [the lost call that waits for its retry](bug-lost-call-waits-for-its-retry.md), whose entry lists them. Outside the rules, `shallow-800` fails ten calls.
+Each overloads the network, and is traced in [the lost call that waits for its retry](bug-lost-call-waits-for-its-retry.md#the-five-cases-traced). Outside the rules, `shallow-800` fails ten calls.
 
 At 3947977a, before those fixes, the 22 cases from `overload` on are much the same, but `paused-200` fails no call, and `overload-shallow-5` stalls for only 448 ms. The others were not run there.
 

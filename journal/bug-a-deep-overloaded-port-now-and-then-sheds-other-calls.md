@@ -42,7 +42,21 @@ An independent review saw the test fail without the fix, and tried its neighbour
 |---|---|
 | The test's load, or a port of 640 ms | 0 |
 | A port of 80 ms; 10 ms of jitter; steps of four | 27; 353; 552, each on one seed |
-| 300 such calls a second for 2,000, of 24,000 | 7, on three seeds. It was 9,169, on every seed, until [calls to peers that are plainly clear were sent in place of being shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) |
+| 300 such calls a second for 2,000, of 24,000 | 9,169, on every seed. That is nearly mended: see below |
 
 In the last, a peer has given fewer than 16 answers, so it is no bystander, and jitter that passes the short target puts it on probation. For the same reason no step goes to it out of turn.
-Before that later fix, sparing a new peer that answers quickly and has lost nothing left none on those seeds, and 29 on another. But the shrunk relapse then passed its limits, with 1,615 failed calls for 1,566, so that was not kept. Letting steps go out of turn to such a peer mended about two thirds.
+Sparing a new peer that answers quickly and has lost nothing left none on those seeds, and 29 on another. But the shrunk relapse then passed its limits, with 1,615 failed calls for 1,566, so that was not kept. Letting steps go out of turn to such a peer mended about two thirds.
+
+## Since
+
+[Sending calls to peers that are plainly clear in place of shedding them](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) nearly mended that load. Its limit to callers with under 32 calls then undid that, and the expected failure hid it.
+Now a caller with more calls may do so too, if no loss of that peer's still counts (rule R7). The test is `few_calls_to_hosts_that_are_seldom_called_fail_beside_a_deep_bottleneck`. Calls to other hosts that fail, on sixteen new seeds:
+
+| The port, the jitter, and such calls a second | Before | Now |
+|---|---|---|
+| 160 ms, 1 ms, 300: of 24,000 | 7,084 | 1 |
+| 40 ms, 1 ms, 300: of 24,000 | 9,689 | 133 |
+| 160 ms, 3 ms, 100: of 8,000 | 2,387 | 499 |
+
+In the first row 22 calls end unknown, for 9, and one seed stalls for 631 ms, where the worst was 460. Three overloads of a shallow port beside a slow peer, and three of a shared uplink, leave just as many calls unknown as before.
+What is left is probably an answer that jitter has made slower than a quarter of the bottleneck's round trip.

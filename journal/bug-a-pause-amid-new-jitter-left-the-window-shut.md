@@ -48,4 +48,4 @@ The table's last row. And a pause during an overload has the callers try their c
 
 An independent review saw the test fail without the fix, and ran fifteen loads on twelve new seeds with and without it. The table's first two rows failed no call, for 98,916 and 57,500 of 168,000.
 Six `recovery` cases, both `paused-` among them, failed as many calls as without it on four new seeds. Eight callers that overload a server which keeps pausing left 898 of 504,000 calls unknown, for 214, and forty left 70,606, for 71,741.
-A pause [still sheds calls now and then](bug-a-paused-caller-on-a-slow-path-sheds-calls.md), in one load because of this fix.
+A pause [still shed calls now and then](bug-a-paused-caller-on-a-slow-path-sheds-calls.md), in one load because of this fix. That is mended.

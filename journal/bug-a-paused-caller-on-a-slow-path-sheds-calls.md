@@ -1,8 +1,8 @@
-# A caller that is paused on a long path, or amid moderate jitter, now and then sheds calls
+# A caller that was paused on a long path, or amid moderate jitter, now and then shed calls
 
 Found as: an independent review
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -19,14 +19,28 @@ The first three are the same without [the fix for a pause as jitter begins](bug-
 
 ## Cause
 
-It was not traced. The window's trial (rule R6) is the likely place, as with [longer jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md).
+Answers wait in a paused caller's socket, and only 65 ms of that was taken off their round trips (rule R6). The rest passed for a queue, and cut the window.
+Behind 150 ms the window fell to 23 tries, and true answers seemed so quick beside the false ones that it grew by one try in 25 ms at best. Amid jitter the pause became the trial's peak. Its end then passed for a cut that had worked, so the jitter was never believed.
 
-## What was tried
+## Fix
 
-Only undoing that fix, which costs far more calls than it saves.
+A thread that has too much to read goes on reading. So if a packet has waited 65 ms during which no other was read, that was a pause, and all of it is taken off the round trips (`pauses.rs`).
+
+None of the four loads above fails a call on 140 seeds. Calls that fail in some others, of 560,000 on forty new seeds:
+
+| The path, and the caller's pause | Before | Now |
+|---|---|---|
+| A round trip of 300 ms; for 0.8 s | 81,542 | 0 |
+| 20 ms of jitter each way; for 1.2 s | 422, and stalls of up to 1,453 ms | 0, and 99 ms |
+| 150 ms of jitter each way; for 0.5 s, just after that begins | 219,792 | 7,800, on two seeds. [That is still open](bug-half-a-second-of-ambient-delay-sheds-calls.md) |
 
 ## Test
 
-Three expected failures in `lab/sim/tests/sim/fitting.rs`.
+Three tests in `lab/sim/tests/sim/fitting.rs`, with their old loads and seeds, and `pauses_tests.rs`.
 
     cargo test -p lanebreak-sim --test sim a_paused_caller_
+
+## Cost
+
+A comparison for each packet. A caller whose thread is kept from its core for 65 ms at a time no longer cuts its window for that.
+Hosts whose cores are full fare about as before. On 28 new seeds of `recovery paused-200`, four fail 4,232 calls, of which 695 end unknown. Before, three failed 3,241, and 1,370 ended unknown.

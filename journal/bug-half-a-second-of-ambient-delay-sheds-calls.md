@@ -23,10 +23,10 @@ Two other loads fail calls on 1 seed of 12: 150 ms with 1% of loss, and 100 ms a
 
 Those seeds flatter 300 ms: of 22 others, seven fail 29,588 of 308,000 calls. At 250 ms none of them fails, unless a host is paused.
 
-A pause makes less jitter enough, above all just as it begins. [On 24 seeds](bug-a-pause-amid-new-jitter-left-the-window-shut.md#fix), a server's pause of 0.8 s fails 5% of the calls at 100 ms, and 37% at 250 ms. The caller's own pause of 0.5 s fails 39% at 150 ms.
-At 250 ms that pause fails 27% even two seconds after the jitter began, and a server that is paused for 0.1 s twice a second fails 2%.
+A pause makes less jitter enough, above all just as it begins. [On 24 seeds](bug-a-pause-amid-new-jitter-left-the-window-shut.md#fix), a server's pause of 0.8 s fails 5% of the calls at 100 ms, and 37% at 250 ms. The caller's own pause of 0.5 s failed 39% at 150 ms, and [now fails 1.4%](bug-a-paused-caller-on-a-slow-path-sheds-calls.md#fix).
+Before that fix, at 250 ms it failed 27% even two seconds after the jitter began. A server that is paused for 0.1 s twice a second fails 2%.
 
-Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did.
+Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did. With 30% of loss and 6 ms it is 95%: the losses count before the jitter is known.
 
 ## Cause
 
@@ -40,6 +40,9 @@ A delay that goes up and down by more than its range, has never fallen by a thir
 Without any one of those three conditions, some overload passed for jitter and left thousands of calls unknown.
 
 A floor from the first answer on helped at 300 ms, and harmed at 350. A least window that grows with the backlog's wait helped the caller with few calls. But where 300 callers overload one port it left 45,625 calls unknown, for 4,405.
+
+For loss that begins with the jitter, no loss behind under 50 ms was counted while [the link seemed to lose both ways](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md#what-was-tried). Then none of 48,000 calls failed, at 20% or at 30%.
+But where responses overflow their caller's shallow port, every one of four seeds stalled for over 500 ms and 450 calls ended unknown, for none. So it was not kept.
 
 ## Test
 

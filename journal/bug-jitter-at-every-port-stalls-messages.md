@@ -56,5 +56,6 @@ In 30008084 answers just over 50 ms cut it to one, as in the two seeds above. 60
 | As it is | 965 ms | 507 | 573 | 554 |
 | The first falls of a round trip weigh more, so that jitter is learned sooner | 965 | 507 | 573 | 554 |
 | An untrusted path counts as no shorter than the nearest peer's | 635 | 547 | 573 | 446 |
+| The share of losses is taken over at least 64 answers | 166 | 954 | not run | not run |
 
-Neither was kept.
+None was kept.

@@ -8,7 +8,7 @@ Status: open
 
 `lanebreak recovery` has stalls of 530 to 760 ms in its overloads, and of 1.9 s at `--scale 0.1`, where calls end *unknown*. After an outage of 0.4 s at 70% load the stall is 500 to 690 ms.
 
-These five cases break the rule on stalls in `lanebreak recovery --seeds 11`, at full size. They are counted here because each overloads the network, but their stalls have not been traced, and the test runs only the first, shrunk.
+These five cases break the rule on stalls in `lanebreak recovery --seeds 11`, at full size. Each overloads the network, and [its stalls are waits for retries](#the-five-cases-traced). The test runs only the first, shrunk.
 
 | `overload-deep-5` | `packets-burst` | `overload-shallow-2` | `overload-shallow-5` | `deep-burst` |
 |---|---|---|---|---|
@@ -53,6 +53,21 @@ Giving that room only until a loss has counted spares that overload, but leaves 
 
 At `--scale 0.1` a shallow uplink holds 3 KB, which is two packets, for 120 callers. One step of each is more than that, so no window is small enough, and `overload-shallow-2` leaves about 53,000 calls unknown with stalls of 1.9 s.
 `relapse-switches` at that scale is [the shrunk relapse](bug-a-shrunk-relapse-sheds-steps.md).
+
+## The five cases, traced
+
+These are the calls that were answered over 500 ms after they had left, on seed 11. A retry is *held* from when it falls due until it leaves.
+
+| | Calls | Retries of each | Held, ms | What a retry lacked when it fell due |
+|---|---|---|---|---|
+| `overload-deep-5` | 29,130 | 1.1 | 499 | Mostly a token |
+| `deep-burst` | 3 | 1 | 382 | A token |
+| `packets-burst` | 1,032 | 1.1 | 381 | A token or room in the window, about equally often |
+| `overload-shallow-2` | 7 | 13 | 145 | Mostly nothing |
+| `overload-shallow-5` | 1 | 7 | 321 | Mostly nothing |
+
+So in the first three a call's one retry waits in line, for the budget (rule R5) or the window. In the other two a few calls in millions are tried 7 to 13 times before one gets through the shallow buffer.
+No answer in the first came over 844 ms after its call had left, so its longest stall has a part that this does not explain.
 
 ## Test
 

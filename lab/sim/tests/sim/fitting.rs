@@ -470,6 +470,16 @@ fn heavy_loss_amid_more_jitter_is_not_taken_for_an_overflow() {
     assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
 }
 
+/// The same with a quarter as many calls, and 20 ms. About one seed in three shows it.
+#[test]
+fn heavy_loss_amid_jitter_sheds_no_call_of_a_quieter_caller() {
+    expect_failure("bug-heavy-loss-amid-jitter-passes-for-an-overflow", "calls failed", || {
+        let mut load = loss_amid_jitter(25.0, 20_000.0);
+        load.steps[0].calls_per_s = 500;
+        assert_no_errors_on(1..25, load);
+    });
+}
+
 /// The port holds 640 ms, so that a call which is lost there has little time for a repair.
 #[test]
 fn an_overload_amid_jitter_leaves_few_calls_unknown() {
