@@ -25,6 +25,9 @@ and none of 80,600 when a frame that the core must answer came with the cut. By 
 `crates/grpc/src/proxy/upstream/cut.rs`. The proxy and the standby count the bytes of the connection. A cut that would straddle a multiple of 8 KiB is moved on by `PRIORITY` frames, which the core skips.
 And a `PING` follows the reset. With it none of 27,100 looked complete at idle priority, against 12 of 13,700 without. Through the proxies, on busy cores, none did of 48,400 whose proxy was killed and 4,000 that were cancelled.
 
+An upload that was finished and then cancelled had the second race too, and its handler lost the messages that it had yet to read: 31 of 25,100 at idle priority. A ping now follows that reset as well, and none of 25,000 did.
+It gets none if h2 writes another frame before it in the same write.
+
 Only the first cut on a connection has a ping, since the core may close a connection for a few. That matters only where uploads share one, which takes `--no-standby` or a server that is full.
 `SETTINGS` would not be counted so, but h2 ends a connection for an answer that it did not expect.
 
@@ -32,10 +35,11 @@ Like the cut itself, both rest on what the core does not document. The first hol
 
 ## Test
 
-In `crates/python/tests/test_proxies.py`, for a cancellation and for the proxy's death. Each failed every time before:
+In `crates/python/tests/test_proxies.py`, for a cancellation and for the proxy's death. Each failed before:
 
 - `test_an_upload_that_is_cut_at_the_end_of_one_of_its_servers_buffers_does_not_look_complete`
 - `test_a_ping_comes_with_a_cut_and_nobody_is_warned_of_its_answer`. It looks for the ping, since the race cannot be forced from outside the core.
+- `test_a_ping_comes_with_the_reset_of_a_finished_upload_whose_handler_has_more_to_read`, for a cancellation
 
 In `crates/grpc`, `cut_tests.rs` tries every place, and `the_standby_counts_its_own_writes_in_placing_the_cut` a message that the standby finishes.
 
@@ -44,4 +48,4 @@ In `crates/grpc`, `cut_tests.rs` tries every place, and `the_standby_counts_its_
 
 ## Cost
 
-A cut is 17 bytes longer, and one in 270 up to 42 more. h2 warns of the ping's answer. The command leaves that out, and a program that embeds `Upstream` may see it in its log.
+A cut, and the reset of any cancelled call to such a server, is 17 bytes longer, and one in 270 up to 42 more. h2 warns of the ping's answer. The command leaves that out, and a program that embeds `Upstream` may see it in its log.

@@ -20,6 +20,7 @@ MESSAGE = b"m" * 300_000
 LONG_MESSAGE = b"m" * 9_000_000
 ENCODINGS = {"all": 0b111, "gzip": 0b101, "none": 0b001}
 RST_STREAM = 3
+RESET_AND_PING = rb"\0\0\x04\x03\0.{8}\0\0\x08\x06\0"
 
 
 async def serve(address, encodings, others):
@@ -521,18 +522,37 @@ def test_an_upload_that_is_cut_at_the_end_of_one_of_its_servers_buffers_does_not
 def test_a_ping_comes_with_a_cut_and_nobody_is_warned_of_its_answer(way, monkeypatch):
     """Without it a busy handler's read can overtake the reset, though only once in a thousand tries."""
     monkeypatch.delenv("LANEBREAK_LOG")
-    reset_and_ping = rb"\0\0\x04\x03\0.{8}\0\0\x08\x06\0"
 
     async def run():
         async with recorded_server() as rig:
             call = await rig.begin_upload()
             {"cancel": call.cancel, "kill out": rig.far.kill}[way]()
             assert await rig.seen() == "cut"
-            assert re.search(reset_and_ping, b"".join(rig.passed), re.DOTALL)
+            assert re.search(RESET_AND_PING, b"".join(rig.passed), re.DOTALL)
             rig.far.terminate()
             assert b"PING" not in await asyncio.to_thread(rig.far.stderr.read)
 
     asyncio.run(run())
+
+
+def test_a_ping_comes_with_the_reset_of_a_finished_upload_whose_handler_has_more_to_read():
+    async def attempt(rig):
+        call = await rig.begin_upload(metadata=[("waits", "")])
+        await call.write(b"m")
+        rig.passed.clear()
+        await call.done_writing()
+        while not re.search(rb"\0\0\0\0\x01\0\0\0", b"".join(rig.passed)):
+            await asyncio.sleep(0.01)
+        call.cancel()
+        assert await rig.seen() == "cut"
+        return re.search(RESET_AND_PING, b"".join(rig.passed), re.DOTALL)
+
+    async def run():
+        async with recorded_server() as rig:
+            # A reset that h2 writes behind a probe has no ping, and needs none.
+            return any([await attempt(rig) for _ in range(3)])
+
+    assert asyncio.run(run())
 
 
 @pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")

@@ -229,6 +229,8 @@ async fn reset_after_end(
             () = tap.end_written(id) => {}
             () = stalled(&never_moves, tap, probing) => {}
         }
+        // The handler may still be reading messages that have waited.
+        tap.ping_after_reset(id);
     }
     stream.send_reset(Reason::INTERNAL_ERROR);
     if is_cut {

@@ -27,7 +27,7 @@ impl Offset {
         self.0 = self.0.wrapping_add(bytes as u16);
     }
 
-    /// What to write here for `cut`, which is a false message and a reset. The core takes frequent pings for an attack.
+    /// What to write here for `cut`, which ends with a reset. The core takes frequent pings for an attack.
     pub fn place(self, cut: &[u8], may_ping: bool) -> Vec<u8> {
         let Some(Head { stream, .. }) = Head::read(cut) else { return cut.into() };
         let (mut before, mut after) = (Vec::new(), Vec::new());

@@ -28,6 +28,8 @@ pub struct Tap {
     reads: watch::Receiver<()>,
     greeting: Mutex<Vec<u8>>,
     resets: Mutex<Vec<Reset>>,
+    /// A reset that h2 is about to write.
+    pinged_reset: Mutex<Option<Vec<u8>>>,
     tcp: Weak<Mutex<Tcp>>,
 }
 
@@ -63,6 +65,11 @@ impl Tap {
         let (written, is_written) = oneshot::channel();
         lock(&self.resets).push(Reset { stream, after: data_frame(stream, data), written });
         is_written
+    }
+
+    /// Has a [ping](super::cut) follow h2's own reset of `stream`, if a write of h2's begins with that.
+    pub fn ping_after_reset(&self, stream: StreamId) {
+        *lock(&self.pinged_reset) = Some(and_reset(Vec::new(), stream));
     }
 
     /// Holds all writes until an upload has been handed over, so that its handler cannot start before that. `None` if another
@@ -198,8 +205,25 @@ impl Socket {
     pub fn new(socket: TcpStream) -> Self {
         let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
-        let tap = Arc::new(Tap { reads: reads.subscribe(), greeting, resets, tcp: Arc::downgrade(&tcp) });
+        let tap = Arc::new(Tap {
+            reads: reads.subscribe(),
+            greeting,
+            resets,
+            pinged_reset: Mutex::default(),
+            tcp: Arc::downgrade(&tcp),
+        });
         Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false }
+    }
+
+    fn pinged_reset_in(&self, slices: &[IoSlice]) -> Option<Vec<u8>> {
+        let first = slices.iter().find(|slice| !slice.is_empty())?;
+        let reset = lock(&self.tap.pinged_reset).take_if(|reset| first.starts_with(reset))?;
+        lock(&self.tcp).written.may_insert_frames().then_some(reset)
+    }
+
+    fn queue_cut(&mut self, cut: &[u8]) {
+        let is_first = !std::mem::replace(&mut self.has_cut, true);
+        self.unwritten = lock(&self.tcp).written.offset().place(cut, is_first);
     }
 
     fn poll_unwritten(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -235,7 +259,12 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         ready!(this.poll_unwritten(context))?;
-        let mut resets = lock(&this.tap.resets);
+        if let Some(reset) = this.pinged_reset_in(slices) {
+            this.queue_cut(&reset);
+            return Poll::Ready(Ok(reset.len()));
+        }
+        let tap = this.tap.clone();
+        let mut resets = lock(&tap.resets);
         resets.retain(|reset| !reset.written.is_closed());
         let Some(bytes) = slices.iter().find(|slice| !slice.is_empty()).filter(|_| !resets.is_empty()) else {
             return lock(&this.tcp).poll_write(context, slices);
@@ -246,8 +275,7 @@ impl AsyncWrite for Socket {
             Some((0, which)) => {
                 let Reset { stream, after, written } = resets.swap_remove(which);
                 let taken = after.len();
-                let is_first = !std::mem::replace(&mut this.has_cut, true);
-                this.unwritten = lock(&this.tcp).written.offset().place(&and_reset(after, stream), is_first);
+                this.queue_cut(&and_reset(after, stream));
                 let _ = written.send(());
                 Poll::Ready(Ok(taken))
             }

@@ -66,6 +66,10 @@ impl Written {
         self.place.offset
     }
 
+    pub fn may_insert_frames(&self) -> bool {
+        self.place.is_between_frames() && self.staged.is_none()
+    }
+
     /// One upload at a time is.
     pub fn is_handed_over(&self) -> bool {
         self.handover.is_some()
@@ -197,11 +201,14 @@ impl Place {
         }
     }
 
+    fn is_between_frames(&self) -> bool {
+        let is_in_block = matches!(self.frame.kind, HEADERS | CONTINUATION) && !self.frame.has(END_HEADERS);
+        self.frame.length == 0 && self.next_head.is_empty() && !is_in_block
+    }
+
     /// `None` if the standby could not go on from here.
     fn mark(&self) -> Option<Mark> {
-        let is_in_block = matches!(self.frame.kind, HEADERS | CONTINUATION) && !self.frame.has(END_HEADERS);
-        let is_between_frames = self.frame.length == 0 && self.next_head.is_empty() && !is_in_block;
-        let upload = self.upload.as_ref().filter(|_| is_between_frames)?;
+        let upload = self.upload.as_ref().filter(|_| self.is_between_frames())?;
         let kept_left =
             if upload.messages.is_at_one() { 0 } else { Some(upload.kept_left).filter(|&left| left > 0)? };
         Some(Mark { kept_left, offset: self.offset })
