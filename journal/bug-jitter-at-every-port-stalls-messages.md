@@ -46,7 +46,7 @@ Four of [a later thousand loads](a-thousand-generated-loads.md#after-the-last-fi
 
 ## The four later loads
 
-None is a stall of the bulk lane. Two stall only with their long messages left out, and 60008049 has none. In 30008048 no long message goes over 84 ms without a byte once the lane has it: what waits is the calls of one caller, long and short, for its window (rule R6).
+Traced at 8abcd68a, none is a stall of the bulk lane. Two stall only with their long messages left out, and 60008049 has none. In 30008048 no long message goes over 84 ms without a byte once the lane has it: what waits is the calls of one caller, long and short, for its window (rule R6).
 
 In 30008048 and 60008049 a few losses amid the jitter pass for a shallow buffer. The sessions have had too few answers for their least round trips to be trusted, so the target is 4 ms on a path of 20 to 50, and the window stays at 1 to 5 for over a second.
 In 30008084 answers just over 50 ms cut it to one, as in the two seeds above. 60008042 was not traced further.

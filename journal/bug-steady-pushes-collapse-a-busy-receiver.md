@@ -47,3 +47,25 @@ Pushed pages failed none, for 5,304 and 25,805.
 The whole scenario then ran on 32 idle cores, on random seeds. Plain hosts failed no call in six runs. Tuned ones failed none in 14 runs of 16, 279 in one and 4,797 in another, so this stays open.
 
 [Later](what-the-third-fixes-cost.md) one tuned run of four failed calls on a calm machine. While a hypervisor took the cores away, all four tuned runs did, and one plain run of four.
+
+## Marks at a link that has room
+
+A trace of the same load at 3 Gbit/s, on four cores beside busy loops, showed a link that was half idle, no loss, and all credit out. Whatever had lost its core caught up in a clump, the port marked that,
+and the marks held the ceiling at 0.5 to 1.5 MB: too little for the next absence. So a *swamped* host now goes by losses alone (rule B5).
+
+Failed calls in each run, with tuned hosts, in turn:
+
+| | Before | Now | `tcp-dscp` |
+|---|---|---|---|
+| `starve` on ten cores, each taken for a quarter of the time, 2 to 20 ms at once (8,637 calls) | 244 to 864, in all five | 0; 0; 0; 0; 382 | 7 to 931, in all five |
+| The same beside a busy loop on each core | 4,863 to 6,283 | 4,197 to 5,608 | 3,932 to 5,402 |
+| That load at 6 Gbit/s on ten cores, idle or taken for an eighth | none in seven | none in seven | 162 in one of seven |
+| Simulated at 12 Gbit/s, every core shared, marks from 65 KB | 966 | 0 | |
+
+The last is `marks_do_not_keep_a_swamped_receivers_link_idle` in `lab/sim/tests/sim/pages.rs`. **The bug stays open**: the remedy is partial, needs a known rate, and has not run at full scale.
+
+It costs drops while a host is swamped: 200 to 530 packets in the first row, for none, and short calls share that port. Of 300 random simulated crowds at busy hosts, many of them overloads, 80 have errors, for 82, and 2% more calls fail in all.
+Eight lost their errors, up to 3,090. Six gained some: four one call, one 30, and one 799, which needs the link for over 1.3 s amid jitter. A survey of 210 generated loads with tuned hosts reads the same, and 2,000 seeds of the swarm pass.
+On ten cores `lab incast --hosts tuned` kept every promise and dropped nothing, in two runs before and two after.
+
+Also tried, on four cores. Credit for 8 ms in hosts did nothing by itself. With marks ignored it also cured the pushes, but a flood of pages then lost 28,000 packets, for 600. Without the test for room, those pages lost 1,500.

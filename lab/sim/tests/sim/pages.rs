@@ -2,7 +2,9 @@
 
 use lanebreak_sim::{Hosts, Options, simulate};
 use lanebreak_test_support::expect_failure;
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Topology, US, Workload, scenarios};
+use lanebreak_workload::{
+    Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios,
+};
 
 const PAGE_BYTES: u32 = 20_000;
 
@@ -157,6 +159,18 @@ fn a_receiver_that_falls_behind_steady_pushes_does_not_collapse() {
     let mut workload = scenarios::find("starve").unwrap().build(1, 1.0);
     workload.topology.host_cores = 1;
     let history = run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() });
+    let (errors, stall_ms) = errors_and_stall_ms(&history);
+    assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
+}
+
+/// Rule B5. Every host has half of its cores' time, so chunks come in clumps. Those are marked, though the link has room.
+#[test]
+fn marks_do_not_keep_a_swamped_receivers_link_idle() {
+    let mut workload = scenarios::find("starve").unwrap().build(1, 1.2);
+    workload.topology.ecn_threshold_bytes = 65_000;
+    let busy = Fault::outage(0, Action::Busy, 0, 6 * SECOND);
+    workload.faults.push(Fault { target: Target::All, value: 100.0, ..busy });
+    let history = run(&workload, Options { hosts: Hosts::Tuned, seed: 1, ..Options::default() });
     let (errors, stall_ms) = errors_and_stall_ms(&history);
     assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
 }
