@@ -23,8 +23,9 @@ It was not kept, because any change of a hello's length draws every simulated ru
 The first is chance. On 160 other seeds the shrunk `relapse` has 65 errors a seed with the padding and 76 without, give or take 7, and without it three of those eight sets of twenty break that test's limits too. The second is [a bug of its own](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), which that seed had only missed.
 To pad only a first hello fails the same two tests, and costs a round trip after every restart.
 
-A server that stays after it has closed was not built. It does not know the round trip, and any replayed hello would make a close slow.
-Nor was a goodbye in the 6 bytes that are left. They hold neither a session's name nor a full tag, and a forged one would make "not executed" false.
+Two cures that change no hello were tried on the test's network, and each makes it pass. One says goodbye to every session, confirmed or not. That breaks rule K7, since a replayed hello then earns its victim more bytes than it took.
+In the other the server reads on for a round trip after it has closed, and refuses the call. But a real server does not know that round trip, and any replayed hello would make a close slow, so it was not built into the endpoint.
+A goodbye in the 6 bytes that are left was not built. They hold neither a session's name nor a full tag, and a forged one would make "not executed" false.
 
 ## Test
 

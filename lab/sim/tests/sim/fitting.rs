@@ -74,6 +74,16 @@ fn calls_that_take_tens_of_milliseconds_are_not_shed() {
     ]);
 }
 
+/// Rule R6. A neighbour's burst cuts the window of a caller that needs 750 tries, since its handlers take up to 50 ms.
+#[test]
+fn a_window_that_slow_handlers_fill_soon_opens_again_after_a_cut() {
+    expect_failure("bug-slow-handlers-keep-a-cut-window-small", "calls failed", || {
+        let (seed, workload) = (10_009_128, scenarios::generate(10_009_128));
+        let history = simulate(&workload, Options { seed, ..COLD }, |_| ()).unwrap();
+        assert_eq!((errors(&workload, &history, |_| true), stall(&history)), (None, None));
+    });
+}
+
 /// The links are all but idle, or are filled by others.
 #[test]
 fn delay_that_is_not_the_callers_own_queue_only_slows_its_calls() {
