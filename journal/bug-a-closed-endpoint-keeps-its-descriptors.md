@@ -32,3 +32,8 @@ Beside busy loops, Python's then still counted one in 14 runs of 386: dropping a
 Two atomic operations for each system call. A closed endpoint reports no `fallbacks`.
 
 `close` does not wait for the application's threads, nor for Python's handler and stream threads. What those are using is closed as they leave it. An endpoint that is closed from one of its own threads keeps one descriptor until it is dropped, or closed from outside.
+
+## Review
+
+An independent review found that an endpoint with the most partitions now allocated each time its thread slept: the list of the sockets that it holds had no room for that of hellos.
+It has now. `a_short_call_allocates_once_at_each_end_and_an_idle_endpoint_sleeps` failed before, on six cores.
