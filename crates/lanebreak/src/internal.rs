@@ -11,6 +11,7 @@ pub use lanebreak_proto::{Path, Tally, Tuning};
 pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;
 pub use crate::memory::{Block, BufferPool, Pooled};
+pub use crate::per_process::PerProcess;
 pub use crate::wait::block_for;
 use crate::{BindError, Builder, Bytes, CallError, Endpoint, Handler, HandlerError, Request};
 

@@ -5,7 +5,8 @@
 
 use crossbeam_utils::atomic::AtomicCell;
 
-pub(crate) struct PerProcess<T: 'static>(AtomicCell<Option<&'static Owned<T>>>);
+/// Each process that uses it begins with the default value.
+pub struct PerProcess<T: 'static>(AtomicCell<Option<&'static Owned<T>>>);
 
 struct Owned<T> {
     process: u32,
@@ -13,11 +14,14 @@ struct Owned<T> {
 }
 
 impl<T: Default> PerProcess<T> {
+    /// For a static, which `Default` cannot make.
+    #[allow(clippy::new_without_default)]
     pub const fn new() -> Self {
         const { assert!(AtomicCell::<Option<&'static Owned<T>>>::is_lock_free()) };
         Self(AtomicCell::new(None))
     }
 
+    /// This process's value.
     pub fn get(&self) -> &'static T {
         let process = std::process::id();
         loop {

@@ -1,23 +1,36 @@
 //! The library's warnings, on their way to Python's `logging`. Any thread may warn, and none takes the GIL for it.
 
 use std::io;
-use std::sync::LazyLock;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use lanebreak::internal::PerProcess;
 use pyo3::prelude::*;
 use tracing_subscriber::filter::LevelFilter;
 
 /// More are dropped while Python is not taking them.
 const MAX_WAITING: usize = 64;
 
-static WARNINGS: LazyLock<(Sender<String>, Receiver<String>)> = LazyLock::new(|| bounded(MAX_WAITING));
+/// In its parent's queue, a child of `fork` would wake the parent's reader, which it does not have.
+static WARNINGS: PerProcess<Queue> = PerProcess::new();
+
+struct Queue {
+    sender: Sender<String>,
+    receiver: Receiver<String>,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let (sender, receiver) = bounded(MAX_WAITING);
+        Self { sender, receiver }
+    }
+}
 
 /// An event is written whole, at once.
 struct Line;
 
 impl io::Write for Line {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let _ = WARNINGS.0.try_send(String::from_utf8_lossy(line).trim().into());
+        let _ = WARNINGS.get().sender.try_send(String::from_utf8_lossy(line).trim().into());
         Ok(line.len())
     }
 
@@ -38,5 +51,5 @@ pub fn collect_warnings() {
 /// Blocks until there is one.
 #[pyfunction]
 pub fn next_warning(py: Python<'_>) -> String {
-    py.detach(|| WARNINGS.1.recv()).expect("the sender is never dropped")
+    py.detach(|| WARNINGS.get().receiver.recv()).expect("the sender is never dropped")
 }

@@ -48,6 +48,26 @@ def test_the_librarys_warnings_reach_logging(monkeypatch):
     """)
 
 
+def test_a_forked_childs_first_warning_reaches_logging(monkeypatch):
+    monkeypatch.delenv("LANEBREAK_LOG")
+    program = """
+        import logging.handlers, os, queue, time, lanebreak
+        records = queue.SimpleQueue()
+        logging.getLogger("lanebreak").addHandler(logging.handlers.QueueHandler(records))
+        lanebreak.Endpoint("127.0.0.1:0").close()
+        time.sleep(0.1)  # The thread that logs warnings goes to sleep.
+        if os.fork() == 0:
+            with lanebreak.Endpoint("127.0.0.1:0"):
+                time.sleep(0.1)  # So does the child's.
+                os.remove(os.environ["LANEBREAK_KEY_FILE"])
+                while not records.get(timeout=20).getMessage().startswith("keeping the old keys"):
+                    pass
+            os._exit(0)
+        print(os.wait()[1])
+    """
+    assert run_python(program) == "0\n"
+
+
 def test_the_cache_and_its_clients_follow_a_rotation_with_no_miss(start_cache):
     path, server = Path(os.environ["LANEBREAK_KEY_FILE"]), start_cache()
     old, new, rotated = path.read_text(), lanebreak.generate_key(), []

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use lanebreak::internal::PerProcess;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
 /// For commits, and for the sockets that an endpoint opens when it first needs them.
@@ -21,7 +22,7 @@ const TRY_EVERY: Duration = Duration::from_millis(2);
 const TRY_FOR: Duration = Duration::from_secs(2);
 
 /// How many this process has open, or is opening.
-static DRAFTS: AtomicUsize = AtomicUsize::new(0);
+static DRAFTS: PerProcess<AtomicUsize> = PerProcess::new();
 
 pub(crate) fn is_shortage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
@@ -33,12 +34,13 @@ pub(crate) fn busy_if_short(error: io::Error) -> io::Error {
 }
 
 /// A draft's leave to keep a descriptor.
-pub(crate) struct Allowance(());
+pub(crate) struct Allowance(&'static AtomicUsize);
 
 impl Allowance {
     /// Fails with a shortage unless there are some to spare. It counts them by copying `any` to one after another.
     pub fn take(any: impl AsFd) -> io::Result<Self> {
-        let (others, allowance) = (DRAFTS.fetch_add(1, Relaxed), Self(()));
+        let drafts = DRAFTS.get();
+        let (others, allowance) = (drafts.fetch_add(1, Relaxed), Self(drafts));
         let next_free = |from, _| fcntl_dupfd_cloexec(&any, from).map(|copy| copy.as_raw_fd() + 1);
         (0..if others == 0 { SPARE_FOR_ONE } else { SPARE })
             .try_fold(0, next_free)
@@ -49,7 +51,7 @@ impl Allowance {
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        DRAFTS.fetch_sub(1, Relaxed);
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -63,3 +65,7 @@ pub(crate) fn patiently<T>(mut step: impl FnMut() -> io::Result<T>) -> io::Resul
         }
     }
 }
+
+#[cfg(test)]
+#[path = "descriptors_tests.rs"]
+mod tests;

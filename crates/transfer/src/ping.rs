@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use lanebreak::internal::EndpointExt;
+use lanebreak::internal::{EndpointExt, PerProcess};
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Refusal};
 
 use crate::{TransferError, lock};
@@ -30,7 +30,7 @@ const LEAST_WATCHED: Duration = PING_TIMEOUT.checked_div(2).unwrap();
 /// An endpoint's identity, and its peer.
 type Route = (usize, SocketAddr);
 
-static CONTACTS: Mutex<BTreeMap<Route, Weak<Contact>>> = Mutex::new(BTreeMap::new());
+static CONTACTS: PerProcess<Mutex<BTreeMap<Route, Weak<Contact>>>> = PerProcess::new();
 
 /// One transfer's watch on its peer. Whoever keeps it must keep the endpoint too.
 #[derive(Clone)]
@@ -61,7 +61,7 @@ struct State {
 impl Watch {
     pub fn new(endpoint: &Endpoint, peer: SocketAddr) -> Self {
         let (route, began) = ((endpoint.identity(), peer), Instant::now());
-        let mut contacts = lock(&CONTACTS);
+        let mut contacts = lock(CONTACTS.get());
         let contact = contacts.get(&route).and_then(Weak::upgrade);
         let contact = contact.unwrap_or_else(|| Arc::new(Contact { route, state: State::new(began).into() }));
         contacts.insert(route, Arc::downgrade(&contact));
@@ -109,7 +109,7 @@ impl Watch {
 
 impl Drop for Contact {
     fn drop(&mut self) {
-        let mut contacts = lock(&CONTACTS);
+        let mut contacts = lock(CONTACTS.get());
         // A new one may have taken its place already.
         if contacts.get(&self.route).is_some_and(|contact| contact.strong_count() == 0) {
             contacts.remove(&self.route);

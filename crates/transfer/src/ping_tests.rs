@@ -2,6 +2,7 @@ use std::net::UdpSocket;
 use std::thread::sleep;
 
 use lanebreak::Key;
+use lanebreak_test_support::{forked_child_finishes, in_own_process};
 
 use super::*;
 
@@ -59,7 +60,7 @@ fn transfers_share_their_pings_and_what_they_hear() {
 
     let route = watch.contact.route;
     drop((watch, others));
-    assert!(!lock(&CONTACTS).contains_key(&route));
+    assert!(!lock(CONTACTS.get()).contains_key(&route));
 }
 
 #[test]
@@ -70,4 +71,16 @@ fn a_ping_that_a_goodbye_ends_early_leaves_the_peer_its_time_to_come_back() {
     assert!(state.proves_silence(Duration::ZERO, || true) && state.proves_silence(PING_TIMEOUT, || false));
     state.watched = PING_TIMEOUT;
     assert!(state.proves_silence(Duration::ZERO, || false));
+}
+
+#[test]
+fn a_child_that_was_forked_while_a_transfer_began_may_watch_its_own_peers() {
+    let watch = || {
+        let endpoint = endpoint();
+        Watch::new(&endpoint, endpoint.address());
+    };
+    in_own_process(|| {
+        let _held = lock(CONTACTS.get());
+        assert!(forked_child_finishes(watch), "the child hung");
+    });
 }

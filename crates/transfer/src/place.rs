@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Buf;
 use cap_std::fs::Dir;
+use lanebreak::internal::PerProcess;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use crate::descriptors::is_shortage;
@@ -19,6 +20,8 @@ use crate::store::if_found;
 use crate::{Version, lock};
 
 const ONLY_TO_LOOK: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+
+static LAST_WORKING_DIRECTORY: PerProcess<Mutex<Weak<Dir>>> = PerProcess::new();
 
 #[derive(Clone)]
 pub(crate) struct Place {
@@ -152,7 +155,6 @@ fn opens<T>(attempt: io::Result<T>) -> io::Result<bool> {
 
 /// Pulls share it. With a descriptor each, those that wait for one to spare could hold them all.
 fn working_directory() -> io::Result<Arc<Dir>> {
-    static LAST: Mutex<Weak<Dir>> = Mutex::new(Weak::new());
     let here = Dir::open_ambient_dir(".", cap_std::ambient_authority())?;
     // From two mounts of one folder, a path can lead to two places.
     let identity = |folder: &Dir| {
@@ -160,12 +162,12 @@ fn working_directory() -> io::Result<Arc<Dir>> {
             .map(|facts| facts.stx_mnt_id);
         rustix::fs::fstat(folder).map(|facts| (facts.st_dev, facts.st_ino, mount.ok()))
     };
-    let last = lock(&LAST).upgrade();
+    let last = lock(LAST_WORKING_DIRECTORY.get()).upgrade();
     match last {
         Some(last) if identity(&last) == Ok(identity(&here)?) => Ok(last),
         _ => {
             let here = Arc::new(here);
-            *lock(&LAST) = Arc::downgrade(&here);
+            *lock(LAST_WORKING_DIRECTORY.get()) = Arc::downgrade(&here);
             Ok(here)
         }
     }
@@ -177,3 +179,7 @@ pub(crate) fn version_of(file: &std::fs::Metadata) -> Version {
     let hash = blake3::hash(facts.map(u64::to_le_bytes).as_flattened());
     Version(hash.as_bytes().as_slice().get_u64_le())
 }
+
+#[cfg(test)]
+#[path = "place_tests.rs"]
+mod tests;

@@ -9,11 +9,16 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 
+use lanebreak::internal::PerProcess;
+
 use crate::lock;
 
 /// ext4, XFS and btrfs. On these a writer who comes later does move the times, and a map counts as a writer.
 const STRICT_FILE_SYSTEMS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 const F_SETSIG: libc::c_int = 10;
+
+/// Giving a lease back resets the signal, and threads may share the file.
+static ONE_LEASE_AT_A_TIME: PerProcess<Mutex<()>> = PerProcess::new();
 
 /// False only if every write from now on will move the file's times.
 pub(crate) fn are_possible(file: &File) -> bool {
@@ -67,9 +72,7 @@ fn is_strict(file: &File) -> bool {
 
 /// The kernel gives a read lease only on a file that nobody has open to write, and only to its owner or to root.
 fn has_no_writer(file: &File) -> bool {
-    // Giving a lease back resets the signal, and threads may share the file.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let _alone = lock(&ONE_AT_A_TIME);
+    let _alone = lock(ONE_LEASE_AT_A_TIME.get());
     // SAFETY: the descriptor is open, and each of these commands takes an integer.
     let control = |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
     // A writer who comes in this instant sends a signal. The usual one would end the process, and this one is ignored.

@@ -1,4 +1,4 @@
-use lanebreak_test_support::{in_own_process, skip};
+use lanebreak_test_support::{forked_child_finishes, in_own_process, skip};
 
 use super::*;
 
@@ -24,5 +24,13 @@ fn a_file_on_disk_is_read_twice_only_while_it_has_a_writer_and_asking_harms_no_w
             are_possible(&reader);
         }
         writers.join().unwrap();
+    });
+}
+
+#[test]
+fn a_child_that_was_forked_while_a_lease_was_held_may_ask_for_one() {
+    in_own_process(|| {
+        let (file, _held) = (tempfile::tempfile().unwrap(), lock(ONE_LEASE_AT_A_TIME.get()));
+        assert!(forked_child_finishes(|| _ = has_no_writer(&file)), "the child hung");
     });
 }
