@@ -26,3 +26,18 @@ Each process has its own, which it finds by its id and with no lock (`per_proces
 ## Cost
 
 A `getpid` each time that one of them is taken, which a call does only when its thread changes runtimes. Locks in the standard library and in other crates are as they were.
+
+## Review
+
+An independent review saw the three tests hang without the fix, and went through the statics of every crate. It found five more, which are now each process's own too, each with a test that failed before:
+
+- Three locks of transfers, in `ping.rs`, `place.rs` and `unseen_writes.rs`. A child hung if its parent held one.
+- The count of open drafts. A child counted its parent's, so it refused its own first draft unless 48 descriptors were free, and not 4.
+- Python's queue of warnings. A child's first warning woke its parent's reader, which it does not have, and so was not logged until another came. That needed no bad luck.
+
+Their tests:
+
+    cargo test -p lanebreak-transfer --lib was_forked
+    scripts/test-python -k first_warning
+
+The lock of Python's janitor is taken only with the GIL, which `os.fork` holds. A descendant that has the very id of the process that last used a static, as in a new PID namespace, still shares it.

@@ -27,3 +27,7 @@ It counts until the call ends or is dropped. By then the task has been woken, or
 
 Dropping a call that has not ended takes one more lock. A kept call still counts for its own time, at most 2 s.
 The latest call of `healing.rs` was 51 to 107 ms late with this, and 61 to 154 without (nine runs each, in alternation).
+
+## Review
+
+An independent review saw the test fail without the fix. By its reading, no order of sleeping, ending and dropping leaves a task counted, since each happens under the slot's lock.

@@ -26,3 +26,8 @@ A socket notes when it first saw the step. A packet whose stamp is too late to b
 ## Cost
 
 None. What lies in the socket at the first read after a step can still cost a retransmission, as it could.
+
+## Review
+
+An independent review saw the test fail without the fix, and asked whether a handler can now start late. By its reading none can: every packet from before a step is still dropped, and
+[no stamp decides a start](bug-two-steps-of-a-callers-clock-put-deadlines-off.md). No real clock was stepped.
