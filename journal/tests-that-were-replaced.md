@@ -19,6 +19,8 @@ A later review found two more, which are put right too:
 | The two tests of a stopped turn, once in `api/taking_over.rs` | They stopped a thread in a request's destructor, which no longer runs under the lock. Their successors only held the lock. So *not executed* was demanded only of a call that had been seen to end, and not of a waiter that was itself stopped in the turn. The own thread was stopped in a waker, by a call of 10 ms and not 100 | A hook stops a thread in a real turn, as the destructor did. `a_waiter_that_stops_past_its_deadline_in_the_turn_that_cancels_its_call_is_told_not_executed` and `calls_end_though_it_is_the_endpoints_own_thread_that_stops_in_the_middle_of_a_turn` demand what the first forms did, with 100 ms. The code passed both as it was. The successors stay |
 | That a server [validates no session after 29 minutes](bug-a-deadline-came-round.md) without a call | Callers came to give a session up after 20, so no test of the protocol failed without that check | `a_server_validates_no_session_that_it_is_about_to_give_up` does. Its caller's clock stands still for half of the time |
 
+An independent review compared the two tests of a stopped turn with their first forms, and found them as strict. The two steps of 300 calls are still timed against a held lock, and not a real turn, which to them is the same.
+
 ## As strict, or stricter
 
 | Check | Verdict |
