@@ -14,7 +14,7 @@ An independent review, by someone who wrote none of the library, gave a verdict 
 *Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed, but for two of the black box's, under P31 and W5.
 Each named test is in `scripts/test`, was read to see that it asserts its promise, and passed. A row names what suffices, and not every test of its subject. A bug that was mended after the audit's commit counts as mended, on the word of its own test.
 
-No promise on the list is broken by [a closed endpoint's descriptors](bug-a-closed-endpoint-keeps-its-descriptors.md), [a lost panic hook](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](bug-crowded-links-miss-their-aims.md) or [rare turns](bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.
+No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](bug-crowded-links-miss-their-aims.md) or [rare turns](bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.
 
 ## The brief's five
 
@@ -46,7 +46,7 @@ No promise on the list is broken by [a closed endpoint's descriptors](bug-a-clos
 | P19 | Metadata is unchanged | Held | Audit: `whole.request` |
 | P20 | A step's results | Held | Audit: `whole.response` |
 | P21 | No stall of 500 ms | **Broken**: [a lost call](bug-lost-call-waits-for-its-retry.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](bug-burst-of-short-messages-waits.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md) | Audit: `moves.stall`, `moves.short` |
-| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a paused caller](bug-a-paused-caller-on-a-slow-path-sheds-calls.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless` |
+| P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless` |
 | P23 | An overload finishes what fits | **Broken**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Audit: `moves.overload` |
 | P24 | A known rate refuses the fewest at once | Held | Test: `what_cannot_fit_at_the_stated_rate_is_refused_at_once_and_no_more`. Black box: `excess_is_refused_at_once` |
 | P25 | Steps are shed whole, and others go on | **Broken**: [a deep port](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md), [a shallow port](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md) | Test: `an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others` |
@@ -101,7 +101,7 @@ No promise on the list is broken by [a closed endpoint's descriptors](bug-a-clos
 | | Promise | Verdict | Judged by |
 |---|---|---|---|
 | P56 | Nobody sees a part | Held | Audit: `transfer.whole`. Programs: `object.whole`, `object.untouched` |
-| P57 | A success is in place | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md) | Audit: `transfer.saved`. Programs: `object.saved` |
+| P57 | A success is in place | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Audit: `transfer.saved`. Programs: `object.saved` |
 | P58 | It is on disk | Held | Programs: `object.durable`. On ext4, with a copied image for the loss of power |
 | P59 | One version | **Broken**: [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Audit: `transfer.whole`. Test: `a_file_that_is_written_to_while_it_is_pushed_is_not_delivered` |
 | P60 | No push replaces a later one | Held | Audit: `transfer.fence`. Programs: `object.fence` |
@@ -110,7 +110,7 @@ No promise on the list is broken by [a closed endpoint's descriptors](bug-a-clos
 | P63 | A quick restart is no error | Held | Audit: `transfer.needless`. Programs: `object.needless` |
 | P64 | Load is no error | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.needless`. Programs: `object.needless` |
 | P65 | Silence fails it | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.silence`. Programs: `object.silence`, `object.stalled` |
-| P66 | Nothing outside the folder | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md) | Programs: `check.confined` |
+| P66 | Nothing outside the folder | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Programs: `check.confined` |
 | P67 | Cancelling stops it | Held | Audit: `transfer.silence`. Programs: `check.still` |
 
 ## The cache
@@ -153,7 +153,7 @@ No promise on the list is broken by [a closed endpoint's descriptors](bug-a-clos
 | P91 | A waiting request is not executed | Held | Audit: `once.not-executed`, `handler.start`. Programs: `exchange.start` |
 | P92 | Lists and `Pages` | Held | Audit: `whole.*`. Tests: `test_pages_of_one_array_arrive_in_other_pages_and_the_rest_are_untouched`, `test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied` |
 | P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
-| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
+| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
 | P95 | The GIL, threads and Ctrl-C | Held | Tests: `test_the_lanes_move_and_drop_buffers_while_the_gil_is_held`, `test_ctrl_c_interrupts_a_call_and_frees_its_buffer`. Audit: `whole.*` |
 | P96 | Exits and forks | Held | Programs: `check.fork`. Test: `test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way` |
 
