@@ -23,7 +23,7 @@ Starting anew at each sign of a restart was tried first, and left 1 failure in 1
 ## Test
 
 `a_peer_that_drains_again_after_a_restart_is_waited_for_as_long_again` in `crates/transfer/src/link_tests.rs`. Under the same load the Python test passed 264 runs of 264.
-That earlier failure took 29 s, and these 5 to 6, so it may have had another cause.
+That earlier failure took 29 s, and these 5 to 6, so it may have had another cause. It did not come back in 202 later runs on three crowded cores, 102 of them under the load above.
 
 ## Cost
 
