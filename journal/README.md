@@ -355,6 +355,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [`proxy in` never exited on SIGTERM while a silent connection was open](bug-proxy-in-never-exited-beside-a-silent-connection.md) | streams-13 |
 | [With `handler_on`, a stream's handler started after its stream had timed out](bug-a-streams-handler-started-after-its-timeout.md) | streams-14 |
 | [If a closing server's one packet was lost, its caller's next call ended "unknown"](bug-a-lost-goodbye-costs-the-next-call.md) | W15 |
+| [A long request that had waited at its caller was withdrawn too late, and ended "unknown"](bug-a-call-that-waited-was-withdrawn-too-late.md) | the black box |
 | [If a caller's wall clock stepped forward, a held request could start after its deadline](bug-a-clock-that-steps-forward-puts-deadlines-off.md) | an independent review |
 | [After a step forward of the wall clock, a busy socket went on losing packets](bug-packets-were-dropped-long-after-a-step-of-the-clock.md) | an independent review |
 | [A forged welcome to `0.0.0.0` made a caller ask for untied ones](bug-a-forged-welcome-untied-the-next.md) | an independent review |

@@ -14,13 +14,13 @@ Its request had 36 KB. It had waited 1.82 s for its server's successor, and so l
 ## Cause
 
 A call stays at its caller only if under 1/32 of its time is left. A request that is still being sent is cancelled with 1/128 left, which is 15 ms (rule D1), and ends "not executed" only if the server's verdict comes by then.
-The record does not show why none came. The hosts' threads were waiting for cores.
+In that run the margin was only about 0.6 ms, by [a bug that is now mended](bug-a-call-that-waited-was-withdrawn-too-late.md). What remains is a verdict that takes over 15 ms.
 
 On the virtual network, with the same times, the call ends "not executed" if its grants or its chunks are 100 ms late. If the verdict is late too it ends unknown, even though none of its chunks has left.
 
 ## What was tried
 
-No fix. A larger margin would only move the limit, and fail calls that now succeed. A caller that has not sent every chunk could say "not executed" by itself, if it were sure that its bulk thread sends no more. That would mend the test, and perhaps not the run.
+The margin is now that of any other call. A larger one would only move the limit, and fail calls that now succeed. A caller that has not sent every chunk could say "not executed" by itself, if it were sure that its bulk thread sends no more. That would mend the test, but not a call whose chunks have all left, and was not built.
 
 ## Test
 

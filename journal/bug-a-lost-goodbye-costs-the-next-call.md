@@ -40,3 +40,6 @@ A second review ran the test of closes on 5,000 more seeds, with that goodbye in
 
 A third found that there was only one CLOSED, so its loss left a crossing call unknown. It is now sent twice, in packets of their own.
 `a_call_that_crosses_a_goodbye_is_not_executed_whichever_one_packet_of_it_is_lost` failed before.
+
+A fourth read how the second CLOSED is taken. It says what the first does, is sealed for its own session, and can only end trust, so a late or repeated one makes no outcome false.
+With 199 callers, each gets its four packets. The format is as it was, and so are the vectors and the dissector.

@@ -99,6 +99,40 @@ fn a_call_that_crosses_a_goodbye_is_not_executed_whichever_one_packet_of_it_is_l
 
 /// Rule S3.
 #[test]
+fn each_of_hundreds_of_callers_gets_two_closeds_in_packets_of_their_own() {
+    let mut network = Network::new(201);
+    (2..201).for_each(|caller| network.echo(caller, 1, 10));
+    network.sent.clear();
+    close(&mut network);
+    for caller in 2..201 {
+        let kinds = network.sent.iter().filter(|it| it.to == address(caller)).map(|it| it.bytes[0]);
+        assert_eq!(Vec::from_iter(kinds), [kind::FROM_SERVER, kind::FROM_SERVER, kind::RESET, kind::RESET]);
+    }
+}
+
+/// Rule D1. The successor is up for the call's last 100 ms. Its grants come too late, and its frames take 5 ms.
+#[test]
+fn a_long_request_that_waited_for_a_successor_is_withdrawn_as_early_as_any_other() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    close(&mut network);
+    network.run(100 * MS);
+    network.restart(1);
+    network.hosts[1].frozen = true;
+    let call = network.call(0, 1, ECHO, payload(35_000));
+    network.run(1_800 * MS);
+    network.hosts[1].frozen = false;
+    network.script = Box::new(|packet| match packet.bytes[0] {
+        kind::FROM_SERVER => vec![5 * MS],
+        kind::GRANT => vec![100 * MS],
+        _ => on_time(),
+    });
+    assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Expired)));
+    assert_eq!(network.hosts[1].express.sessions(), 1, "CONTROL: the call never left");
+}
+
+/// Rule S3.
+#[test]
 fn a_goodbye_that_is_lost_altogether_still_spares_the_next_call() {
     expect_failure("bug-a-goodbye-that-is-all-lost-costs-the-next-call", "Unknown", || {
         let mut network = Network::new(2);

@@ -34,6 +34,8 @@ pub(super) struct Flight {
     pub seq: Seq,
     method: Method,
     one_way: bool,
+    /// When the call was made, which may be long before it left.
+    issued: Time,
     deadline: Time,
     /// The deadline, as the first try stated it on the server's clock.
     first_start_by: Reading,
@@ -99,6 +101,7 @@ impl Flight {
             seq,
             method: call.method,
             one_way: call.one_way,
+            issued: call.issued,
             deadline,
             first_start_by: session.clock.at(deadline),
             started_at: now,

@@ -116,6 +116,6 @@ impl Flight {
         if !self.sending || self.cancelled.is_some() {
             return Time::NEVER;
         }
-        self.deadline - (self.deadline - self.started_at) / LAST_CHANCE_PARTS
+        self.deadline - (self.deadline - self.issued) / LAST_CHANCE_PARTS
     }
 }
