@@ -24,6 +24,8 @@ The share is of the call's whole time, as is the 1/32 with which it no longer le
 
     cargo test -p lanebreak-proto --lib withdrawn_as_early
 
+The black box then passed that layer and seed, in one run, with 9,867 calls after a close. The bug had shown too seldom there for that to prove much.
+
 ## Cost
 
 Eight bytes for each call under way. A request that waited, and would have become whole in its last 15 ms, now ends "not executed", as one that did not wait always has.
