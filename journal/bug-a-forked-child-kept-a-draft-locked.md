@@ -29,4 +29,4 @@ None. A process that is killed gives up nothing, so a child that outlives it [st
 
 ## Review
 
-An independent review saw the test fail without the fix. It showed with real processes that a killed parent's lock stays, which has since been mended.
+An independent review saw the test fail without the fix. It showed with real processes that a killed parent's lock stays, which has since been mended for `fork`.

@@ -29,7 +29,8 @@ A server that has none of these means refuses, and says what it needs.
 
 Both need a lookup that the kernel forbids this process. Only keeping the rights that it gave up would allow that.
 
-- **A folder that it cannot look up is renamed in the instant of a commit**, or while the server is paused there. The file in it is still replaced. Only [a lookup within the rename](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md)
+- **A folder that it cannot look up is renamed in the instant of a commit**, or while the server is paused there. The file in it is replaced, and then put back, with
+  [the same limits](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#what-is-left-and-why-no-fix-is-possible) as elsewhere. After `chroot` that needs a `/proc` inside. Only [a lookup within the rename](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md)
   closes that gap: any other look is a call of its own. The rename does check the folders within the served one, and the served one's own name if its parent may be entered.
 - **A link is made anew in a folder that it may not enter.** It cannot read the new link, so the same target looks like any other. It refuses until it is restarted, which loses nothing.
 
@@ -44,3 +45,8 @@ The tests of `crates/transfer/src/root_tests.rs`, most of which need root. Expec
 
 A descriptor for each served folder, and an `inotify` instance if root opens it. A server that cannot look now refuses if it started without `/proc`, if its folder is mounted over itself,
 or if it calls `chroot` and got no such instance. After `chroot`, a folder that is renamed and renamed back needs a restart too.
+
+## Review
+
+An independent review made such a server look once more after its rename. If its folder has gone by then, it puts the old file back and fails the push, where it used to confirm it.
+It cannot tell whether the folder went just before the rename or just after, so it undoes both. The test's third case failed without that.

@@ -1,8 +1,8 @@
-# The child of a killed process kept its draft locked
+# The child of a killed process can keep its draft locked
 
 Found as: an independent review
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -17,14 +17,22 @@ The lock belongs to the open file, which the child shares. A process that closes
 A handler of `pthread_atfork` closes the child's copies of the drafts as it starts (`crates/transfer/src/locked.rs`). The lock itself is as it was.
 The record locks of `fcntl` are not inherited, but they do not keep two threads apart, and are lost when the process closes any descriptor of the file.
 
-The handler does not reach a child that is made by a bare `clone`, or in the microseconds between the opening of a draft and its being listed.
+## What is left
+
+The handler does not reach a child that is made by a bare `clone`, or in the microseconds between the opening of a draft and its being listed. It does nothing in a child that has no descriptor to spare.
+Linux has no flag that closes a descriptor on `fork`. A lock that only a memory map holds, with `MADV_DONTFORK`, would not be inherited. That was not built: not every file system can map a file, and the gap at the opening would stay.
 
 ## Test
 
-`a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives` in `crates/transfer/tests/transfers/folders.rs`, and the one after it.
+`a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives` in `crates/transfer/tests/transfers/folders.rs`, and those after it. The one for a bare `clone` is expected to fail.
 
-    cargo test -p lanebreak-transfer --test transfers -- has_died_though a_fork_takes
+    cargo test -p lanebreak-transfer --test transfers -- has_died_though a_fork_
 
 ## Cost
 
 A child cannot write to a `Draft` that its parent opened. A `fork` takes three system calls more for each open draft.
+
+## Review
+
+An independent review found that the handler made a thread's first `fork` wait for any `dlopen` in another thread, since its thread-local value had a destructor to register. A library that was
+waiting for that `fork` would never have loaded. The value now has none, and `a_fork_does_not_wait_for_a_library_that_another_thread_is_loading` failed before that. The review reopened this entry for what is left.

@@ -83,6 +83,11 @@ pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether [`publish`] is already sure to refuse.
+pub(crate) fn is_withdrawn() -> bool {
+    COMMITTING.with_borrow(|decision| decision.as_ref().is_some_and(|it| *lock(&it.0) == Verdict::Withdrawn))
+}
+
 /// The error of a draft that can go no further, though a new one may. Nothing has been replaced.
 pub(crate) fn start_again() -> io::Error {
     io::ErrorKind::StaleNetworkFileHandle.into()

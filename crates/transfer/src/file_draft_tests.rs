@@ -437,7 +437,8 @@ fn a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file() {
     }
 }
 
-fn commit_as_the_folder_is_archived_and_copied_back() {
+/// With `has_room`, the disk takes a copy of the old file.
+fn commit_as_the_folder_is_archived_and_copied_back(has_room: bool) {
     let outer = TempDir::new().unwrap();
     let [latest, archive] = ["latest", "archive"].map(|name| outer.path().join(name));
     fs::create_dir(&latest).unwrap();
@@ -445,6 +446,9 @@ fn commit_as_the_folder_is_archived_and_copied_back() {
     let (draft, archived) = (filled_draft(&Folder::open(&latest).unwrap()), archive.join("file"));
     before_the_next_rename(move || {
         fs::rename(&latest, &archive).and_then(|()| fs::create_dir(&latest))?;
+        if !has_room {
+            at_next_sync(&archive, Synced::Draft, fail);
+        }
         let draft = draft_in(&archive);
         fs::copy(&draft, latest.join(draft.file_name().unwrap())).map(drop)
     });
@@ -457,7 +461,7 @@ fn a_folder_that_is_renamed_and_copied_back_after_a_commits_last_look_keeps_its_
     if !std::thread::spawn(crate::same_folder::confine_this_thread).join().unwrap() {
         return skip("it needs Landlock, and no seccomp filter");
     }
-    commit_as_the_folder_is_archived_and_copied_back();
+    commit_as_the_folder_is_archived_and_copied_back(false);
 }
 
 #[test]
@@ -481,8 +485,9 @@ fn a_folder_that_is_renamed_and_copied_back_keeps_its_file_in_a_process_that_may
         if !is_filtered {
             return skip("it needs seccomp");
         }
+        commit_as_the_folder_is_archived_and_copied_back(true);
         let bug = "bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file";
-        expect_failure(bug, "was replaced", commit_as_the_folder_is_archived_and_copied_back);
+        expect_failure(bug, "was replaced", || commit_as_the_folder_is_archived_and_copied_back(false));
     });
 }
 
@@ -511,6 +516,60 @@ fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behin
     assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
 }
 
+/// On FAT or FUSE, a folder's number changes between mounts.
+#[test]
+fn a_commit_that_is_cancelled_in_its_sync_is_resumed_though_its_folder_has_another_number_by_then() {
+    let (root, remounted) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let decision = std::sync::Arc::new(crate::commit::Decision::default());
+    let to_cancel = decision.clone();
+    at_next_sync(root.path(), Synced::Draft, move || {
+        assert!(to_cancel.withdraw());
+        Ok(())
+    });
+    decision.commit(filled_draft(&Folder::open(&root).unwrap())).unwrap_err();
+    let left = draft_in(root.path());
+    fs::rename(&left, remounted.path().join(left.file_name().unwrap())).unwrap();
+    let draft = Folder::open(&remounted).unwrap().draft("file", 3).unwrap();
+    assert_eq!(draft.held(), 3);
+    draft.commit().unwrap();
+    assert_eq!(fs::read_dir(&remounted).unwrap().count(), 1);
+}
+
+#[test]
+fn what_a_stray_rename_replaced_is_put_back_unless_a_later_push_has_begun_or_ended() {
+    let facts = |path: &Path| {
+        let facts = fs::symlink_metadata(path).ok()?;
+        let time = facts.is_file().then(|| facts.modified().unwrap());
+        Some((facts.mode(), time, fs::read(path).ok(), fs::read_link(path).ok()))
+    };
+    let olds: [fn(&Path) -> io::Result<()>; 3] = [
+        |_| Ok(()),
+        |path| {
+            fs::write(path, "old").and_then(|()| fs::set_permissions(path, PermissionsExt::from_mode(0o500)))
+        },
+        |path| std::os::unix::fs::symlink("elsewhere", path),
+    ];
+    for (make_old, rival) in olds.into_iter().flat_map(|old| ["none", "begun", "ended"].map(|it| (old, it))) {
+        let root = TempDir::new().unwrap();
+        let (path, store) = (root.path().join("file"), Folder::open(&root).unwrap());
+        make_old(&path).unwrap();
+        let (place, mut expected) = (Place::local(&path).unwrap(), facts(&path));
+        let folder = place.folder().unwrap();
+        let old = place.occupant(&folder).unwrap();
+        filled_draft(&store).commit().unwrap();
+        let stray = place.occupant(&folder).unwrap().unwrap();
+        let mut draft = (rival != "none").then(|| filled_draft(&store));
+        draft.take_if(|_| rival == "ended").into_iter().for_each(|draft| draft.commit().unwrap());
+        if rival != "none" {
+            expected = facts(&path);
+        }
+        assert_eq!(put_back(&place, &folder, old, &stray).is_ok(), rival == "none");
+        assert_eq!(facts(&path), expected);
+        draft.into_iter().for_each(|draft| draft.commit().unwrap());
+        assert_eq!(fs::read_dir(&root).unwrap().count(), facts(&path).iter().count());
+    }
+}
+
 #[test]
 fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
     let root = TempDir::new().unwrap();
@@ -523,7 +582,7 @@ fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
 
 /// The server may not enter `private`, in which it serves `served`. Its host archives `renamed` as it commits.
 #[allow(unsafe_code)]
-fn commit_without_the_right_to_look(served: &str, renamed: &str) {
+fn commit_without_the_right_to_look(served: &str, renamed: &str, has_room: bool) {
     // SAFETY: it takes no pointer. It sets the rights over files of this thread alone.
     let act_as = |user| _ = unsafe { libc::setfsuid(user) };
     let outer = TempDir::new().unwrap();
@@ -536,9 +595,15 @@ fn commit_without_the_right_to_look(served: &str, renamed: &str) {
     fs::set_permissions(&private, PermissionsExt::from_mode(0o700)).unwrap();
     let folder = Folder::open(private.join(served)).unwrap();
     let archived = archive.join(inner.strip_prefix(&renamed).unwrap()).join("file");
+    let archived_folder = archived.parent().unwrap().to_owned();
     let mut hook: Hook = Box::new(move || {
         act_as(0);
-        fs::rename(renamed, archive).map(|()| act_as(NOBODY))
+        fs::rename(renamed, archive)?;
+        if !has_room {
+            at_next_sync(&archived_folder, Synced::Draft, fail);
+        }
+        act_as(NOBODY);
+        Ok(())
     });
     // It waits out the renames that are forbidden: by the whole path, and by the folder's own name if that is in `private`.
     for _ in 0..if served.contains('/') { 1 } else { 2 } {
@@ -563,9 +628,10 @@ fn a_server_that_may_not_look_at_its_path_spares_a_folder_that_is_renamed_after_
     if !rustix::process::geteuid().is_root() {
         return skip("it needs root");
     }
-    commit_without_the_right_to_look("served", "served/inner");
-    commit_without_the_right_to_look("above/served", "above/served");
+    commit_without_the_right_to_look("served", "served/inner", false);
+    commit_without_the_right_to_look("above/served", "above/served", false);
+    commit_without_the_right_to_look("served", "served", true);
     expect_failure("bug-a-server-that-cannot-look-misses-a-mount", "was replaced", || {
-        commit_without_the_right_to_look("served", "served")
+        commit_without_the_right_to_look("served", "served", false)
     });
 }

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::AtomicBool;
@@ -19,7 +20,10 @@ use crate::lock;
 /// The descriptor of each [`Locked`] that this process has made.
 static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 
-thread_local!(static FORKING: Cell<Option<MutexGuard<'static, Vec<RawFd>>>> = const { Cell::new(None) });
+type Held = ManuallyDrop<MutexGuard<'static, Vec<RawFd>>>;
+
+// It has no destructor. To register one takes the loader's lock, whose holder may be waiting for this `fork`.
+thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
 
 pub(crate) struct Locked {
     file: File,
@@ -59,13 +63,13 @@ impl Drop for Locked {
 #[allow(unsafe_code)]
 fn mind_forks() {
     extern "C" fn before() {
-        let _ = FORKING.try_with(|forking| forking.set(Some(lock(&DESCRIPTORS))));
+        FORKING.set(Some(ManuallyDrop::new(lock(&DESCRIPTORS))));
     }
     extern "C" fn in_the_parent() {
-        let _ = FORKING.try_with(Cell::take);
+        drop(FORKING.take().map(ManuallyDrop::into_inner));
     }
     extern "C" fn in_the_child() {
-        let Ok(Some(mut descriptors)) = FORKING.try_with(Cell::take) else { return };
+        let Some(mut descriptors) = FORKING.take().map(ManuallyDrop::into_inner) else { return };
         for descriptor in descriptors.drain(..) {
             // Its number stays taken, since a `File` still owns that.
             let Ok(stand_in) = eventfd(0, EventfdFlags::CLOEXEC) else { continue };

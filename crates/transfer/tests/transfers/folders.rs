@@ -362,35 +362,90 @@ fn pulls_from_two_mounts_of_one_working_directory_each_go_where_their_paths_lead
 }
 
 #[test]
-#[allow(unsafe_code)]
 fn a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives() {
-    use std::io::Read;
-    use std::os::fd::AsRawFd;
+    lanebreak_test_support::in_own_process(|| open_a_draft_whose_process_left_an_orphan(libc::fork));
+}
 
-    let test = || {
-        let there = TempDir::new().unwrap();
-        let (store, (mut reader, writer)) = (folder(&there), std::io::pipe().unwrap());
-        let (mut has_started, starting) = std::io::pipe().unwrap();
-        // SAFETY: no other thread of this process is at work, and the children end without unwinding.
+#[test]
+#[allow(unsafe_code)]
+fn a_draft_is_free_when_its_process_has_died_though_a_child_of_a_bare_clone_lives() {
+    unsafe extern "C" fn clone() -> libc::pid_t {
+        // SAFETY: with no flag but the signal, this is `fork` without its handlers.
         unsafe {
-            let parent = libc::fork();
-            if parent == 0 {
-                let _draft = store.draft("a", 1);
-                if libc::fork() == 0 {
-                    // It lives until the test ends.
-                    libc::close(writer.as_raw_fd());
-                    libc::close(starting.as_raw_fd());
-                    let _ = reader.read(&mut [0]);
-                }
-                libc::_exit(0);
-            }
-            assert_eq!(libc::waitpid(parent, std::ptr::null_mut(), 0), parent);
+            libc::syscall(libc::SYS_clone, libc::SIGCHLD as libc::c_long, 0_usize, 0_usize, 0_usize, 0_usize)
+                as _
         }
-        drop(starting);
-        assert_eq!(has_started.read(&mut [0]).unwrap(), 0);
-        assert_eq!(store.draft("a", 1).err().map(|error| error.kind()), None);
-    };
-    lanebreak_test_support::in_own_process(test);
+    }
+    lanebreak_test_support::in_own_process(|| {
+        lanebreak_test_support::expect_failure("bug-an-orphan-keeps-a-draft-locked", "WouldBlock", || {
+            open_a_draft_whose_process_left_an_orphan(clone)
+        });
+    });
+}
+
+#[allow(unsafe_code)]
+fn open_a_draft_whose_process_left_an_orphan(fork: unsafe extern "C" fn() -> libc::pid_t) {
+    use std::io::Read;
+
+    let there = TempDir::new().unwrap();
+    let (store, (mut reader, writer)) = (folder(&there), std::io::pipe().unwrap());
+    let (mut has_started, starting) = std::io::pipe().unwrap();
+    // SAFETY: no other thread of this process is at work, and the children end without unwinding.
+    unsafe {
+        let parent = libc::fork();
+        if parent == 0 {
+            let _draft = store.draft("a", 1);
+            if fork() == 0 {
+                // It lives until the test ends.
+                libc::close(writer.as_raw_fd());
+                libc::close(starting.as_raw_fd());
+                let _ = reader.read(&mut [0]);
+            }
+            libc::_exit(0);
+        }
+        assert_eq!(libc::waitpid(parent, std::ptr::null_mut(), 0), parent);
+    }
+    drop(starting);
+    assert_eq!(has_started.read(&mut [0]).unwrap(), 0);
+    assert_eq!(store.draft("a", 1).err().map(|error| error.kind()), None);
+}
+
+/// A library's constructor may wait for `fork` in turn, or for a lock that the forking thread holds.
+#[test]
+#[allow(unsafe_code)]
+fn a_fork_does_not_wait_for_a_library_that_another_thread_is_loading() {
+    lanebreak_test_support::in_own_process(|| {
+        let there = TempDir::new().unwrap();
+        let (_draft, library) = (folder(&there).draft("a", 1).unwrap(), there.path().join("library"));
+        assert!(Command::new("mkfifo").arg(&library).status().unwrap().success());
+        let name = std::ffi::CString::new(library.to_str().unwrap()).unwrap();
+        let (step, has_forked) = (&std::sync::Barrier::new(2), &std::sync::atomic::AtomicBool::new(false));
+        let has_forked_soon = || {
+            let has = || has_forked.load(std::sync::atomic::Ordering::SeqCst);
+            (0..10_000).map(|_| std::thread::sleep(Duration::from_millis(1))).any(|()| has())
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                step.wait();
+                step.wait();
+                // SAFETY: the child ends at once.
+                unsafe {
+                    if libc::fork() == 0 {
+                        libc::_exit(0);
+                    }
+                }
+                has_forked.store(true, std::sync::atomic::Ordering::SeqCst);
+            });
+            step.wait();
+            // SAFETY: the name outlives the call, and nothing is loaded from an empty pipe.
+            scope.spawn(|| _ = unsafe { libc::dlopen(name.as_ptr(), libc::RTLD_NOW) });
+            let being_read = fs::OpenOptions::new().write(true).open(&library).unwrap();
+            step.wait();
+            let has_forked = has_forked_soon();
+            drop(being_read);
+            assert!(has_forked, "it waited for the loader");
+        });
+    });
 }
 
 #[test]
