@@ -26,9 +26,8 @@ and none of 80,600 when a frame that the core must answer came with the cut. By 
 And a `PING` follows the reset. With it none of 27,100 looked complete at idle priority, against 12 of 13,700 without. Through the proxies, on busy cores, none did of 48,400 whose proxy was killed and 4,000 that were cancelled.
 
 An upload that was finished and then cancelled had the second race too, and its handler lost the messages that it had yet to read: 31 of 25,100 at idle priority. A ping now follows that reset as well, and none of 25,000 did.
-It gets none if h2 writes another frame before it in the same write.
 
-Only the first cut on a connection has a ping, since the core may close a connection for a few. That matters only where uploads share one, which takes `--no-standby` or a server that is full.
+Only the first cut on a connection has a ping, since the core may close a connection for a few. That matters only where calls share one, for want of descriptors, and is part of [the open bug](bug-grpcio-took-a-cut-upload-for-a-whole-one.md).
 `SETTINGS` would not be counted so, but h2 ends a connection for an answer that it did not expect.
 
 Like the cut itself, both rest on what the core does not document. The first holds with grpcio 1.62 and 1.86. The second did not show with 1.62.
@@ -49,3 +48,12 @@ In `crates/grpc`, `cut_tests.rs` tries every place, and `the_standby_counts_its_
 ## Cost
 
 A cut, and the reset of any cancelled call to such a server, is 17 bytes longer, and one in 270 up to 42 more. h2 warns of the ping's answer. The command leaves that out, and a program that embeds `Upstream` may see it in its log.
+
+## Review
+
+An independent review undid the padding and the ping, and the Python tests failed. It then ran 17,000 calls of which three in five were cancelled: on one connection, on three, and on their own, and in two of those runs to a server that forgives only one ping.
+No healthy call failed, no handler got a false byte, and no cut upload looked complete. By the code, a connection gets at most one ping from the proxy and one from the standby, h2 only warns of the answer,
+`PRIORITY` frames take none of a window, and servers without the C core get neither.
+
+A reset that h2 wrote behind another frame had no ping. It has now: `a_ping_follows_a_reset_that_is_written_behind_another_frame_and_none_follows_data_that_looks_like_it` failed before,
+and the Python test asks for a ping in each of its three tries, and not in one. The later cuts on a shared connection got an expected failure.

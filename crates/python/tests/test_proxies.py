@@ -19,6 +19,7 @@ MESSAGE = b"m" * 300_000
 # More than the server's window.
 LONG_MESSAGE = b"m" * 9_000_000
 ENCODINGS = {"all": 0b111, "gzip": 0b101, "none": 0b001}
+SHORT_FILES = ["sh", "-c", 'ulimit -f 1024 && exec "$@"', "sh"]
 RST_STREAM = 3
 RESET_AND_PING = rb"\0\0\x04\x03\0.{8}\0\0\x08\x06\0"
 
@@ -420,15 +421,26 @@ def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_does_not_look_c
     assert asyncio.run(run()) == "cut"
 
 
-@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
 def test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_with_no_copy_does_not_look_complete():
     """A limit on the size of files leaves the standby no copy, as a gigabyte of other long messages would."""
 
     async def run():
-        async with proxied_server("all", sandbox=["sh", "-c", 'ulimit -f 1024 && exec "$@"', "sh"]) as rig:
+        async with proxied_server("all", sandbox=SHORT_FILES) as rig:
             return await kill_in_a_message(rig)
 
     assert asyncio.run(run()) == "cut"
+
+
+def test_a_message_of_which_the_standby_gets_no_copy_ends_its_upload_unless_there_is_no_standby():
+    async def run(flags):
+        async with proxied_server("all", sandbox=SHORT_FILES, flags=flags) as rig:
+            call = rig.channel.stream_unary("/Test/Upload")([MESSAGE, LONG_MESSAGE])
+            while (seen := await rig.seen()) == "message":
+                pass
+            return seen, await call.code(), "--no-standby" in await call.details()
+
+    assert asyncio.run(run("")) == ("cut", grpc.StatusCode.UNKNOWN, True)
+    assert asyncio.run(run("--no-standby")) == ("complete", grpc.StatusCode.OK, False)
 
 
 @pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")
@@ -472,7 +484,7 @@ def test_an_upload_whose_handler_begins_to_read_just_as_it_is_cut_in_a_message_d
 
 
 @asynccontextmanager
-async def recorded_server():
+async def recorded_server(**of_proxy_out):
     """A relay before the server adds to `rig.passed` each read of what `proxy out` sends."""
     address, relays = own_address(), []
 
@@ -492,7 +504,7 @@ async def recorded_server():
             pass_bytes(from_proxy, to_server, rig.passed), pass_bytes(from_server, to_proxy, [])
         )
 
-    async with proxied_server("all", "unknown", address) as rig:
+    async with proxied_server("all", "unknown", address, **of_proxy_out) as rig:
         rig.passed = []
         with closing(await asyncio.start_server(relay, *rig.upstream.split(":"))):
             yield rig
@@ -549,10 +561,22 @@ def test_a_ping_comes_with_the_reset_of_a_finished_upload_whose_handler_has_more
 
     async def run():
         async with recorded_server() as rig:
-            # A reset that h2 writes behind a probe has no ping, and needs none.
-            return any([await attempt(rig) for _ in range(3)])
+            return all([await attempt(rig) for _ in range(3)])
 
     assert asyncio.run(run())
+
+
+@pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one", strict=True)
+def test_a_ping_comes_with_each_cut_on_a_connection_that_calls_share():
+    async def run():
+        # The proxy spares 128, so it has one connection.
+        async with recorded_server(descriptors=128 + 1, flags="--no-standby") as rig:
+            for call in [await rig.begin_upload() for _ in range(2)]:
+                call.cancel()
+                await rig.seen()
+            return re.findall(RESET_AND_PING, b"".join(rig.passed), re.DOTALL)
+
+    assert len(asyncio.run(run())) == 2
 
 
 @pytest.mark.xfail(reason="bug-grpcio-took-a-cut-upload-for-a-whole-one")

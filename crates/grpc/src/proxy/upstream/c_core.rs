@@ -7,6 +7,7 @@
 //!
 //! That takes a place between two messages, so only whole ones are sent. And the request is given a `grpc-encoding`, without
 //! which cores before 1.85 hand the false message to the handler's parser. The real messages are still not compressed.
+//! A message that the standby could not finish is not begun: the upload is cut before it.
 //!
 //! A server may have turned an encoding off, and starts the handler even of a call that it refuses for that. So it is
 //! first asked, with a call to a method that does not exist.
@@ -180,7 +181,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
             }
             return reset_after_end(stream, &wanted, &is_answered, &tap, &probing).await;
         }
-        Some(Err(Cut)) if body.is_between_messages() => {
+        Some(Err(Cut { is_between_messages: true })) => {
             let written = tokio::select! {
                 written = cut(&mut stream, &tap) => written,
                 () = stalled(&has_moved, &tap, &probing) => None,
@@ -261,7 +262,9 @@ async fn caught_up(tap: &Tap, probing: &Probing) {
     }
 }
 
-struct Cut;
+struct Cut {
+    is_between_messages: bool,
+}
 
 async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     body: &mut WholeMessages<B>,
@@ -274,10 +277,13 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
     let frame_bytes = tap.staged_frame_bytes(id).map_or(FRAME_BYTES, |bytes| bytes.min(FRAME_BYTES));
     while let Some(Ok(frame)) = poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
         let Ok(bytes) = frame.into_data() else { break };
-        if begins_message && let Some(rest) = body.rest_of_messages() {
-            let pieces = Vec::from_iter([&bytes].into_iter().chain(rest).cloned());
-            if pieces.len() > 1 || bytes.len() > frame_bytes || !fits_one_frame(&bytes, stream) {
-                tap.keep(id, sent_bytes, &pieces).await;
+        if begins_message {
+            let rest = body.rest_of_messages();
+            let pieces = rest.map(|rest| Vec::from_iter([&bytes].into_iter().chain(rest).cloned()));
+            let is_one_piece = pieces.as_ref().is_some_and(|pieces| pieces.len() == 1);
+            let is_one_frame = is_one_piece && bytes.len() <= frame_bytes && fits_one_frame(&bytes, stream);
+            if !is_one_frame && !tap.keep(id, sent_bytes, pieces).await {
+                return Err(Cut { is_between_messages: true });
             }
         }
         for data in bytes.chunks(frame_bytes) {
@@ -288,11 +294,11 @@ async fn send<B: Body<Data = Bytes, Error = Status> + Unpin>(
         }
         (sent_bytes, begins_message) = (sent_bytes + bytes.len() as u64, body.is_between_messages());
         if wanted.is_closed() && begins_message {
-            return Err(Cut);
+            return Err(Cut { is_between_messages: true });
         }
     }
     if body.has_failed() {
-        return Err(Cut);
+        return Err(Cut { is_between_messages: body.is_between_messages() });
     }
     let _ = stream.send_data(Bytes::new(), true);
     Ok(())

@@ -1,11 +1,20 @@
 use std::process::Command;
 
+use lanebreak_test_support::expect_failure;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
-use crate::proxy::frame::{HEAD_BYTES, HEADERS, Head, PREFACE_BYTES, SETTINGS};
+use crate::body::Incoming;
+use crate::budget::Budget;
+use crate::proxy::frame::{DATA, HEAD_BYTES, HEADERS, Head, PING, PREFACE_BYTES, RST_STREAM, SETTINGS};
 use crate::proxy::upstream::pool::Lease;
+use crate::proxy::upstream::socket::Socket;
+use crate::wire;
+
+const SHORT: &[u8] = b"\0\0\0\0\x02ab";
+const LONG: &[u8] = b"\0\0\0\0\x06cdefgh";
+const PART: &[u8] = LONG.split_at(8).0;
 
 /// With the server's end, of which the preface has been read.
 async fn connect() -> (Arc<Pool>, Lease, TcpStream) {
@@ -21,16 +30,18 @@ async fn connect() -> (Arc<Pool>, Lease, TcpStream) {
     (pool, lease.unwrap(), server)
 }
 
+/// Its kind and its payload.
+async fn read_frame(server: &mut TcpStream) -> (u8, Vec<u8>) {
+    let mut bytes = [0; HEAD_BYTES];
+    server.read_exact(&mut bytes).await.unwrap();
+    let head = Head::read(&bytes).unwrap();
+    let mut payload = vec![0; head.length];
+    server.read_exact(&mut payload).await.unwrap();
+    (head.kind, payload)
+}
+
 async fn read_to_a_requests_head(server: &mut TcpStream) {
-    loop {
-        let mut bytes = [0; HEAD_BYTES];
-        server.read_exact(&mut bytes).await.unwrap();
-        let head = Head::read(&bytes).unwrap();
-        if head.kind == HEADERS {
-            return;
-        }
-        server.read_exact(&mut vec![0; head.length]).await.unwrap();
-    }
+    while read_frame(server).await.0 != HEADERS {}
 }
 
 /// Another thread may write for the connection at once, and the head starts the handler.
@@ -47,4 +58,71 @@ async fn an_uploads_head_is_not_written_before_the_standby_has_the_upload() {
     reservation.hand_over(stream.stream_id().as_u32(), None);
     tokio::time::timeout(Duration::from_secs(20), reading).await.unwrap();
     assert!(reserve().is_err(), "a second upload would take the standby from the first");
+}
+
+/// The data that a server gets before the reset, of an upload that breaks off after [`SHORT`] and `long`, for which there is no room.
+#[tokio::main(flavor = "current_thread")]
+async fn data_of_an_upload_that_finds_no_room(long: &'static [u8], has_standby: bool) -> Vec<u8> {
+    let ((pool, lease, mut server), standby) = (connect().await, Arc::new(Standby::new(Command::new("cat"))));
+    let connection = lease.connection();
+    let reservation = has_standby.then(|| Reservation::new(standby, &pool, connection).unwrap());
+    let (_response, stream) = connection.start(Request::post("http://a/b").body(()).unwrap()).unwrap();
+    reservation.into_iter().for_each(|each| each.hand_over(stream.stream_id().as_u32(), None));
+
+    let (mut sender, items) = lanebreak_stream::channel();
+    let pieces = [SHORT].into_iter().chain(long.chunks(PART.len())).map(Bytes::from);
+    sender.write(pieces, Some(wire::encode_failure(&Status::unknown("cut"))));
+    let body = Incoming::new(items, |error| panic!("{error}"));
+    let (body, (wanted, _keeping)) = (WholeMessages::new(Some(body), &Budget::new(5, 0)), watch::channel(()));
+    let (tap, probing) = (connection.tap.clone(), connection.probing.clone());
+    tokio::spawn(send_or_cut(body, stream, wanted, Arc::default(), tap, probing));
+
+    let mut data = Vec::new();
+    loop {
+        match read_frame(&mut server).await {
+            (DATA, payload) => data.extend(payload),
+            (RST_STREAM, _) => return data,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn an_upload_is_cut_before_a_message_that_finds_no_room() {
+    let data = data_of_an_upload_that_finds_no_room(PART, true);
+    assert!(data.starts_with(&[SHORT, FALSE_MESSAGE_START].concat()), "it got {}", data.escape_ascii());
+}
+
+#[test]
+fn with_no_standby_an_upload_that_breaks_off_in_a_message_that_finds_no_room_is_cut() {
+    expect_failure("bug-grpcio-took-a-cut-upload-for-a-whole-one", "a plain reset", || {
+        let data = data_of_an_upload_that_finds_no_room(PART, false);
+        assert!(data.starts_with(&[SHORT, FALSE_MESSAGE_START].concat()), "it got a plain reset");
+    });
+}
+
+#[test]
+fn a_long_message_passes_whatever_room_other_calls_have_taken() {
+    expect_failure("bug-grpcio-took-a-cut-upload-for-a-whole-one", "it was refused", || {
+        let data = data_of_an_upload_that_finds_no_room(LONG, true);
+        assert!(data.starts_with(&[SHORT, LONG].concat()), "it was refused");
+    });
+}
+
+#[tokio::test]
+async fn a_ping_follows_a_reset_that_is_written_behind_another_frame_and_none_follows_data_that_looks_like_it()
+ {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut socket = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+    let (mut server, _) = listener.accept().await.unwrap();
+    socket.write_all(&[0; PREFACE_BYTES]).await.unwrap();
+    server.read_exact(&mut [0; PREFACE_BYTES]).await.unwrap();
+
+    let reset = and_reset(Vec::new(), 1);
+    let data = data_frame(3, &reset);
+    socket.tap.ping_after_reset(1);
+    socket.write_all(&[&data[..], &reset, &data].concat()).await.unwrap();
+    assert_eq!(read_frame(&mut server).await, (DATA, reset));
+    assert_eq!(read_frame(&mut server).await.0, RST_STREAM);
+    assert_eq!(read_frame(&mut server).await.0, PING);
 }

@@ -161,7 +161,7 @@ impl Upstream {
             Err(error) if error.is_reset() && error.reason() == Some(Reason::REFUSED_STREAM) => {
                 Err(not_reached(error.into()))
             }
-            Err(error) => Err(broke_off(&lease, error)),
+            Err(error) => Err(broke_off(&lease, id, error)),
         }
     }
 
@@ -229,7 +229,9 @@ impl http_body::Body for Responses {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        Pin::new(&mut self.received).poll_frame(context).map_err(|error| broke_off(&self.lease, error))
+        Pin::new(&mut self.received)
+            .poll_frame(context)
+            .map_err(|error| broke_off(&self.lease, self.id, error))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -250,7 +252,12 @@ impl Drop for Responses {
     }
 }
 
-fn broke_off(lease: &Lease, error: h2::Error) -> Status {
+fn broke_off(lease: &Lease, stream: StreamId, error: h2::Error) -> Status {
+    if lease.connection().tap.had_no_copy(stream) {
+        return status::unanswered(
+            "no room to copy a message for the proxy's standby; send shorter ones, or give --no-standby",
+        );
+    }
     if lease.connection().probing.is_given_up() {
         return status::unanswered("the gRPC server behind the proxy has stopped answering");
     }

@@ -4,6 +4,8 @@
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
@@ -30,6 +32,8 @@ pub struct Tap {
     resets: Mutex<Vec<Reset>>,
     /// A reset that h2 is about to write.
     pinged_reset: Mutex<Option<Vec<u8>>>,
+    /// The latest stream with a message of which the standby got no copy.
+    uncopied: AtomicU32,
     tcp: Weak<Mutex<Tcp>>,
 }
 
@@ -67,7 +71,7 @@ impl Tap {
         is_written
     }
 
-    /// Has a [ping](super::cut) follow h2's own reset of `stream`, if a write of h2's begins with that.
+    /// Has a [ping](super::cut) follow h2's own reset of `stream`.
     pub fn ping_after_reset(&self, stream: StreamId) {
         *lock(&self.pinged_reset) = Some(and_reset(Vec::new(), stream));
     }
@@ -97,14 +101,25 @@ impl Tap {
         lock(&*self.tcp.upgrade()?).written.handover_of(stream)?.stage.room.checked_sub(HEAD_BYTES)
     }
 
-    /// Lets the standby finish the messages in `pieces`, if it has the upload. They follow `sent_bytes` of data on `stream`,
-    /// which it first waits to see written.
-    pub async fn keep(&self, stream: StreamId, sent_bytes: u64, pieces: &[Bytes]) -> Option<()> {
-        let (kept, mut uploaded) = lock(&*self.tcp.upgrade()?).written.kept_of(stream)?;
-        uploaded.wait_for(|&bytes| bytes >= sent_bytes).await.ok()?;
-        let bytes = kept.fill(pieces).await?;
-        lock(&*self.tcp.upgrade()?).written.set_kept(stream, bytes);
-        Some(())
+    /// Lets the standby finish the messages in `pieces`, which is `None` for one that found no room. They follow `sent_bytes`
+    /// of data on `stream`, which it first waits to see written. Returns `false` if the standby has the upload and gets no copy.
+    pub async fn keep(&self, stream: StreamId, sent_bytes: u64, pieces: Option<Vec<Bytes>>) -> bool {
+        let handed_over = self.tcp.upgrade().and_then(|tcp| lock(&tcp).written.kept_of(stream));
+        let Some((kept, mut uploaded)) = handed_over else { return true };
+        if uploaded.wait_for(|&bytes| bytes >= sent_bytes).await.is_err() {
+            return true;
+        }
+        let Some(bytes) = async { kept.fill(&pieces?).await }.await else {
+            self.uncopied.store(stream, Relaxed);
+            return false;
+        };
+        self.tcp.upgrade().inspect(|tcp| lock(tcp).written.set_kept(stream, bytes));
+        true
+    }
+
+    /// Whether [`Self::keep`] has failed for `stream`.
+    pub fn had_no_copy(&self, stream: StreamId) -> bool {
+        self.uncopied.load(Relaxed) == stream
     }
 
     /// Returns once the request on `stream` or a later one has been written to its end, or the socket has closed.
@@ -210,15 +225,19 @@ impl Socket {
             greeting,
             resets,
             pinged_reset: Mutex::default(),
+            uncopied: AtomicU32::default(),
             tcp: Arc::downgrade(&tcp),
         });
         Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false }
     }
 
-    fn pinged_reset_in(&self, slices: &[IoSlice]) -> Option<Vec<u8>> {
-        let first = slices.iter().find(|slice| !slice.is_empty())?;
-        let reset = lock(&self.tap.pinged_reset).take_if(|reset| first.starts_with(reset))?;
-        lock(&self.tcp).written.may_insert_frames().then_some(reset)
+    /// The reset that a ping is to follow, after the frames that come before it. Data may have the same bytes.
+    fn find_pinged_reset<'a>(&self, slices: &'a [IoSlice]) -> Option<(&'a [u8], Vec<u8>)> {
+        let reset = lock(&self.tap.pinged_reset).clone()?;
+        let bytes = slices.iter().find(|slice| !slice.is_empty())?;
+        let is_frame = |at: usize| lock(&self.tcp).written.may_insert_frames_after(&bytes[..at]);
+        let at = (0..bytes.len()).find(|&at| bytes[at..].starts_with(&reset) && is_frame(at))?;
+        Some((&bytes[..at], reset))
     }
 
     fn queue_cut(&mut self, cut: &[u8]) {
@@ -259,11 +278,16 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         ready!(this.poll_unwritten(context))?;
-        if let Some(reset) = this.pinged_reset_in(slices) {
-            this.queue_cut(&reset);
-            return Poll::Ready(Ok(reset.len()));
-        }
         let tap = this.tap.clone();
+        let before_reset = match this.find_pinged_reset(slices) {
+            Some(([], reset)) => {
+                lock(&tap.pinged_reset).take_if(|pinged| *pinged == reset);
+                this.queue_cut(&reset);
+                return Poll::Ready(Ok(reset.len()));
+            }
+            found => found.map(|(before, _)| [IoSlice::new(before)]),
+        };
+        let slices = before_reset.as_ref().map_or(slices, |only| only);
         let mut resets = lock(&tap.resets);
         resets.retain(|reset| !reset.written.is_closed());
         let Some(bytes) = slices.iter().find(|slice| !slice.is_empty()).filter(|_| !resets.is_empty()) else {

@@ -66,8 +66,10 @@ impl Written {
         self.place.offset
     }
 
-    pub fn may_insert_frames(&self) -> bool {
-        self.place.is_between_frames() && self.staged.is_none()
+    pub fn may_insert_frames_after(&self, bytes: &[u8]) -> bool {
+        let mut place = self.place.clone();
+        place.follow(bytes, |_| {});
+        place.is_between_frames() && self.staged.is_none()
     }
 
     /// One upload at a time is.
