@@ -25,3 +25,7 @@ An added thread shares the seat of an earlier one.
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix, with "index out of bounds". By reading, no other hook has the mistake: bulk lanes and the lab's switches start only the threads that they are given.

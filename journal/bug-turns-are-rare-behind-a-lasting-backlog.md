@@ -29,3 +29,7 @@ A turn that costs less than a chunk would need a new kind of grant, and would st
 `a_message_behind_a_lasting_backlog_gets_a_packet_about_every_50_ms` in `lab/sim/tests/sim/stalls.rs` is an expected failure. It allows 100 ms, as the other tests there do.
 
     cargo test -p lanebreak-sim --test sim behind_a_lasting_backlog
+
+## Review
+
+An independent review found that the promise reads word for word as it did at 416700f, and that the test fails for a stall while its control of 30 messages passes.

@@ -99,10 +99,6 @@ impl Bottleneck {
         }
     }
 
-    pub fn known(&self) -> Option<Rate> {
-        self.known
-    }
-
     pub fn rate(&self) -> Option<Rate> {
         self.rate
     }

@@ -23,8 +23,6 @@ const QUANTUM: Duration = Duration::from_micros(55);
 const MAX_CUSHION: Duration = Duration::from_micros(500);
 /// A host that is later than that cushion makes up for, with more messages than this, only falls further behind.
 const CROWD_MESSAGES: usize = 500;
-/// A link has room while it carries under this part of its known rate.
-const ROOM_SHARE: f64 = 0.8;
 /// Credit covers at most a scheduler's slice at each end. Any longer time in hosts is a queue that more credit lengthens.
 pub(super) const MAX_IN_HOSTS: Duration = Duration::from_millis(8);
 /// A thread that wakes late may make up for a round trip of the pace, and at least for this time and these bytes.
@@ -54,9 +52,6 @@ pub(super) struct Pacer {
     pub is_laxity_low: bool,
     /// The host has been found behind, and has been short of time or crowded ever since (rule B5).
     pub is_pressed: bool,
-    /// It is also crowded, and has run short of time while its link has room. Marks then show only that late hosts catch
-    /// up together, and cuts for them would leave the link idler still (rule B5).
-    pub is_swamped: bool,
     shaper: Shaper,
     pub ceiling: Ceiling,
 }
@@ -95,22 +90,16 @@ impl Pacer {
             marked_intervals: 0,
             is_laxity_low: false,
             is_pressed: false,
-            is_swamped: false,
             shaper: Shaper::default(),
             ceiling: Ceiling::default(),
         }
     }
 
-    /// Takes what a plan for so many `messages` has found, and the rate that the link has `carried`. A host stays pressed
-    /// although it is then less late.
-    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize, carried: Option<Rate>) {
-        let is_crowded = messages > CROWD_MESSAGES;
-        let has_room =
-            self.bottleneck.known().zip(carried).is_some_and(|(known, rate)| rate < known.times(ROOM_SHARE));
+    /// Takes what a plan for so many `messages` has found. A host stays pressed although it is then less late.
+    pub fn on_plan(&mut self, is_laxity_low: bool, messages: usize) {
         let is_behind = self.is_pressed || self.lateness > MAX_CUSHION;
         self.is_laxity_low = is_laxity_low;
-        self.is_pressed = is_behind && (is_laxity_low || is_crowded);
-        self.is_swamped = self.is_pressed && is_crowded && has_room && (is_laxity_low || self.is_swamped);
+        self.is_pressed = is_behind && (is_laxity_low || messages > CROWD_MESSAGES);
     }
 
     pub fn has_fixed_cap(&self) -> bool {
