@@ -33,6 +33,6 @@ The two tests in `patience.rs` ran on three cores beside busy loops. With two co
 
 - If the served folder itself was renamed, pushes followed it. That has [since been mended](bug-a-server-followed-its-renamed-folder.md).
 - `cp` took only the first address of a name. That has [been mended too](bug-a-transfer-never-moved-on-from-a-dead-address.md#review).
-- If one batch stores a key twice, either value may stay.
+- If one batch stores a key twice, either value could stay. Now [the last does](bug-a-late-value-undid-a-later-store.md).
 
 Not covered: loss of power, NFS, file systems that ignore case, and packet loss.

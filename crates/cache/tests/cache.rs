@@ -226,3 +226,42 @@ fn a_closed_client_keeps_no_more_file_descriptors_for_having_had_many_streams() 
         assert_eq!(open(), before);
     });
 }
+
+#[tokio::test]
+async fn a_value_that_comes_late_undoes_no_store_delete_or_clear_that_began_after_its_own() {
+    let (server, straggler) = (server("127.0.0.1:0", 10 * MB), builder().bind("127.0.0.1:0").unwrap());
+    let client = client(&[&server]);
+    // The two halves of a store, as of one that its caller gave up.
+    let offer = async |list| {
+        let ticket = straggler.call(server.address(), "cache.offer", list).await.unwrap();
+        lanebreak::Method(u64::from_be_bytes(ticket[..].try_into().unwrap()))
+    };
+    let arrive = async |ticket| straggler.call(server.address(), ticket, "old").await.unwrap();
+    let (old, new) = (Ok(Some("old".into())), Ok(Some("new".into())));
+
+    let (a, b, c) = (offer("\0\x01a").await, offer("\0\x01b").await, offer("\0\x01c").await);
+    assert_eq!(client.set([("a", "new")]).await, [Ok(())]);
+    assert_eq!(client.delete(["b"]).await, [Ok(false)]);
+    for ticket in [a, b, c] {
+        arrive(ticket).await;
+    }
+    assert_eq!(client.load(["a", "b", "c"]).await, [new, Ok(None), old.clone()]);
+
+    let a = offer("\0\x01a").await;
+    client.clear().await.unwrap();
+    let b = offer("\0\x01b").await;
+    for ticket in [a, b] {
+        arrive(ticket).await;
+    }
+    assert_eq!(client.load(["a", "b"]).await, [Ok(None), old]);
+}
+
+#[tokio::test]
+async fn of_a_key_that_a_batch_stores_twice_the_last_value_stays() {
+    let server = server("127.0.0.1:0", 100 * MB);
+    let client = client(&[&server]);
+    for lengths in [[5 * MB, 1], [1, 5 * MB]] {
+        assert_eq!(client.set(lengths.map(|length| ("key", value("key", length)))).await, [Ok(()), Ok(())]);
+        assert_eq!(load(&client, &["key".into()], lengths[1]).await, [Ok(true)]);
+    }
+}

@@ -85,7 +85,8 @@ impl Client {
         self.spread(keys.into_iter().map(|key| (key, ())), Remote::load).await
     }
 
-    /// Stores each value. After an error the key has either its old value or the new one.
+    /// Stores each value. After an error the key has either its old value or the new one, which may come late but undoes no
+    /// later store or delete. Of a key that comes twice, the last value stays.
     pub async fn set<K: AsRef<[u8]>, V: Into<Payload>>(
         &self,
         values: impl IntoIterator<Item = (K, V)>,

@@ -70,6 +70,7 @@ impl Server {
 
 struct Cache {
     store: Mutex<Store>,
+    /// Held throughout each change of the store, and taken first.
     tickets: Mutex<Tickets>,
     headroom: Headroom,
 }
@@ -101,19 +102,33 @@ impl Cache {
     }
 
     fn put(&self, request: Request) -> Reply {
-        let key = lock(&self.tickets).redeem(request.method());
-        let key = key.ok_or("this cache has no such method or ticket; if it has restarted, store again")?;
+        const NO_TICKET: &str = "this cache has no such method or ticket; if it has restarted, store again";
+        let ticket = request.method();
+        let key = lock(&self.tickets).key_of(ticket).ok_or(NO_TICKET)?;
         let entry = Entry::new(&key, request.body(), request.pinned_bytes());
+        // Only now, since the key may have changed while the value was copied.
+        let mut tickets = lock(&self.tickets);
+        let is_current = tickets.is_current(&key, ticket);
+        let redeemed = tickets.redeem(ticket).ok_or(NO_TICKET)?;
+        if !is_current {
+            // It is as if the value had come just before what replaced it.
+            return Ok(Bytes::new());
+        }
         let mut store = lock(&self.store);
-        let (evicted, free_bytes) = (store.insert(key, entry)?, store.free_bytes());
+        let (evicted, free_bytes) = (store.insert(redeemed, entry)?, store.free_bytes());
         drop(store);
+        tickets.outdate(&key, Some(ticket));
+        drop(tickets);
         self.headroom.report(free_bytes);
         drop(evicted);
         Ok(Bytes::new())
     }
 
     fn clear(&self) -> Reply {
+        let mut tickets = lock(&self.tickets);
+        tickets.outdate_all();
         let entries = lock(&self.store).clear();
+        drop(tickets);
         // Freeing gigabytes takes longer than a client waits.
         std::thread::Builder::new().name("cache-clear".into()).spawn(move || drop(entries))?;
         Ok(Bytes::new())
@@ -121,7 +136,11 @@ impl Cache {
 
     fn delete(&self, request: Request) -> Reply {
         let keys = wire::read_keys(request.body())?;
-        let removed = keys.iter().map(|key| lock(&self.store).remove(key));
+        let removed = keys.iter().map(|key| {
+            let mut tickets = lock(&self.tickets);
+            tickets.outdate(key, None);
+            lock(&self.store).remove(key)
+        });
         Ok(removed.map(|entry| u8::from(entry.is_some())).collect())
     }
 }
