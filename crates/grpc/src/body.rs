@@ -88,13 +88,22 @@ impl Batch {
 }
 
 /// Sends what follows the first batch, as fast as there is room, until the message or the stream ends.
-pub async fn send_rest<B>(sender: &mut Sender, mut body: Pin<&mut B>) -> Result<(), BoxError>
+///
+/// What is read once the call `is_dropped` is not sent. Its producer may have stopped for that reason, which looks like an end.
+pub async fn send_rest<B>(
+    sender: &mut Sender,
+    mut body: Pin<&mut B>,
+    is_dropped: impl Fn() -> bool,
+) -> Result<(), BoxError>
 where
     B: Body<Data = Bytes, Error: Into<BoxError>>,
 {
     while sender.ready().await.is_ok() {
         let mut batch = Batch::default();
         batch.read(body.as_mut()).await;
+        if is_dropped() {
+            return Err("its call was dropped".into());
+        }
         batch.send(sender)?;
     }
     Ok(())

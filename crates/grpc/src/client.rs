@@ -95,9 +95,12 @@ where
     let failure = Arc::<OnceLock<_>>::default();
     let told = failure.clone();
     tokio::spawn(async move {
+        let is_dropped = || told.get().is_some();
         tokio::select! {
             () = sender.stopped() => {}
-            Err(error) = body::send_rest(&mut sender, body.as_mut()) => drop(told.set(broken_request(error))),
+            Err(error) = body::send_rest(&mut sender, body.as_mut(), is_dropped) => {
+                drop(told.set(broken_request(error)))
+            }
         }
     });
     failure
@@ -128,6 +131,15 @@ impl Blame {
     }
 }
 
+/// The request's task must know at once that its call is gone. The stream's own tasks hear of that a moment later.
+impl Drop for Blame {
+    fn drop(&mut self) {
+        if let Some(failure) = &self.request {
+            let _ = failure.set(Status::cancelled(""));
+        }
+    }
+}
+
 /// The body of a [`Channel`]'s response. Dropping it cancels the call.
 pub struct ResponseBody {
     responses: Incoming,
@@ -149,3 +161,7 @@ impl Body for ResponseBody {
         self.responses.is_end_stream()
     }
 }
+
+#[cfg(test)]
+#[path = "client_tests.rs"]
+mod tests;

@@ -123,7 +123,7 @@ where
     let (head, mut body) = (wire::encode_response_head(response.status, &response.headers), pin!(body));
     drop(response);
     Batch::first(head, body.as_mut()).await.send(responses)?;
-    body::send_rest(responses, body).await
+    body::send_rest(responses, body, || false).await
 }
 
 /// Only a service's own status is believed. tonic's guess for other errors may be one that clients retry.
