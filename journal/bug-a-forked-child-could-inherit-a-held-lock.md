@@ -40,4 +40,11 @@ Their tests:
     cargo test -p lanebreak-transfer --lib was_forked
     scripts/test-python -k first_warning
 
-The lock of Python's janitor is taken only with the GIL, which `os.fork` holds. A descendant that has the very id of the process that last used a static, as in a new PID namespace, still shares it.
+The lock of Python's janitor is taken only with the GIL, which `os.fork` holds.
+
+A descendant that had the very id of the process that last used a static, as in a new PID namespace, still shared it. It also passed for the owner of that process's Python objects, and started no janitor.
+Now everything that compared ids also compares a count of forks, which `pthread_atfork` keeps (`crates/udp/src/process.rs`). The C library does not hear of a bare system call, so its child is still known only by its id.
+Both tests need root, and failed without the count:
+
+    cargo test -p lanebreak --lib very_id
+    scripts/test-python -k very_id

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 pub use lanebreak_proto::{Path, Tally, Tuning};
+pub use lanebreak_udp::Process;
 
 pub use crate::diagnosis::{Inspection, SocketView, View};
 pub use crate::express::Reader;

@@ -4,12 +4,13 @@
 //! held for ever. What must stay true: finding the value takes no lock, not even the first time.
 
 use crossbeam_utils::atomic::AtomicCell;
+use lanebreak_udp::Process;
 
 /// Each process that uses it begins with the default value.
 pub struct PerProcess<T: 'static>(AtomicCell<Option<&'static Owned<T>>>);
 
 struct Owned<T> {
-    process: u32,
+    process: Process,
     value: T,
 }
 
@@ -23,7 +24,7 @@ impl<T: Default> PerProcess<T> {
 
     /// This process's value.
     pub fn get(&self) -> &'static T {
-        let process = std::process::id();
+        let process = Process::current();
         loop {
             let known = self.0.load();
             if let Some(ours) = known.filter(|known| known.process == process) {
@@ -43,3 +44,7 @@ impl<T> PartialEq for Owned<T> {
 }
 
 impl<T> Eq for Owned<T> {}
+
+#[cfg(test)]
+#[path = "per_process_tests.rs"]
+mod tests;

@@ -12,11 +12,11 @@ from ._log import contained, log
 
 
 def ensure_running() -> None:
-    _start_once_in(os.getpid())
+    _start_once_in(_native.this_process())
 
 
 @functools.cache
-def _start_once_in(_process: int) -> None:
+def _start_once_in(_process: tuple[int, int]) -> None:
     threading.Thread(target=_work, name="lanebreak-janitor", daemon=True).start()
     if os.environ.get("LANEBREAK_LOG") != "off":
         _native.collect_warnings()

@@ -10,7 +10,6 @@ connectors only if the engine has added those, by `with_settings`, or if a `tag`
 
 import hashlib
 import itertools
-import os
 import re
 import secrets
 import threading
@@ -58,7 +57,7 @@ class Connector:
     ) -> None:
         self._client, self._errors = connect(servers, timeout, streams, settings), ErrorLog()
         self._tag, self._own_tag, self._has_warned = tag, secrets.token_hex(16), False
-        self._bell, self._process = _native.Bell(), os.getpid()
+        self._bell, self._process = _native.Bell(), _native.this_process()
         self._numbers = itertools.count(1)
         self._lock = threading.Lock()
         # Each with whether an error for one key fails it. If not, that key is only a miss.
@@ -84,8 +83,8 @@ class Connector:
 
     def drain_completions(self) -> list[Completion]:
         # A child shares the bell's descriptor, and would take its parent's wake-up.
-        if os.getpid() != self._process:
-            raise ForkError(f"this was made in process {self._process}: make a new connector in the child")
+        if _native.this_process() != self._process:
+            raise ForkError(f"this was made in process {self._process[0]}: make a new connector in the child")
         completions = []
         with self._lock:
             for number in self._bell.collect():

@@ -36,6 +36,7 @@ mod native {
         command::run_command,
         endpoint::Endpoint,
         exit::prepare_for_exit,
+        fork::this_process,
         inbox::Inbox,
         loan::release_returned_buffer,
         operation::Operation,

@@ -84,6 +84,32 @@ def test_a_forked_child_cannot_take_the_wake_up_of_its_parents_connector(peer):
     assert run_python(program, peer.address) == "0\n"
 
 
+def test_a_descendant_with_its_ancestors_very_id_is_still_another_process(peer):
+    program = """
+        import ctypes, os, sys, threading, lanebreak.lmcache, pytest
+
+        def go_on_as_process_1():
+            for is_apart in [False, True]:
+                if is_apart and ctypes.CDLL(None).unshare(0x20000000):
+                    print("skip", flush=True)
+                    os._exit(0)
+                if os.fork():
+                    os._exit(bool(os.wait()[1]))
+
+        go_on_as_process_1()
+        endpoint, connector = lanebreak.Endpoint(), lanebreak.lmcache.Connector([sys.argv[1]])
+        go_on_as_process_1()
+        pytest.raises(lanebreak.errors.ForkError, connector.drain_completions)
+        pytest.raises(lanebreak.errors.ForkError, endpoint.call, sys.argv[1], "echo")
+        lanebreak.Endpoint().call(sys.argv[1], "echo")
+        print(os.getpid(), "lanebreak-janitor" in [it.name for it in threading.enumerate()], flush=True)
+        os._exit(0)
+    """
+    if (output := run_python(program, peer.address)) == "skip\n":
+        pytest.skip("it needs root, to make a PID namespace")
+    assert output == "1 True\n"
+
+
 @pytest.mark.parametrize("then", ["del endpoint", "pass"])
 def test_a_closed_endpoint_keeps_no_descriptors(then):
     program = f"""

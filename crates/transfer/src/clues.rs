@@ -4,13 +4,14 @@
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::{io, process};
 
 use cap_std::fs::Dir;
+use lanebreak::internal::Process;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{Mode, OFlags, fstat};
@@ -120,7 +121,7 @@ struct Mounts {
     /// Whether they differed from those, unless the table has changed since. It may be too long to read for each piece.
     verdict: Mutex<Option<bool>>,
     /// A change is reported once, and so a child of `fork` must not ask.
-    process: u32,
+    process: Process,
 }
 
 impl Mounts {
@@ -132,13 +133,13 @@ impl Mounts {
         let spelled = |step: &&Path| step.as_os_str().as_encoded_bytes().iter().flat_map(escaped).collect();
         let (table, steps) = (File::open("/proc/self/mountinfo")?, steps.iter().map(spelled).collect());
         let at_first = mounts_at(&steps, &table)?;
-        Ok(Self { table, steps, at_first, verdict: Mutex::new(Some(false)), process: process::id() })
+        Ok(Self { table, steps, at_first, verdict: Mutex::new(Some(false)), process: Process::current() })
     }
 
     fn have_changed(&self) -> io::Result<bool> {
         let (mut verdict, at_once) = (lock(&self.verdict), Timespec::default());
         let mut table = [PollFd::new(&self.table, PollFlags::PRI)];
-        if self.process != process::id() || poll(&mut table, Some(&at_once)) != Ok(0) {
+        if self.process != Process::current() || poll(&mut table, Some(&at_once)) != Ok(0) {
             *verdict = None;
         }
         match *verdict {

@@ -5,14 +5,15 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::io;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
-use std::{io, process};
 
+use lanebreak::internal::Process;
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::lock;
@@ -27,7 +28,7 @@ thread_local!(static FORKING: Cell<Option<Held>> = const { Cell::new(None) });
 
 pub(crate) struct Locked {
     file: File,
-    process: u32,
+    process: Process,
 }
 
 impl Locked {
@@ -35,7 +36,7 @@ impl Locked {
     pub fn new(file: File) -> io::Result<Self> {
         mind_forks();
         lock(&DESCRIPTORS).push(file.as_raw_fd());
-        let locked = Self { file, process: process::id() };
+        let locked = Self { file, process: Process::current() };
         locked.file.try_lock()?;
         Ok(locked)
     }
@@ -53,7 +54,7 @@ impl Drop for Locked {
     fn drop(&mut self) {
         // A child that was made by a bare system call has kept its copy. It must not unlock what its parent still
         // writes to, and the parent cannot unlock by closing.
-        if self.process == process::id() {
+        if self.process == Process::current() {
             let _ = self.file.unlock();
             lock(&DESCRIPTORS).retain(|descriptor| *descriptor != self.file.as_raw_fd());
         }

@@ -12,6 +12,7 @@ mod fallback;
 mod group;
 mod link;
 mod pages;
+mod process;
 mod receive;
 mod resolver;
 mod routes;
@@ -26,6 +27,8 @@ pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use link::{Link, link_of, link_toward, links_of_wildcard};
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
+#[doc(hidden)]
+pub use process::Process;
 pub use receive::{Batch, Inbox};
 pub use resolver::is_denial;
 pub use routes::{NextHop, next_hop, unresolved_neighbours};

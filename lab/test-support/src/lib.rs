@@ -72,6 +72,17 @@ pub fn forked_child_finishes(work: impl FnOnce()) -> bool {
     }
 }
 
+/// As [`forked_child_finishes`], but the child is the first process of a new PID namespace, so its id is 1. That needs root.
+#[allow(unsafe_code)]
+pub fn first_process_finishes(work: impl FnOnce()) -> bool {
+    // A process whose children go to another namespace can start no thread, so one is made for the purpose.
+    forked_child_finishes(|| {
+        // SAFETY: it takes no pointer.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWPID) }, 0);
+        assert!(forked_child_finishes(work));
+    })
+}
+
 /// Runs a test in a process with its own mounts and its own network, which has only loopback. That needs root.
 pub fn in_own_network(test: impl FnOnce()) {
     if env::var(APART).is_ok_and(|wrapper| wrapper == UNSHARE[0]) {
