@@ -170,6 +170,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [What the third fixes cost](what-the-third-fixes-cost.md) | The same, on a calm machine and on a contended one | |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [A third search of the protocol](a-third-search-of-the-protocol.md) | Wire version 2, read for wrong answers: none, but four lesser bugs. The model and the swarm now close servers | |
+| [A last search](a-last-search.md) | What follows a cancellation in streams, tonic and the cache: two wrong answers, both mended | |
 | [An audit of the release](audit-of-the-release.md) | Six separate, busy VMs under faults, with TCP beside them. Moves is not kept there | [an audit of the last fixes](audit-of-the-last-fixes.md) |
 | [An audit of the second version](audit-of-the-second-version.md) | Millions of calls under faults, with a harness of its own | |
 | [Putting the house in order](putting-the-house-in-order.md) | The public API, the field's words, and which duplicates were merged | |
