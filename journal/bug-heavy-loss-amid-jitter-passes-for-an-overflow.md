@@ -17,9 +17,7 @@ It is the price of [the fix for the port that jitter hid](bug-jitter-hides-an-ov
 
 On real processes (`lanebreak lab --warm`), one run of the first row failed 3,479 of 12,000 calls, where the old code failed none.
 
-**Those loads are mended, all but the last.** It is open for a caller with fewer calls or more jitter: see [what was tried](#what-was-tried).
-
-The fix stayed, because the old bug was worse: its fault is more common, and its calls could not safely be made again. This one needs a link that loses nearly half of all round trips.
+The fix stays, because the old bug was worse: its fault is more common, and its calls could not safely be made again. This one needs a link that loses nearly half of all round trips.
 On forty new seeds, the second and third rows fail 22% of their calls, and 96% of those end *not executed*. On the same seeds without the fix, an overloaded port with 2 to 6 ms of jitter leaves 52% of all calls *unknown*, where it now leaves 0.2%.
 
 ## Cause
@@ -29,10 +27,10 @@ The delay hardly tells the two apart. The middle round trip is about 0.6 of what
 
 ## What was tried
 
-Kept: a port overflows one way, and such a link loses both ways. The packet numbers show what is lost on the way back. So no repair counts as behind while an eighth to a half of the peer's latest 128 packets are missing (rule R6).
+A port overflows one way, and such a link loses both ways. The packet numbers show what is lost on the way back. So for a while no repair counted as behind while an eighth to a half of the peer's latest 128 packets were missing. [That was undone](#review).
 Calls that fail on forty new seeds, of 480,000 unless said:
 
-| Loss each way, and jitter | Before | Now | If repairs never count as behind |
+| Loss each way, and jitter | As it is | With that rule | If repairs never count as behind |
 |---|---|---|---|
 | 30%, 3 ms | 1,552 | 0 | |
 | 30%, 6 ms | 136,617 | 0 | |
@@ -41,9 +39,9 @@ Calls that fail on forty new seeds, of 480,000 unless said:
 | 25%, 20 ms, at 500 calls a second, of 120,000 | 63,080 | 19,433 | 8,423 |
 | 25%, 6 ms, at 6,000 calls a second behind 10 ms, of 1,440,000 | 1,111,616 | 1,011,278 | 1,007,462 |
 
-With few calls, 128 packets probably take too long to show the loss. The last row has another cause, which was not traced. Eight loads that overflow a shallow port amid jitter, by requests or by responses, leave no more calls unknown than before.
+With few calls, 128 packets probably take too long to show the loss. The last row has another cause, which was not traced.
 
-These were not kept:
+Nor were these kept:
 
 | | But |
 |---|---|
@@ -56,10 +54,23 @@ These were not kept:
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
+Two expected failures in `lab/sim/tests/sim/fitting.rs`, beside the test of the first row.
 
     cargo test -p lanebreak-sim --test sim heavy_loss_amid
 
 ## Cost
 
-An answer that shows a loss looks at 128 bits. Calls that were shed now wait for their repairs, so with 30% of loss and 10 ms of jitter 36 runs of 40 have a stall of over 500 ms, where 21 had.
+None.
+
+## Review
+
+An independent review found that the rule for loss both ways hid real overflows. Responses that overflow a port leave gaps in the packet numbers too, and a lossy link can also be overloaded.
+Calls that end *unknown* on sixteen new seeds, where a port of 4 ms is offered about three times what it carries, amid 3 ms of jitter:
+
+| | As it is | With that rule |
+|---|---|---|
+| Responses of 6 KB from three servers, and no other loss: of 190,720 | 375 | 46,923 |
+| Requests, with 12% of loss each way: of 672,000 | 5,263 | 173,452 |
+| The same with 15% | 9,007 | 444,759 |
+
+That is worse than this bug: it needs less loss or none, and its calls cannot safely be made again. So the rule was undone, and `loss_both_ways_does_not_hide_an_overflowing_port` fails with it.

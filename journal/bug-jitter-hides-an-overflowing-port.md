@@ -48,3 +48,6 @@ On real processes (`lanebreak lab --warm`), one run of the test's load left 50 c
 
 A second independent review checked that change (3f8a63d5) on forty new seeds, and it holds. Its test of heavy loss fails without it. With 30% of loss and 3 ms of jitter 168 calls fail, for 132,890 without it, and at 2 ms the port leaves 4,433 unknown, for 22,225.
 But what remains is worse than the table says: of 51 seeds, three leave over 1,000 calls unknown at 2 ms, and one at 3 ms. Seed 7 leaves 10,566 and 3,184.
+
+A later review found two loads in which it still shows on each of sixteen seeds, amid 3 ms of jitter. Where nine servers overflow their caller's port with responses of 4 KB, 85% of the calls end unknown; with one such server none does.
+Where requests overflow a port whose link also loses 25% each way, 66% do. Neither was traced. The first is an expected failure, `jitter_does_not_hide_a_port_that_responses_overflow`.

@@ -24,12 +24,6 @@ impl ReplayWindow {
             || (self.end - number <= WINDOW && self.seen[slot(number / 64)] >> (number % 64) & 1 == 0)
     }
 
-    /// What share of the latest `count` numbers has not been seen.
-    pub fn missing_share(&self, count: u64) -> f32 {
-        let latest = self.end.saturating_sub(count)..self.end;
-        latest.filter(|&number| self.is_new(number)).count() as f32 / self.end.clamp(1, count) as f32
-    }
-
     /// Records a number that was new, once its packet has proved authentic.
     pub fn record(&mut self, number: u64) {
         if number >= self.end {

@@ -121,11 +121,6 @@ impl Channel {
         number >= self.seen.end()
     }
 
-    /// What share of the peer's latest `count` packets has not come.
-    pub fn loss_share(&self, count: u64) -> f32 {
-        self.seen.missing_share(count)
-    }
-
     /// Decrypts a packet's frames into `scratch`, if the packet is new and authentic.
     pub fn open<'a>(
         &mut self,

@@ -453,6 +453,27 @@ fn jitter_does_not_hide_an_overflowing_port() {
     assert_few_end_unknown(1..4, overflow_amid_jitter(3_000.0));
 }
 
+/// Rule R6. The same where the port's link also loses 15% each way. Of 42,000 calls, most end unknown if the window stays open.
+#[test]
+fn loss_both_ways_does_not_hide_an_overflowing_port() {
+    let load = overflow_amid_jitter(3_000.0).with(Action::Loss, 0..1, 0..9_000, 15.0);
+    assert_each(&[load], |_, _, history| {
+        let unknown = history.calls.iter().filter(|call| call.outcome == Outcome::Unknown).count();
+        (unknown > 10_000).then(|| format!("{unknown} calls ended unknown"))
+    });
+}
+
+/// Responses of three packets, from nine servers, are nearly three times what their caller's port carries.
+#[test]
+fn jitter_does_not_hide_a_port_that_responses_overflow() {
+    expect_failure("bug-jitter-hides-an-overflowing-port", "ended unknown", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 25_000, ..rack(10) };
+        let mut load = Load::new("hidden-incast", topology, Steps::new(0..1_000, 1_000, 0..1, 1..10));
+        load.steps.push(Steps { response_bytes: 4_000, ..Steps::new(1_000..5_000, 4_096, 0..1, 1..10) });
+        assert_few_end_unknown(1..3, load.with(Action::Jitter, 1..10, 0..9_000, 3_000.0));
+    });
+}
+
 /// A few seeds in a hundred show it, and any change may move it to another.
 #[test]
 fn jitter_hides_an_overflowing_port_on_no_seed() {
@@ -474,10 +495,11 @@ fn heavy_loss_amid_a_little_jitter_is_not_taken_for_an_overflow() {
     assert_no_errors(&[loss_amid_jitter(30.0, 3_000.0)]);
 }
 
-/// Rule R6. Here the delay does not tell, but no port loses both ways.
 #[test]
 fn heavy_loss_amid_more_jitter_is_not_taken_for_an_overflow() {
-    assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
+    expect_failure("bug-heavy-loss-amid-jitter-passes-for-an-overflow", "calls failed", || {
+        assert_no_errors(&[loss_amid_jitter(30.0, 6_000.0), loss_amid_jitter(25.0, 10_000.0)]);
+    });
 }
 
 /// The same with a quarter as many calls, and 20 ms. About one seed in three shows it.

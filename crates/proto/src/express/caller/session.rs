@@ -27,8 +27,6 @@ const TRUSTED_FOR: Duration = Duration::from_millis(750);
 pub(super) const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// So is one that has had no answer for this long, well before its server would replace it under an open call (rule D4).
 const UNANSWERED_FOR: Duration = Duration::from_secs(20 * 60);
-/// The loss on the way back is taken over so many packets.
-const LOSS_PACKETS: u64 = 128;
 /// When this many calls have ended unknown to the server, it is told, so that it can free them.
 const ACK_AFTER_CALLS: u64 = 256;
 
@@ -155,7 +153,6 @@ impl Session {
             is_least_trusted: self.baseline.is_trusted(),
             fall: earlier.map(|earlier| earlier.saturating_sub(rtt)),
             lost_at,
-            return_loss: lost_at.map_or(0.0, |_| self.channel.loss_share(LOSS_PACKETS)),
             age: rtt,
             met_socket_queue: false,
             is_starved,

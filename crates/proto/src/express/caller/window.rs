@@ -13,7 +13,6 @@
 //! While it does not bind there is only a ceiling, against a burst into a port that is not yet known to be full. Slow
 //! handlers and long paths reach that with no queue at all, so it grows by slow start while calls wait for it.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::ambient::{Ambient, Standing};
@@ -44,9 +43,6 @@ const LEAST_JITTER: Duration = Duration::from_micros(250);
 /// Most answers over a link that is merely lossy still come sooner than that.
 const BEHIND_FOR: Duration = Duration::from_millis(500);
 const PATH_PARTS: u32 = 8;
-/// A port overflows one way, so when most answers show a loss, the way back loses few packets or most. A share in between
-/// shows a link that loses both ways.
-const LOSSY_BOTH_WAYS: Range<f32> = 0.125..0.5;
 /// The weight of one fall in the mean, and while the window binds, when its own cuts cause falls too.
 const FALL_PARTS: [u32; 2] = [128, 512];
 /// What a late answer takes off the window, and what a loss does.
@@ -90,8 +86,6 @@ pub(super) struct Signal {
     pub fall: Option<Duration>,
     /// When a try left that is now known to be lost.
     pub lost_at: Option<Time>,
-    /// With such a loss, the share of the peer's latest packets that were lost on their way to us.
-    pub return_loss: f32,
     /// How long ago the call left.
     pub age: Duration,
     /// It waited in either socket for so long that not all of the wait is taken off `rtt`.
@@ -200,9 +194,8 @@ impl Window {
         probation: &mut Probation,
         backlog: Option<Duration>,
     ) {
-        let Signal {
-            rtt, least_rtt, is_least_trusted, fall, lost_at, age, met_socket_queue, is_starved, ..
-        } = signal;
+        let Signal { rtt, least_rtt, is_least_trusted, fall, lost_at, age, met_socket_queue, is_starved } =
+            signal;
         let wait = backlog.unwrap_or_default();
         if let Some(fall) = fall {
             let parts = FALL_PARTS[usize::from(self.limit.is_some())];
@@ -222,9 +215,7 @@ impl Window {
         };
         let jitter = (self.mean_fall * JITTER_FALLS).clamp(LEAST_JITTER, TARGET_DELAY);
         let usual_jitter = (jitter / 2).max(base_rtt / PATH_PARTS).clamp(LEAST_JITTER, jitter);
-        let may_have_overflowed = lost_at.is_some()
-            && rtt >= base_rtt + usual_jitter
-            && !LOSSY_BOTH_WAYS.contains(&signal.return_loss);
+        let may_have_overflowed = lost_at.is_some() && rtt >= base_rtt + usual_jitter;
         if probation.count_repair(may_have_overflowed && age > rtt + TARGET_DELAY) {
             self.behind_until = now + BEHIND_FOR;
         }

@@ -8,7 +8,6 @@ const GOOD: Signal = Signal {
     is_least_trusted: false,
     fall: None,
     lost_at: None,
-    return_loss: 0.0,
     age: US,
     met_socket_queue: false,
     is_starved: false,
