@@ -60,3 +60,7 @@ Now a caller with more calls may do so too, if no loss of that peer's still coun
 
 In the first row 22 calls end unknown, for 9, and one seed stalls for 631 ms, where the worst was 460. Three overloads of a shallow port beside a slow peer, and three of a shared uplink, leave just as many calls unknown as before.
 What is left is probably an answer that jitter has made slower than a quarter of the bottleneck's round trip.
+
+An independent review found that this let an overload through. Where two callers overload an uplink of 640 ms with calls to a hundred peers, those lose nothing, and answer quickly once a cut has emptied the queue.
+On eight new seeds 85,002 of 332,000 calls ended unknown, for none. So a busy caller now sends such a peer only one call at a time. That leaves none unknown there, and seven like loads about as many as before either change.
+The test is `quick_answers_from_behind_a_deep_uplink_do_not_let_its_overload_pass_unshed`. It costs a part of the gain, so the table's last column no longer holds. On eight seeds its rows now fail 137, 884 and 106 calls, where at first they failed 3,779, 5,139 and 916.

@@ -17,7 +17,7 @@ Calls to the slow peer hold that one try for 130 ms each. The other peers answer
 
 ## What was tried
 
-A call that is about to be shed is now sent, if its caller has fewer than 32 calls or its peer loses nothing, and that peer has answered in under a quarter of the bottleneck's round trip (rule R7). It must have as long left as that peer's latest call took.
+A call that is about to be shed is now sent, if its caller has fewer than 32 calls or its peer loses nothing and has no open call, and that peer has answered in under a quarter of the bottleneck's round trip (rule R7). It must have as long left as that peer's latest call took.
 What is left is a quick call to a peer whose latest handler took 750 ms. Without that condition none of the 300 runs fails, but a call to a slow handler would end *unknown* where it now ends *not executed*.
 
 To learn the jitter from fewer samples leaves 1 failure in 100. But callers that begin behind a full buffer then take it for jitter, and about 10,000 of their calls end *unknown*, against a limit of 5,000.

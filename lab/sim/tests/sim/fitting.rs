@@ -407,7 +407,17 @@ fn few_calls_to_hosts_that_are_seldom_called_fail_beside_a_deep_bottleneck() {
     });
 }
 
-/// The same with ports that hold 4 ms, and 10 ms of jitter, whose bursts now and then delay an answer of the other peers.
+/// Rule R7. A hundred peers lie behind an uplink that holds 640 ms. They lose nothing, and answer quickly once a cut has emptied it.
+#[test]
+fn quick_answers_from_behind_a_deep_uplink_do_not_let_its_overload_pass_unshed() {
+    let topology = Topology { uplink_buffer_bytes: 4_000_000, ..Topology::new(2, 100, 1.0, 0.05) };
+    let steps = |span_ms, rate| Steps { request_bytes: 2_048, ..Steps::new(span_ms, rate, 0..2, 100..200) };
+    let mut load = Load::new("deep-uplink", topology, steps(0..1_000, 1_500));
+    load.steps.push(steps(1_000..6_000, 8_000));
+    assert_few_end_unknown(1..4, load);
+}
+
+/// Rule R6. Bystanders beside ports that hold 4 ms, and 10 ms of jitter, whose bursts now and then delay an answer of the other peers.
 #[test]
 fn calls_that_do_not_cross_a_shallow_bottleneck_go_on_amid_jitter() {
     expect_failure("bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls", "calls failed", || {
