@@ -52,9 +52,11 @@ A trace of the twenty callers shows the target growing with the wait until it pa
 | The same, 640 ms | 0, likewise | 7,035, and half as many again succeed |
 | 20 callers whose only sessions begin behind the queue of 20 others, 160 ms | 5,135 | 12,401: they take it for distance |
 
+Since [a caller's own pause is no queue](bug-a-paused-caller-on-a-slow-path-sheds-calls.md#review), five callers that are paused for half of the time behind 640 ms leave 73,981 calls unknown on sixteen seeds, for 13,191.
+
 ## Test
 
-Three expected failures in `lab/sim/tests/sim/fitting.rs`.
+Four expected failures in `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim -- twenty_callers_that_overload_a_port few_calls_unknown
 

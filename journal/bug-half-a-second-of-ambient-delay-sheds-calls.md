@@ -25,6 +25,7 @@ Those seeds flatter 300 ms: of 22 others, seven fail 29,588 of 308,000 calls. At
 
 A pause makes less jitter enough, above all just as it begins. [On 24 seeds](bug-a-pause-amid-new-jitter-left-the-window-shut.md#fix), a server's pause of 0.8 s fails 5% of the calls at 100 ms, and 37% at 250 ms. The caller's own pause of 0.5 s failed 39% at 150 ms, and [now fails 1.4%](bug-a-paused-caller-on-a-slow-path-sheds-calls.md#fix).
 Before that fix, at 250 ms it failed 27% even two seconds after the jitter began. A server that is paused for 0.1 s twice a second fails 2%.
+Even 50 ms that begins around the caller's pause sheds about 70% of the calls on one seed in 300.
 
 Jitter of 10 ms that begins together with 20% of loss each way still sheds 70% of the calls, as it did. With 30% of loss and 6 ms it is 95%: the losses count before the jitter is known.
 
@@ -46,7 +47,7 @@ But where responses overflow their caller's shallow port, every one of four seed
 
 ## Test
 
-Three expected failures in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
+Expected failures in `lab/sim/tests/sim/fitting.rs`, beside the tests of what is mended.
 
     cargo test -p lanebreak-sim --test sim -- a_third_of_a_second_of_jitter long_jitter_that_begins jitter_that_rises_on_a_long_path distance_is_no_queue
 

@@ -296,6 +296,16 @@ fn a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call() {
     assert_no_errors_on(60..64, load.with(Action::Pause, 0..1, 600..1_000, 0.0));
 }
 
+/// About one seed in three hundred shows it, so any change may hide it here.
+#[test]
+fn a_paused_caller_that_wakes_as_jitter_begins_sheds_no_call_on_any_seed() {
+    let load = Load::new("jitter-after-a-pause", rack(4), Steps::new(0..7_000, 2_000, 0..1, 1..4).of(4))
+        .with(Action::Jitter, 0..1, 1_000..40_000, 50_000.0);
+    may_fail("bug-half-a-second-of-ambient-delay-sheds-calls", || {
+        assert_no_errors_on(7_427..7_428, load.with(Action::Pause, 0..1, 600..1_000, 0.0));
+    });
+}
+
 /// Rule R6.
 #[test]
 fn a_paused_caller_that_is_paused_again_amid_jitter_sheds_no_call() {
@@ -529,6 +539,17 @@ fn an_overload_amid_jitter_leaves_few_calls_unknown() {
         let mut load = passing_overload("deep-overload-amid-jitter", rack(6), 8_000, 11_000);
         load.topology.port_buffer_bytes = 4_000_000;
         assert_few_end_unknown(1..5, load.with(Action::Jitter, 0..1, 500..15_000, 50_000.0));
+    });
+}
+
+/// The callers of an overloaded port of 640 ms all stand still for half of the time.
+#[test]
+fn callers_that_keep_pausing_in_an_overload_leave_few_calls_unknown() {
+    expect_failure("bug-an-overload-leaves-more-calls-unknown", "ended unknown", || {
+        let mut load = passing_overload("deep-overload-amid-pauses", rack(6), 8_000, 11_000);
+        load.topology.port_buffer_bytes = 4_000_000;
+        let pause = |load: Load, at| load.with(Action::Pause, 1..6, at..at + 100, 0.0);
+        assert_few_end_unknown(1..4, (1_200..7_000).step_by(200).fold(load, pause));
     });
 }
 
