@@ -44,3 +44,11 @@ Three tests in `lab/sim/tests/sim/fitting.rs`, with their old loads and seeds, a
 
 A comparison for each packet. A caller whose thread is kept from its core for 65 ms at a time no longer cuts its window for that.
 Hosts whose cores are full fare about as before. On 28 new seeds of `recovery paused-200`, four fail 4,232 calls, of which 695 end unknown. Before, three failed 3,241, and 1,370 ended unknown.
+
+## Review
+
+An independent review ran the loads with and without the fix on new seeds. The gains hold, but the caller that wakes as 50 ms of jitter begins still sheds calls on one seed of 300, for nine. [That stays listed](bug-half-a-second-of-ambient-delay-sheds-calls.md), with a test.
+
+It also paused callers again and again during real overloads, where the calls that end *unknown* move both ways. At a shallow port amid jitter 1,161 do on eight seeds, for 91,991.
+But callers that stand still for half of the time behind a port of 640 ms leave [over five times as many](bug-an-overload-leaves-more-calls-unknown.md#since), which has a test too.
+To let a trial count a pause as a wait in the socket again mostly mends that. But it leaves several times as many unknown behind 160 ms, and sheds more amid long jitter, so it was not kept.
