@@ -25,8 +25,9 @@ def in_vllm() -> None:
 
 def in_sglang() -> None:
     """Only a scheduler's process loads weights, and it has imported this by now."""
-    if scheduler := sys.modules.get("sglang.srt.managers.scheduler"):
-        watch(scheduler.Scheduler, "__init__", _as_an_sglang_scheduler_starts)
+    with contextlib.suppress(KeyError, AttributeError):
+        scheduler = sys.modules["sglang.srt.managers.scheduler"].Scheduler
+        watch(scheduler, "__init__", _as_an_sglang_scheduler_starts)
 
 
 def _as_a_vllm_worker_starts(vllm_config: Any = None, *_: object, **__: object) -> None:

@@ -102,3 +102,9 @@ def test_each_sglang_scheduler_sees_the_files_before_it_loads_them(
         assert identify(path, None) == identify(path, None)
         folder_of(tmp_path / name, "newer")
         assert (identify(path, None) != identify(path, None)) == is_ours
+
+
+def test_an_sglang_that_has_no_scheduler_yet_is_left_alone(engines_start, monkeypatch):
+    monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", SimpleNamespace())
+    run_plugin("sglang.srt.plugins")
+    assert not BEFORE_LOADING.is_seen

@@ -165,6 +165,8 @@ impl Drop for ReadingTask {
     fn drop(&mut self) {
         let readers = &self.0.shared().readers;
         *readers.runtime.readiness() = None;
+        // A waker keeps its runtime's descriptors open.
+        readers.runtime.task.take();
         readers.runtime.hash.store(NO_RUNTIME, SeqCst);
     }
 }

@@ -226,6 +226,23 @@ fn close_frees_the_descriptors_though_the_endpoint_is_kept() {
 }
 
 #[test]
+fn a_closed_endpoint_keeps_no_descriptors_of_a_runtime_that_has_read_for_it() {
+    lanebreak_test_support::in_own_process(|| {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        // Tokio keeps what it opens for signals.
+        drop(runtime());
+        let (before, endpoint) = (open_descriptors(), bind(builder().tokio_has_io()));
+        runtime().block_on(async {
+            endpoint.ping(endpoint.address(), vec![0; 1_000_000]).await.unwrap();
+            endpoint.close();
+            // The task that read the socket runs once more.
+            tokio::task::yield_now().await;
+        });
+        assert_eq!(open_descriptors(), before);
+    });
+}
+
+#[test]
 fn threads_that_call_during_a_close_touch_nothing_that_takes_its_descriptors_numbers() {
     use std::io::Read;
     use std::os::unix::net::UnixStream;
