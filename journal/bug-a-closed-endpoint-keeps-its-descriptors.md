@@ -37,3 +37,10 @@ Two atomic operations for each system call. A closed endpoint reports no `fallba
 
 An independent review found that an endpoint with the most partitions now allocated each time its thread slept: the list of the sockets that it holds had no room for that of hellos.
 It has now. `a_short_call_allocates_once_at_each_end_and_an_idle_endpoint_sleeps` failed before, on six cores.
+
+Another closed endpoints under calls, streams and asyncio: from two threads at once, from a handler, and after a fork, while a thread took each freed number. Nothing hung, and no other file was read or written.
+The tests that demand no descriptor at once did not fail in 120 runs (Python's) and 300 (Rust's) beside busy loops.
+
+It found that an endpoint kept the waker of a Tokio task that had read its socket, and so the descriptors of that runtime after its end: three for each closed Python endpoint that had been reading a stream.
+The task now takes its waker with it: `a_closed_endpoint_keeps_no_descriptors_of_a_runtime_that_has_read_for_it` failed before.
+A closed `AsyncEndpoint` that has served still refers to its event loop's one eventfd, until it is dropped.

@@ -9,7 +9,8 @@ Status: open
 With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same facts as before. Then the same held for weights in a subfolder or an object store, a hub's branch that had moved,
 adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran, also by a mount or where their clock was behind. **All of those are mended.** These still pass for the same weights:
 
-- Files that are there only while an engine loads them, and are then put back with no trace: by a mount that comes and goes, or on a file system whose times do not follow changes.
+- Files that are there only while an engine loads them, and are then put back with no trace: on a file system whose times do not follow changes, or by a mount
+  that comes and goes over a hub's cache, brings files of the same names, lengths and times, or is gone before the plugin's thread has looked.
   If such a file system makes up times that are not whole seconds, files of the same names and lengths need not even be put back.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
@@ -29,6 +30,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
 | The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. Where times are whole seconds, as in an image, it hashes the files. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
+| A mount that comes and goes as they are loaded | A thread lists the files again whenever the kernel tells of a change of mounts, from the plugin's look until the connector's. Unknown if they ever differ |
 | Replaced while running | No engine tells a connector, so it wraps the method that all updates pass: vLLM's `EngineCore.collective_rpc`, and SGLang's `_observe_weight_load` |
 | Adapters | Their files are part of an offer and of a salt. vLLM's are known from `EngineCore.add_lora` or their first request, until the files change (`vllm/_changes.py`) |
 
@@ -42,11 +44,13 @@ Only the tensors themselves could show either. All of this was tried with vLLM o
 | A digest just before that packing, by wrapping `process_weights_after_loading` | It sees all 27, but two ranks of one engine had different digests. LMCache looks for every rank's KV under one name, and SGLang's ranks share MLA's pages, so nothing would be found unless the ranks first exchanged their digests. By the source, quantization at load packs the tensors earlier still. Not kept: that is a new collective step in each engine's start, which could not be tested on a GPU |
 | PyTorch's count of each tensor's versions, for writes | It showed `mul_`, but neither a write through `.data`, which is how the engines' own loaders write, nor one through NumPy. The tokens had changed |
 
+Hashing the files at the plugin's look, whatever their times, would show those that have made-up times and are not put back. It is done only where times are whole seconds, since every engine would read its weights a third time.
+
 No fix of the second is possible from within the process. Even if every tensor were hashed at every step, other code could write one during a step and then restore it, or replace a layer's `forward`.
 
 ## Test
 
-`scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_mounted_only_while_an_engine_loads_them_equal_none` in `crates/python/tests/test_weights.py` is expected to fail.
+`scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow` in `crates/python/tests/test_weights.py` is expected to fail.
 `scripts/check-vllm weights mounts` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes and its loader of plugins, but no running engine.
 Without the plugin, the real decoder of `mounts` gave wrong tokens.
 
@@ -57,10 +61,11 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and twice where their times are whole seconds, as on Lustre. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
-Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
+Each process that loads weights for a connector has one more thread, which sleeps.
+Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. That takes about 30 ms. vLLM also imports its workers' base class earlier than it would have. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
 
 Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written,
-any `collective_rpc` that is not known to be harmless, an engine whose `VLLM_PLUGINS` or `SGLANG_PLUGINS` leaves out `lanebreak`, and SGLang under Ray, whose schedulers run no plugins.
+any `collective_rpc` that is not known to be harmless, an engine whose `VLLM_PLUGINS` or `SGLANG_PLUGINS` leaves out `lanebreak`, a subclass of a connector whose settings nowhere name Lanebreak, and SGLang under Ray, whose schedulers run no plugins.
 The wrapped methods are not part of the engines' interfaces: a version that lacks one fails at the start, or has unknown weights.
 
 ## Review
@@ -86,7 +91,12 @@ A third review, with stand-ins, undid 27 of the rules one at a time. A test fail
 so a mount during those minutes gave the old weights the new ones' identity. It is now compared afterwards: `test_files_that_change_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`.
 
 A fourth found that comparing only afterwards missed a mount that went away during the hashing, which had been seen before. The list is now compared at both times:
-`test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`. A mount that both comes and goes between two comparisons is not seen.
+`test_files_that_change_back_as_they_are_hashed_are_not_taken_for_those_that_were_loaded`. A mount that both comes and goes between two comparisons was not seen.
 
 The last of those changes, which compares the files before they are hashed as well as after, was read by somebody else. It can only turn a hit into a miss.
 An independent review undid each of the two comparisons, and saw its own test fail.
+
+An independent review of the plugin undid eleven of its rules one at a time, and a test failed for each. The built package has both entry points, and `scripts/check-vllm mounts weights` and SGLang's check passed. It found two things, each mended with a test that failed before:
+
+- The plugin raised if SGLang's scheduler was only half imported.
+- A mount that came and went could be seen after all, while it was there. The expected failure of that case passes now that its loading lasts until the thread has looked, and has a twin with a mount elsewhere. Nobody else has reviewed that thread.

@@ -12,13 +12,15 @@ import operator
 import os
 import re
 import secrets
+import select
 import stat
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import IO, Any, TypeAlias
 
 from ._log import log
 
@@ -37,8 +39,10 @@ _IGNORED = re.compile(
 # Any other makes the weights up, or has them from another process or from a copy of its own.
 _FORMATS_THAT_READ_THE_FILES = """auto bitsandbytes fastsafetensors flash_rl gguf hf instanttensor layered mistral pt
 runai_streamer runai_streamer_sharded safetensors sharded_state""".split()
+_MOUNTS = "/proc/self/mountinfo"
 _COMMIT = re.compile("[0-9a-f]{40}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
+_BETWEEN_GLANCES_SECONDS = 0.01
 
 
 class Unidentified(Exception):
@@ -52,9 +56,13 @@ class BeforeLoading:
         self.is_seen = False
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
+        # Of the files that may be loading now.
+        self._glances: dict[tuple[str, str | None], tuple[Path, object]] = {}
+        self._follower: threading.Thread | None = None
 
     def look_at(self, source: str, revision: str | None = None, download_dir: str | None = None) -> None:
         path, key = Path(source).expanduser(), (source, revision)
+        self._glances.pop(key, None)
         self._states.pop(key, None)
         with contextlib.suppress(Unidentified, OSError):
             # One that is yet to be downloaded has no state.
@@ -66,8 +74,25 @@ class BeforeLoading:
             files = stamp(path)
             self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
             self._states[key] = _state_of(files, lambda: digest(path, files))
+            if not (self._follower and self._follower.is_alive()):
+                self._follower = threading.Thread(
+                    target=self._follow, args=[open(_MOUNTS, "rb")], name="lanebreak-mounts", daemon=True
+                )
+                self._follower.start()
+            self._glances[key] = path.absolute(), _glance_at(path)
+
+    def _follow(self, mounts: IO[bytes]) -> None:
+        """A mount that comes and goes leaves no trace, so this looks again whenever the kernel tells of any."""
+        changes = select.poll()
+        changes.register(mounts, select.POLLPRI)
+        while changes.poll():
+            for key, (path, before) in self._glances.copy().items():
+                if _glance_at(path) != before:
+                    self._states[key] = None
+            time.sleep(_BETWEEN_GLANCES_SECONDS)
 
     def check(self, source: str, revision: str | None, state: object) -> None:
+        self._glances.pop((source, revision), None)
         if self._states.get((source, revision), state) != state:
             raise Unidentified("they have changed since the engine began to load them")
 
@@ -179,6 +204,13 @@ def _state_of(files: Stamp, contents: Callable[[], str]) -> object:
     """Without inodes, which FUSE may number anew. Times in whole seconds may be made up, as an image's are."""
     has_true_times = all(changed_ns % 1_000_000_000 for *_, changed_ns in files)
     return [(name, size, changed_ns) for name, _, size, changed_ns in files], has_true_times or contents()
+
+
+def _glance_at(path: Path) -> object:
+    """It reads no file. Their device is left out, since an automounter may give them another."""
+    with contextlib.suppress(Unidentified, OSError):
+        return _state_of(stamp(path), str)
+    return None
 
 
 def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:

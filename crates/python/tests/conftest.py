@@ -126,4 +126,5 @@ def engines_start(monkeypatch, tmp_path_factory):
     monkeypatch.setattr(_weights.BEFORE_LOADING, "is_seen", True)
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_states", {})
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_ways", {})
+    monkeypatch.setattr(_weights.BEFORE_LOADING, "_glances", {})
     return SimpleNamespace(now=now)

@@ -191,21 +191,38 @@ def test_files_that_are_put_back_as_an_engine_starts_equal_none_though_their_clo
 @pytest.mark.xfail(
     reason="bug-engines-share-kv-across-a-small-change-of-weights", strict=True, raises=AssertionError
 )
-def test_files_that_are_mounted_only_while_an_engine_loads_them_equal_none(model):
+def test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow(
+    clock_behind, model, monkeypatch
+):
+    make_up_times(monkeypatch, 0)
+    BEFORE_LOADING.look_at(str(model))
+    old = (weights := model / "model.safetensors").read_text()
+    weights.write_text("what the engine loads")
+    weights.write_text(old)
+    assert not is_known(model)
+
+
+@pytest.mark.parametrize("is_over_them", [True, False])
+def test_files_that_are_mounted_over_only_while_an_engine_loads_them_equal_none(model, is_over_them):
     apart = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run(["env", *apart, "mount", "--bind", model, model], capture_output=True).returncode:
         pytest.skip("it needs mounts of its own")
     program = """if True:
-        import subprocess, sys, lanebreak._weights as it
+        import subprocess, sys, threading, types, lanebreak._weights as it
+        model, staged, target = sys.argv[1:]
         it._process_start_ns = lambda: 2**63
-        it.BEFORE_LOADING.look_at(model := sys.argv[1])
-        subprocess.run(["mount", "--bind", sys.argv[2], model], check=True)
+        has_looked_again = threading.Event()
+        it.time = types.SimpleNamespace(sleep=lambda _: has_looked_again.set())
+        it.BEFORE_LOADING.look_at(model)
+        subprocess.run(["mount", "--bind", staged, target], check=True)
         # The engine loads them now.
-        subprocess.run(["umount", model], check=True)
+        has_looked_again.wait(20)
+        subprocess.run(["umount", "--lazy", target], check=True)
         print(it.identify(model, None))
     """
-    command = [*apart, sys.executable, "-c", program, model, make(model.with_name("staged"), "newer")]
-    assert subprocess.check_output(command, text=True).startswith("unidentified")
+    staged = make(model.with_name("staged"), "newer")
+    command = [*apart, sys.executable, "-c", program, model, staged, model if is_over_them else staged]
+    assert subprocess.check_output(command, text=True).startswith("unidentified") == is_over_them
 
 
 def test_an_engine_begins_to_start_when_its_process_does(model):
