@@ -32,19 +32,29 @@ So [a server that may not look](bug-a-server-that-cannot-look-misses-a-mount.md)
 A folder may also be renamed and copied back within that instant, finished draft and all. So the rename runs on a thread that Landlock forbids to move a file between folders (`same_folder.rs`).
 
 Landlock needs Linux 5.13. It is not tried under a seccomp filter, as in Docker, since a filter may kill the process for it, and cannot be read.
-Without it the draft's copy does replace the file. The commit sees that, and still has the old file open, so it puts a copy of that back (`put_back`) and starts again.
 
 ## What is left, and why no fix is possible
 
-Without Landlock, a folder that is both renamed and copied back in that instant has the new file until the old one is put back. That is another inode, with no extended attributes.
-The new file stays if the process dies first, the disk fails or is full, or the old file cannot be read through `/proc`. The transfer is not confirmed, and the copied folder has the old file.
+Without Landlock, a folder that is both renamed and copied back in that instant has its file replaced by the draft's copy. The transfer is not confirmed, and the copied folder has the old file.
 Whoever may switch a link on the path could plant such a copy on purpose.
 
 A plain `rename` checks names alone, and a copy has the same names. Giving its destination by path too would let a switched link send the file to any folder.
 
+## Tried: putting the old file back
+
+A commit still has the old file open. So one that found its folder gone after the rename copied that file back, or removed the new one if there had been none, and failed.
+That saved the file in both tests that are expected to fail. A second independent review removed it, since it did harm of its own:
+
+- **It lost data where nothing had gone astray.** If the rename cannot check the whole path, a folder that goes just after it looks like one that went just before.
+  A host that saw the new file, edited it and archived the folder was left with the old file, or with none. A look at the file's times would narrow that, but not spare a program that has it open.
+- **It let others read the old file.** A server that could not give the copy its group gave the same permissions to its own. Each copy also began with the permissions of a new file.
+- It could not help after a crash or on a full disk, so the bug stayed open all the same.
+
+`a_file_that_its_host_edits_and_archives_as_soon_as_it_appears_stays_as_the_host_left_it` failed with it.
+
 ## Test
 
-`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and those after it. The last case of the one whose name ends in `may_not_use_landlock` is expected to fail.
+`a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and those after it. The one whose name ends in `may_not_use_landlock` is expected to fail.
 
     cargo test -p lanebreak-transfer --lib file_draft
 
@@ -58,5 +68,5 @@ An independent review saw the test fail without Landlock's thread. It killed riv
 no reader saw a mix, and no finished draft outlasted the next commit. Commits also work without root and with no thread to spare.
 2,000 small files took 0.21 to 0.37 s on tmpfs, against 0.09 to 0.13 without the thread. On ext4 both took 2.2 to 2.9 s.
 
-It added the putting back. It also found that a commit which was cancelled in its sync left its draft under the second name. Where a folder's number changes between mounts, as on FAT, that
+It found that a commit which was cancelled in its sync left its draft under the second name. Where a folder's number changes between mounts, as on FAT, that
 was never resumed or removed. Such a draft now keeps its first name. One whose commit ends between the two renames can still be left there, and is safe to delete.

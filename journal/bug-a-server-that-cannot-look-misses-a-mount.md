@@ -29,8 +29,7 @@ A server that has none of these means refuses, and says what it needs.
 
 Both need a lookup that the kernel forbids this process. Only keeping the rights that it gave up would allow that.
 
-- **A folder that it cannot look up is renamed in the instant of a commit**, or while the server is paused there. The file in it is replaced, and then put back, with
-  [the same limits](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#what-is-left-and-why-no-fix-is-possible) as elsewhere. After `chroot` that needs a `/proc` inside. Only [a lookup within the rename](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md)
+- **A folder that it cannot look up is renamed in the instant of a commit**, or while the server is paused there. The file in it is still replaced. Only [a lookup within the rename](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md)
   closes that gap: any other look is a call of its own. The rename does check the folders within the served one, and the served one's own name if its parent may be entered.
 - **A link is made anew in a folder that it may not enter.** It cannot read the new link, so the same target looks like any other. It refuses until it is restarted, which loses nothing.
 
@@ -48,5 +47,5 @@ or if it calls `chroot` and got no such instance. After `chroot`, a folder that 
 
 ## Review
 
-An independent review made such a server look once more after its rename. If its folder has gone by then, it puts the old file back and fails the push, where it used to confirm it.
-It cannot tell whether the folder went just before the rename or just after, so it undoes both. The test's third case failed without that.
+An independent review made such a server look once more after its rename, and put the old file back if its folder had gone by then.
+It cannot tell whether the folder went just before the rename or just after, so it undid sound commits too, and with them what the host had written since. [That was removed](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#tried-putting-the-old-file-back).

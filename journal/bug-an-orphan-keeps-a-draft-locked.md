@@ -36,3 +36,5 @@ A child cannot write to a `Draft` that its parent opened. A `fork` takes three s
 
 An independent review found that the handler made a thread's first `fork` wait for any `dlopen` in another thread, since its thread-local value had a destructor to register. A library that was
 waiting for that `fork` would never have loaded. The value now has none, and `a_fork_does_not_wait_for_a_library_that_another_thread_is_loading` failed before that. The review reopened this entry for what is left.
+
+A second independent review saw that test fail with the earlier handler, and found nothing more.

@@ -7,15 +7,15 @@
 //! A commit first gives the draft a [name that belongs to its folder](finished_name), and then renames it by its whole path.
 //! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
 
-use std::fs::{File, Metadata, Permissions};
+use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt as _, PermissionsExt, fchown};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::SystemTime;
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
-use rustix::fs::{Advice, readlinkat, renameat, symlinkat};
+use rustix::fs::{Advice, renameat};
 use rustix::io::Errno;
 
 use crate::commit::{is_withdrawn, publish, start_again};
@@ -48,7 +48,9 @@ impl FileDraft {
         let folder = place.folder()?;
         let _allowance = Allowance::take(&folder)?;
         let replaces = version_if_any(&place.replaceable_occupant(&folder)?)?;
-        let hidden_name = hidden_name(&place);
+        // A hash, since the name itself may already be as long as a name can be.
+        let hidden_name =
+            format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
         let mut file = match left_over(&folder, &hidden_name)? {
             Some(file) => file,
             None => locked(&folder, &hidden_name, create(&folder, &hidden_name)?)?,
@@ -77,23 +79,21 @@ impl FileDraft {
     }
 
     /// Makes this the object. The destination is never a path, which a switched link could lead anywhere.
-    /// Returns the file that has got the name, if that was in a folder which should have been spared.
-    fn rename(&self, folder: &Dir) -> io::Result<Option<File>> {
+    fn rename(&self, folder: &Dir) -> io::Result<()> {
         let rename = |from: BorrowedFd<'_>, path: &Path| {
             #[cfg(test)]
             tests::before_rename();
-            within_one_folder(|| renameat(from, path.join(&self.hidden_name), folder, &self.place.name))
+            within_one_folder(|| renameat(from, path.join(&self.hidden_name), folder, &self.place.name))?;
+            #[cfg(test)]
+            tests::after_rename();
+            Ok(())
         };
-        // Only the first route makes the kernel check the whole path.
-        let if_astray = || self.place.has_lost_its_served_folder().then(|| self.file.try_clone()).transpose();
-        for (index, (from, path)) in self.place.routes().into_iter().enumerate() {
+        for (from, path) in self.place.routes() {
             match rename(from, &path) {
                 // This host has let a copy be renamed, from a folder that has taken the place of this one.
                 Ok(()) if is_named(folder, &self.hidden_name, &self.file).unwrap_or(false) => {
-                    return self.place.occupant(folder)?.ok_or_else(start_again).map(Some);
+                    return Err(start_again());
                 }
-                Ok(()) if index == 0 => return Ok(None),
-                Ok(()) => return if_astray(),
                 // Either the folder has gone, or this route is closed to this process.
                 Err(
                     Errno::NOENT
@@ -103,11 +103,10 @@ impl FileDraft {
                     | Errno::ACCESS
                     | Errno::NAMETOOLONG,
                 ) => drop(patiently(|| self.folder())?),
-                Err(error) => return Err(error.into()),
+                result => return Ok(result?),
             }
         }
-        rename(folder.as_fd(), Path::new(""))?;
-        if_astray()
+        Ok(rename(folder.as_fd(), Path::new(""))?)
     }
 
     /// Leaves nothing to resume from.
@@ -176,62 +175,9 @@ impl Draft for FileDraft {
         if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
             return Err(start_again());
         }
-        let mut stray = None;
-        let result = publish(|| {
-            stray = self.rename(&folder)?;
-            if stray.is_none() { Ok(version_of(&new)) } else { Err(start_again()) }
-        });
-        if let Some(stray) = stray {
-            put_back(&self.place, &folder, old, &stray)?;
-            sync(&folder_to_sync)?;
-        }
-        result?;
+        publish(|| self.rename(&folder).map(|()| version_of(&new)))?;
         sync(&folder_to_sync)
     }
-}
-
-/// Undoes a rename by which `stray` replaced `old`. That may have no name left, and can then only be copied.
-fn put_back(place: &Place, folder: &Dir, old: Option<File>, stray: &File) -> io::Result<()> {
-    // As a draft, the copy keeps rivals out. One that has come already is left alone.
-    let name = hidden_name(place);
-    let copy = locked(folder, &name, create(folder, &name)?)?;
-    let is_file = old.as_ref().map(File::metadata).transpose()?.is_some_and(|old| old.is_file());
-    let undo = || {
-        old.iter().filter(|_| is_file).try_for_each(|old| copy_whole(old, &copy))?;
-        if !is_named(folder, &place.name, stray)? {
-            return Err(start_again());
-        }
-        if is_file {
-            return folder.rename(&name, folder, &place.name);
-        }
-        folder.remove_file(&place.name)?;
-        old.iter().try_for_each(|link| Ok(symlinkat(readlinkat(link, "", [])?, folder, &place.name)?))
-    };
-    let result = undo();
-    if is_named(folder, &name, &copy)? {
-        folder.remove_file(&name)?;
-    }
-    result
-}
-
-/// `old` is open, but not to be read.
-fn copy_whole(old: &File, mut copy: &File) -> io::Result<()> {
-    let (facts, path) = (old.metadata()?, format!("/proc/self/fd/{}", old.as_raw_fd()));
-    let mut bytes = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
-    // After `chroot`, that path may be anything.
-    if bytes.metadata().map(|it| (it.dev(), it.ino()))? != (facts.dev(), facts.ino()) {
-        return Err(start_again());
-    }
-    let _ = fchown(copy, Some(facts.uid()), Some(facts.gid()));
-    let _ = copy.set_permissions(Permissions::from_mode(facts.mode() & 0o777));
-    io::copy(&mut bytes, &mut copy)?;
-    let _ = copy.set_modified(facts.modified()?);
-    sync(copy)
-}
-
-/// A hash, since the name itself may already be as long as a name can be.
-fn hidden_name(place: &Place) -> String {
-    format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32])
 }
 
 /// No draft in another folder has this name. A draft does not have it from the start, since it could then not be resumed
@@ -305,7 +251,7 @@ fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-fn is_named(folder: &Dir, name: impl AsRef<Path>, file: &File) -> io::Result<bool> {
+fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
     let (named, ours) = (if_found(folder.symlink_metadata(name))?, file.metadata()?);
     Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (ours.dev(), ours.ino())))
 }

@@ -19,6 +19,7 @@ type Hook = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) });
 thread_local!(static BEFORE_RENAME: RefCell<Option<Hook>> = const { RefCell::new(None) });
+thread_local!(static AFTER_RENAME: RefCell<Option<Hook>> = const { RefCell::new(None) });
 static HOOKS: Mutex<Vec<(PathBuf, Synced, Hook)>> = Mutex::new(Vec::new());
 
 /// A draft is synced before its rename, and its folder after.
@@ -41,6 +42,10 @@ pub(crate) fn before_sync(file: &File) -> io::Result<()> {
 
 pub(crate) fn before_rename() {
     BEFORE_RENAME.take().into_iter().for_each(|hook| hook().unwrap());
+}
+
+pub(crate) fn after_rename() {
+    AFTER_RENAME.take().into_iter().for_each(|hook| hook().unwrap());
 }
 
 fn at_next_sync(folder: &Path, synced: Synced, hook: impl FnOnce() -> io::Result<()> + Send + 'static) {
@@ -437,8 +442,7 @@ fn a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file() {
     }
 }
 
-/// With `has_room`, the disk takes a copy of the old file.
-fn commit_as_the_folder_is_archived_and_copied_back(has_room: bool) {
+fn commit_as_the_folder_is_archived_and_copied_back() {
     let outer = TempDir::new().unwrap();
     let [latest, archive] = ["latest", "archive"].map(|name| outer.path().join(name));
     fs::create_dir(&latest).unwrap();
@@ -446,9 +450,6 @@ fn commit_as_the_folder_is_archived_and_copied_back(has_room: bool) {
     let (draft, archived) = (filled_draft(&Folder::open(&latest).unwrap()), archive.join("file"));
     before_the_next_rename(move || {
         fs::rename(&latest, &archive).and_then(|()| fs::create_dir(&latest))?;
-        if !has_room {
-            at_next_sync(&archive, Synced::Draft, fail);
-        }
         let draft = draft_in(&archive);
         fs::copy(&draft, latest.join(draft.file_name().unwrap())).map(drop)
     });
@@ -461,7 +462,7 @@ fn a_folder_that_is_renamed_and_copied_back_after_a_commits_last_look_keeps_its_
     if !std::thread::spawn(crate::same_folder::confine_this_thread).join().unwrap() {
         return skip("it needs Landlock, and no seccomp filter");
     }
-    commit_as_the_folder_is_archived_and_copied_back(false);
+    commit_as_the_folder_is_archived_and_copied_back();
 }
 
 #[test]
@@ -485,9 +486,8 @@ fn a_folder_that_is_renamed_and_copied_back_keeps_its_file_in_a_process_that_may
         if !is_filtered {
             return skip("it needs seccomp");
         }
-        commit_as_the_folder_is_archived_and_copied_back(true);
         let bug = "bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file";
-        expect_failure(bug, "was replaced", || commit_as_the_folder_is_archived_and_copied_back(false));
+        expect_failure(bug, "was replaced", commit_as_the_folder_is_archived_and_copied_back);
     });
 }
 
@@ -536,41 +536,6 @@ fn a_commit_that_is_cancelled_in_its_sync_is_resumed_though_its_folder_has_anoth
 }
 
 #[test]
-fn what_a_stray_rename_replaced_is_put_back_unless_a_later_push_has_begun_or_ended() {
-    let facts = |path: &Path| {
-        let facts = fs::symlink_metadata(path).ok()?;
-        let time = facts.is_file().then(|| facts.modified().unwrap());
-        Some((facts.mode(), time, fs::read(path).ok(), fs::read_link(path).ok()))
-    };
-    let olds: [fn(&Path) -> io::Result<()>; 3] = [
-        |_| Ok(()),
-        |path| {
-            fs::write(path, "old").and_then(|()| fs::set_permissions(path, PermissionsExt::from_mode(0o500)))
-        },
-        |path| std::os::unix::fs::symlink("elsewhere", path),
-    ];
-    for (make_old, rival) in olds.into_iter().flat_map(|old| ["none", "begun", "ended"].map(|it| (old, it))) {
-        let root = TempDir::new().unwrap();
-        let (path, store) = (root.path().join("file"), Folder::open(&root).unwrap());
-        make_old(&path).unwrap();
-        let (place, mut expected) = (Place::local(&path).unwrap(), facts(&path));
-        let folder = place.folder().unwrap();
-        let old = place.occupant(&folder).unwrap();
-        filled_draft(&store).commit().unwrap();
-        let stray = place.occupant(&folder).unwrap().unwrap();
-        let mut draft = (rival != "none").then(|| filled_draft(&store));
-        draft.take_if(|_| rival == "ended").into_iter().for_each(|draft| draft.commit().unwrap());
-        if rival != "none" {
-            expected = facts(&path);
-        }
-        assert_eq!(put_back(&place, &folder, old, &stray).is_ok(), rival == "none");
-        assert_eq!(facts(&path), expected);
-        draft.into_iter().for_each(|draft| draft.commit().unwrap());
-        assert_eq!(fs::read_dir(&root).unwrap().count(), facts(&path).iter().count());
-    }
-}
-
-#[test]
 fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
     let root = TempDir::new().unwrap();
     let room = libc::PATH_MAX as usize - 20 - root.path().canonicalize().unwrap().as_os_str().len();
@@ -580,9 +545,34 @@ fn a_draft_whose_whole_path_is_too_long_for_the_kernel_is_committed() {
     folder.source(&name).unwrap();
 }
 
+/// The path is too long for the rename to check, so the commit cannot tell this from a folder that went just before it.
+#[test]
+fn a_file_that_its_host_edits_and_archives_as_soon_as_it_appears_stays_as_the_host_left_it() {
+    let outcomes = [false, true].map(|has_old| {
+        let outer = TempDir::new().unwrap();
+        let [served, archive] = ["served", "archive"].map(|name| outer.path().join(name));
+        let inner = format!("{}/", "n".repeat(199)).repeat(20) + &"n".repeat(60);
+        fs::create_dir(&served).unwrap();
+        let top = Dir::open_ambient_dir(&served, cap_std::ambient_authority()).unwrap();
+        let folder = top.create_dir_all(&inner).and_then(|()| top.open_dir(&inner)).unwrap();
+        if has_old {
+            folder.write("file", "old").unwrap();
+        }
+        let mut draft = Folder::open(&served).unwrap().draft(&format!("{inner}/file"), 3).unwrap();
+        draft.write_at(0, b"new").unwrap();
+        let hosts = folder.try_clone().unwrap();
+        AFTER_RENAME.set(Some(Box::new(move || {
+            assert_eq!(hosts.read("file")?, b"new");
+            hosts.write("file", "edited").and_then(|()| fs::rename(served, archive))
+        })));
+        (draft.commit().is_ok(), folder.read_to_string("file").ok())
+    });
+    assert_eq!(outcomes, [(); 2].map(|()| (true, Some("edited".to_owned()))));
+}
+
 /// The server may not enter `private`, in which it serves `served`. Its host archives `renamed` as it commits.
 #[allow(unsafe_code)]
-fn commit_without_the_right_to_look(served: &str, renamed: &str, has_room: bool) {
+fn commit_without_the_right_to_look(served: &str, renamed: &str) {
     // SAFETY: it takes no pointer. It sets the rights over files of this thread alone.
     let act_as = |user| _ = unsafe { libc::setfsuid(user) };
     let outer = TempDir::new().unwrap();
@@ -595,15 +585,9 @@ fn commit_without_the_right_to_look(served: &str, renamed: &str, has_room: bool)
     fs::set_permissions(&private, PermissionsExt::from_mode(0o700)).unwrap();
     let folder = Folder::open(private.join(served)).unwrap();
     let archived = archive.join(inner.strip_prefix(&renamed).unwrap()).join("file");
-    let archived_folder = archived.parent().unwrap().to_owned();
     let mut hook: Hook = Box::new(move || {
         act_as(0);
-        fs::rename(renamed, archive)?;
-        if !has_room {
-            at_next_sync(&archived_folder, Synced::Draft, fail);
-        }
-        act_as(NOBODY);
-        Ok(())
+        fs::rename(renamed, archive).map(|()| act_as(NOBODY))
     });
     // It waits out the renames that are forbidden: by the whole path, and by the folder's own name if that is in `private`.
     for _ in 0..if served.contains('/') { 1 } else { 2 } {
@@ -628,10 +612,9 @@ fn a_server_that_may_not_look_at_its_path_spares_a_folder_that_is_renamed_after_
     if !rustix::process::geteuid().is_root() {
         return skip("it needs root");
     }
-    commit_without_the_right_to_look("served", "served/inner", false);
-    commit_without_the_right_to_look("above/served", "above/served", false);
-    commit_without_the_right_to_look("served", "served", true);
+    commit_without_the_right_to_look("served", "served/inner");
+    commit_without_the_right_to_look("above/served", "above/served");
     expect_failure("bug-a-server-that-cannot-look-misses-a-mount", "was replaced", || {
-        commit_without_the_right_to_look("served", "served", false)
+        commit_without_the_right_to_look("served", "served")
     });
 }

@@ -80,10 +80,6 @@ impl Place {
         })
     }
 
-    pub fn has_lost_its_served_folder(&self) -> bool {
-        matches!(&self.base, Base::Served(root) if root.folder().is_err())
-    }
-
     /// Paths to the folder, each with where it starts. The first is the whole one.
     pub fn routes(&self) -> Vec<(BorrowedFd<'_>, PathBuf)> {
         match &self.base {
