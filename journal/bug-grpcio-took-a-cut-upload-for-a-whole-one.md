@@ -5,7 +5,7 @@ Found as: an independent review
 Status: open
 
 It is mended for a cancellation, a deadline, the loss of the client or of `proxy in`, a pause of `proxy out` or of the server, a drain, the death of `proxy out`
-or of its standby, a sandbox, a server without compression, and a message of which no copy can be kept. What is left is under "What was tried". In each of those cases an attempt has failed,
+or of its standby, a sandbox, a server without compression, and a message of over 16 MiB of which no copy can be kept. What is left is under "What was tried". In each of those cases an attempt has failed,
 or no fix is possible outside grpcio.
 The rare case on busy cores [has been explained and mended](bug-a-cut-fell-between-two-of-grpcios-reads.md).
 
@@ -29,7 +29,7 @@ the C core (`crates/grpc/src/proxy/upstream/c_core.rs`). That rests on an order 
   With messages of 100 bytes at full speed, 11 of 45 kills and 3 of 15 long pauses had looked complete. Now none of 90 and none of 30 did.
 - **It does so within a long message.** A message that takes more than one frame is first copied to shared memory. The standby sends the rest from there, a step after each answer to a probe, and then cuts (`kept.rs`).
   Uploads of 100 bytes to 9 MB a message were killed, or paused past their deadline, with slow and paused servers and with windows of 64 KiB. Of 100, 23 had looked complete. Now none of 1,700 did, some of which were cancelled instead, and no handler got a false byte. Of those, 360 went to grpcio 1.62 and 1.76.
-- **No copy can be kept**: a message of over 16 MiB finds no room in the 1 GiB that calls share, or `ulimit -f` or a full `/dev/shm` forbids it. It was sent all the same, and the proxy's death within it looked like the upload's end.
+- **No copy can be kept of a message of over 16 MiB**: it finds no room in the 1 GiB that calls share, or `ulimit -f` or a full `/dev/shm` forbids it. It was sent all the same, and the proxy's death within it looked like the upload's end.
   So did a mere cancellation, within one that found no room. Such a message is now never begun: the upload is cut before it, and its client is told why.
 - **The standby dies.** Another is started within 0.25 s, and is given the uploads. An upload's head is not written before it has been handed over.
 - **There are no descriptors for the standby, or the connection is shared with another upload.** The upload is refused as not executed.
@@ -56,6 +56,9 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
   The standby cannot know the window: a proxy that dies in a read takes the news with it. To wait for more news would keep a handler for ever whose server has already granted all it needs.
 - The proxy itself has that race when it resets, within a message, an upload of which the server has taken nothing for 0.2 s. So to know the window would not close it. Within a message no cut can be sent, and a reset fails
   a read that has just begun. Only a wait for the handler is safe, and one that never reads would then never be cancelled.
+- `proxy out` dies within a message of up to 16 MiB of which `ulimit -f`, or a full `/dev/shm` without `memfd_create`, allows no copy. The cut before such a message was built, and undone.
+  With `ulimit -f 0` it failed every upload of 300 KB, and 2 of 10 that had three messages of 100 bytes, since those need a copy if they come together. With a full `/dev/shm` it failed all 10.
+  Their handlers had begun, so none could be retried. That needs no fault at all, and the wrong answer needs the same host and a death within a message.
 - To cut an upload before a message that finds no room lets some calls end another when nothing is wrong, which is a lesser fault than the wrong answer. With `--no-standby` the message passes as it comes, and any cut within it is a plain reset.
   To do without both, the proxy was made to send such messages as stored blocks of deflate or gzip, and the standby to fill them with other bytes, which fail the checksum. With messages of 9 MB and more under `ulimit -f`, all of 15 kills were cut,
   also where the client had compressed the message itself, and healthy uploads passed. But with a server that has no compression 2 of 2 still looked complete. With `grpc.per_message_decompression` off, a healthy upload's handler got a false message.
@@ -78,6 +81,7 @@ saw a clean end all 142 times, and the threaded one 36 times. Nor does a reset w
 
 - `test_an_upload_that_the_death_of_proxy_out_and_its_standby_cuts_does_not_look_complete`
 - `test_an_upload_that_the_death_of_a_proxy_with_no_standby_cuts_does_not_look_complete`
+- `test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_with_no_copy_does_not_look_complete`
 - `test_a_ping_comes_with_each_cut_on_a_connection_that_calls_share`
 - `test_an_upload_that_is_cut_does_not_look_complete`, only with grpcio 1.49
 - `test_an_upload_whose_deadline_passes_in_a_long_pause_of_its_server_does_not_look_complete`
@@ -100,7 +104,7 @@ For such uploads only: each message is passed on only when it is whole. The hand
 There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
 waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections: beyond a fifth of the proxy's limit, or beyond the server's.
 In a sandbox that forbids what the standby needs, such uploads fail where they used to pass. That includes unary calls with long requests, and servers in C++. `--no-standby` lets them pass, and the proxy's death can then look like their end.
-An upload fails as `UNKNOWN` at a message of which no copy can be kept, unless `--no-standby` is given. So does any with a message of over 1,040 MiB. Of 8 messages of 400 MiB at once 5 failed, and of 24 of 100 MiB none.
+An upload fails as `UNKNOWN` at a message of over 16 MiB of which no copy can be kept, unless `--no-standby` is given. So does any with a message of over 1,040 MiB. Of 8 messages of 400 MiB at once 5 failed, and of 24 of 100 MiB none.
 The first upload waits for the standby to start: about 0.01 s, or 0.1 s under Python's command.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
@@ -152,4 +156,7 @@ An eighth forbade `fork`, `socketpair`, `pipe2`, `eventfd2` and shared memory in
 It now names all four: `an_upload_is_refused_with_what_to_allow_whatever_a_sandbox_forbids` failed before.
 
 A ninth built the stored blocks, and then the cut before a message with no copy. An upload that was cancelled within a message of 1,900 MiB had looked complete, as had one whose proxy was killed there. Now both were cut,
-and a message of 1,000 MiB still passed. `test_an_upload_that_the_death_of_proxy_out_cuts_in_a_message_with_no_copy_does_not_look_complete` is no longer an expected failure.
+and a message of 1,000 MiB still passed.
+
+A tenth sent healthy uploads with `ulimit -f 0`, a small or full `/dev/shm`, no `memfd_create` and few descriptors. Where no copy could be made, that cut ended ordinary uploads, so it is now only for messages of over 16 MiB.
+`test_messages_of_up_to_16_mib_pass_though_the_standby_can_get_no_copy` failed before.

@@ -16,7 +16,7 @@ use crate::budget::{Budget, Charge};
 use crate::wire;
 
 /// What any call may hold back: four times the largest message that gRPC's clients take by default.
-const ALLOWANCE_BYTES: usize = 16 << 20;
+pub const ALLOWANCE_BYTES: usize = 16 << 20;
 /// What longer messages share. One that finds no room passes as it comes.
 const SHARED_BYTES: usize = 1 << 30;
 /// Shorter parts of a message are joined while they are held, so that they pin and cost no more than their length.

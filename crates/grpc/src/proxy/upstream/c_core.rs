@@ -7,7 +7,7 @@
 //!
 //! That takes a place between two messages, so only whole ones are sent. And the request is given a `grpc-encoding`, without
 //! which cores before 1.85 hand the false message to the handler's parser. The real messages are still not compressed.
-//! A message that the standby could not finish is not begun: the upload is cut before it.
+//! A very long message that the standby could not finish is not begun: the upload is cut before it.
 //!
 //! A server may have turned an encoding off, and starts the handler even of a call that it refuses for that. So it is
 //! first asked, with a call to a method that does not exist.

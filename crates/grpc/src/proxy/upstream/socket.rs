@@ -19,6 +19,7 @@ use super::standby::{Handover, Standby};
 use super::written::Written;
 use crate::proxy::frame::{DATA, HEAD_BYTES, Head, RST_STREAM, StreamId};
 use crate::proxy::lock;
+use crate::proxy::whole_messages::ALLOWANCE_BYTES;
 
 const SETTING_BYTES: usize = 6;
 /// A server's first frame is its settings, and none has sixteen.
@@ -32,7 +33,7 @@ pub struct Tap {
     resets: Mutex<Vec<Reset>>,
     /// A reset that h2 is about to write.
     pinged_reset: Mutex<Option<Vec<u8>>>,
-    /// The latest stream with a message of which the standby got no copy.
+    /// The latest stream with a message that was refused, since the standby got no copy.
     uncopied: AtomicU32,
     tcp: Weak<Mutex<Tcp>>,
 }
@@ -102,19 +103,26 @@ impl Tap {
     }
 
     /// Lets the standby finish the messages in `pieces`, which is `None` for one that found no room. They follow `sent_bytes`
-    /// of data on `stream`, which it first waits to see written. Returns `false` if the standby has the upload and gets no copy.
+    /// of data on `stream`, which it first waits to see written. Returns `false` if the standby has the upload and gets no copy
+    /// of a message that is longer than any call may hold. Others pass without, or a host with no room for copies could upload nothing.
     pub async fn keep(&self, stream: StreamId, sent_bytes: u64, pieces: Option<Vec<Bytes>>) -> bool {
         let handed_over = self.tcp.upgrade().and_then(|tcp| lock(&tcp).written.kept_of(stream));
         let Some((kept, mut uploaded)) = handed_over else { return true };
         if uploaded.wait_for(|&bytes| bytes >= sent_bytes).await.is_err() {
             return true;
         }
-        let Some(bytes) = async { kept.fill(&pieces?).await }.await else {
-            self.uncopied.store(stream, Relaxed);
-            return false;
-        };
-        self.tcp.upgrade().inspect(|tcp| lock(tcp).written.set_kept(stream, bytes));
-        true
+        if let Some(pieces) = pieces {
+            if let Some(bytes) = kept.fill(&pieces).await {
+                self.tcp.upgrade().inspect(|tcp| lock(tcp).written.set_kept(stream, bytes));
+                return true;
+            }
+            // The last piece ends the message, and may have others too.
+            if pieces.iter().rev().skip(1).map(Bytes::len).sum::<usize>() <= ALLOWANCE_BYTES {
+                return true;
+            }
+        }
+        self.uncopied.store(stream, Relaxed);
+        false
     }
 
     /// Whether [`Self::keep`] has failed for `stream`.
