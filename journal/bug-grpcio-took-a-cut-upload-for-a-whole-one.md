@@ -104,7 +104,7 @@ For such uploads only: each message is passed on only when it is whole. The hand
 There is a second process, four more descriptors, and up to four more system calls and a copy for each write of at most 32 KiB. A message of more than one frame
 waits until the one before it has been written, and is in memory twice until it has been itself. In a test build, in three runs in turn, uploads of messages of 20 KB to 3 MB took 9 to 31% longer than before the copy. With 100 bytes the difference was within the noise. With few descriptors, uploads are refused where they used to share connections: beyond a fifth of the proxy's limit, or beyond the server's.
 In a sandbox that forbids what the standby needs, such uploads fail where they used to pass. That includes unary calls with long requests, and servers in C++. `--no-standby` lets them pass, and the proxy's death can then look like their end.
-An upload fails as `UNKNOWN` at a message of over 16 MiB of which no copy can be kept, unless `--no-standby` is given. So does any with a message of over 1,040 MiB. Of 8 messages of 400 MiB at once 5 failed, and of 24 of 100 MiB none.
+An upload fails as `UNKNOWN` at a message of over 16 MiB of which no copy can be kept, unless `--no-standby` is given. So does any with a message of over 1,040 MiB. Of 5 messages of 400 MiB at once 2 or 3 failed, and of 24 of 100 MiB none.
 The first upload waits for the standby to start: about 0.01 s, or 0.1 s under Python's command.
 A staged write holds a page of the kernel's until the server has read it, however short it is.
 A handler that has stopped reading learns of a cut 0.2 s late. `proxy out` may take two seconds longer to exit.
@@ -160,3 +160,5 @@ and a message of 1,000 MiB still passed.
 
 A tenth sent healthy uploads with `ulimit -f 0`, a small or full `/dev/shm`, no `memfd_create` and few descriptors. Where no copy could be made, that cut ended ordinary uploads, so it is now only for messages of over 16 MiB.
 `test_messages_of_up_to_16_mib_pass_though_the_standby_can_get_no_copy` failed before.
+A refused upload also kept its room until the server had read the cut, so the others were refused too: of 5 messages of 400 MiB at once, 0 or 1 passed in three runs. It now gives that back at once, and 2 or 3 did.
+`an_upload_is_cut_before_a_message_that_finds_no_room` checks that. Messages of up to 16 MiB all passed beside those, and one of 1,030 MiB did after six cancelled calls.

@@ -75,6 +75,12 @@ impl<B> WholeMessages<B> {
         self.has_failed
     }
 
+    /// Gives its room back to other calls, once nothing more of it will be read.
+    pub fn discard(&mut self) {
+        (self.held, self.joined, self.held_bytes, self.released) = Default::default();
+        self.charge.clear();
+    }
+
     fn add_data(&mut self, mut data: Bytes) {
         if let Some(boundary) = self.boundaries.last_in(&data) {
             self.release();

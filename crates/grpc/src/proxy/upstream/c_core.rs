@@ -172,6 +172,7 @@ pub async fn send_or_cut<B: Body<Data = Bytes, Error = Status> + Unpin>(
         sent = send(&mut body, &mut stream, &wanted, &has_moved, &tap) => Some(sent),
         () = async { wanted.closed().await; stalled(&has_moved, &tap, &probing).await } => None,
     };
+    body.discard();
     match sent {
         Some(Ok(())) => {
             let id = stream.stream_id().as_u32();

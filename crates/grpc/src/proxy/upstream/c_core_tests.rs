@@ -70,10 +70,12 @@ async fn data_of_an_upload_that_finds_no_room(long: &'static [u8], has_standby: 
     reservation.into_iter().for_each(|each| each.hand_over(stream.stream_id().as_u32(), None));
 
     let (mut sender, items) = lanebreak_stream::channel();
-    let pieces = [SHORT].into_iter().chain(long.chunks(PART.len())).map(Bytes::from);
+    let (fitting, rest) = long.split_at(PART.len() - 1);
+    let pieces = [SHORT, fitting].into_iter().chain(rest.chunks(1)).map(Bytes::from);
     sender.write(pieces, Some(wire::encode_failure(&Status::unknown("cut"))));
     let body = Incoming::new(items, |error| panic!("{error}"));
-    let (body, (wanted, _keeping)) = (WholeMessages::new(Some(body), &Budget::new(5, 0)), watch::channel(()));
+    let budget = Budget::new(5, 2);
+    let (body, (wanted, _keeping)) = (WholeMessages::new(Some(body), &budget), watch::channel(()));
     let (tap, probing) = (connection.tap.clone(), connection.probing.clone());
     tokio::spawn(send_or_cut(body, stream, wanted, Arc::default(), tap, probing));
 
@@ -81,10 +83,12 @@ async fn data_of_an_upload_that_finds_no_room(long: &'static [u8], has_standby: 
     loop {
         match read_frame(&mut server).await {
             (DATA, payload) => data.extend(payload),
-            (RST_STREAM, _) => return data,
+            (RST_STREAM, _) => break,
             _ => {}
         }
     }
+    assert!(budget.open().raise_to(5 + 2), "it keeps its room from other calls");
+    data
 }
 
 #[test]
