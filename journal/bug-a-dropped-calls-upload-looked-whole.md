@@ -28,3 +28,8 @@ A producer that is dropped *before* its call has ended the upload, as with any t
 ## Cost
 
 An atomic load for each frame of an upload.
+
+## Review
+
+An independent review saw the test fail without the fix, and read the other senders for the same mistake. A stream's own sender ends cleanly only when it is told to, and `proxy in` only on `END_STREAM`.
+Python sends one whole request, and its responses end only as a Rust handler's do. Those had [a like race, which is mended](bug-a-handler-could-end-broken-responses-cleanly.md).

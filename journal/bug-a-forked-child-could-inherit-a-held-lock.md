@@ -48,3 +48,5 @@ Both tests need root, and failed without the count:
 
     cargo test -p lanebreak --lib very_id
     scripts/test-python -k very_id
+
+A later review saw the first of those fail without the count. It also had five threads make 2,500 children, by `posix_spawn`, `system`, `fork`, and `clone` with shared memory as in `vfork`. The parent never took itself for another process.

@@ -31,3 +31,13 @@ Two in `crates/cache/tests/cache.rs`:
 ## Cost
 
 About 30 bytes for each value on its way, and a hash of its key at a few points. An offer waits while a value enters the store, as a lookup always has. The wire is as it was.
+
+## Review
+
+An independent review saw both tests fail without the fix. Then four clients stored, gave up stores, deleted, cleared and loaded two keys, 51,000 times in all, and each load was checked against the record.
+Without the fix, 4 loads gave a value that had been given up, after a later change was confirmed. With it none did, and none missed a confirmed value.
+
+Floods of offers, for one key or many and from 2 peers or 60,000, held 28 to 32 MiB. A ticket is outdated only once, so no work is quadratic. The worst delete, of a key with every ticket, took 33 ms.
+
+A delete that overtakes a store does not count that store's value, so it can answer that the key had none.
+A late delete or clear is within P69, since a call whose outcome is unknown [may still run](../docs/promises.md). To order those too would take a ticket for each, which changes the wire.

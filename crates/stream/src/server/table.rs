@@ -198,9 +198,10 @@ impl Stream {
         self.closed.notify_one();
     }
 
-    /// Ends whichever directions have not ended.
+    /// Ends whichever directions have not ended. The responses come first, or a handler that stops with its requests could
+    /// still end them cleanly.
     fn break_off(&self) {
-        for pipe in [&self.requests, &self.responses] {
+        for pipe in [&self.responses, &self.requests] {
             pipe.add(
                 [],
                 Some(Err(CallError {

@@ -1,3 +1,5 @@
+use std::task::{Context, Wake};
+
 use futures_util::FutureExt;
 use tokio::sync::Semaphore;
 
@@ -64,4 +66,22 @@ async fn an_open_that_is_late_counts_from_its_clients_last_news_and_no_other_cli
     assert_eq!(keep("127.0.0.1:1", 2).1, opened_at + SILENCE - HOLD);
     assert_eq!(keep("127.0.0.1:2", 3).1, opened_at);
     assert_eq!(keep("127.0.0.1:1", 1 << 32).1, opened_at, "it counted from news of its client's successor");
+}
+
+/// On another thread, a handler that stops with its requests can be that quick.
+#[test]
+fn a_handler_that_returns_as_soon_as_its_stream_is_broken_off_does_not_make_its_responses_look_whole() {
+    struct Returns(Pipe);
+
+    impl Wake for Returns {
+        fn wake(self: Arc<Self>) {
+            self.0.add([], Some(Ok(Bytes::new())));
+        }
+    }
+
+    let (stream, mut requests, _) = stream();
+    let handler = Arc::new(Returns(stream.responses.clone())).into();
+    assert!(requests.poll_recv(&mut Context::from_waker(&handler)).is_pending());
+    stream.break_off();
+    assert!(stream.responses.take(1).end.unwrap().is_err(), "the responses ended cleanly");
 }
