@@ -57,37 +57,41 @@ class BeforeLoading:
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
         # Of the files that may be loading now.
-        self._glances: dict[tuple[str, str | None], tuple[Path, object]] = {}
+        self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
         self._follower: threading.Thread | None = None
 
     def look_at(self, source: str, revision: str | None = None, download_dir: str | None = None) -> None:
         path, key = Path(source).expanduser(), (source, revision)
         self._glances.pop(key, None)
         self._states.pop(key, None)
+        glance = functools.partial(_glance_at, path.absolute())
         with contextlib.suppress(Unidentified, OSError):
-            # One that is yet to be downloaded has no state.
-            if not os.path.exists(path):
+            if os.path.exists(path):
+                # If its files cannot be listed, no later ones are the same.
+                self._states[key] = None
+                files = stamp(path)
+                self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
+                self._states[key] = _without_inodes(files), digest(path, files)
+            else:
+                # The engine may yet download files, so only the mounts must stay.
+                glance = functools.partial(_mounts_at, _copies_of(source, download_dir))
+                # One that is yet to be downloaded has no state.
                 self._states[key] = commit(source, revision, download_dir)
-                return
-            # If its files cannot be listed, no later ones are the same.
-            self._states[key] = None
-            files = stamp(path)
-            self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
-            self._states[key] = _state_of(files, lambda: digest(path, files))
+        with contextlib.suppress(OSError):
             if not (self._follower and self._follower.is_alive()):
                 self._follower = threading.Thread(
                     target=self._follow, args=[open(_MOUNTS, "rb")], name="lanebreak-mounts", daemon=True
                 )
                 self._follower.start()
-            self._glances[key] = path.absolute(), _glance_at(path)
+            self._glances[key] = glance, glance()
 
     def _follow(self, mounts: IO[bytes]) -> None:
         """A mount that comes and goes leaves no trace, so this looks again whenever the kernel tells of any."""
         changes = select.poll()
         changes.register(mounts, select.POLLPRI)
         while changes.poll():
-            for key, (path, before) in self._glances.copy().items():
-                if _glance_at(path) != before:
+            for key, (glance, before) in self._glances.copy().items():
+                if glance() != before:
                     self._states[key] = None
             time.sleep(_BETWEEN_GLANCES_SECONDS)
 
@@ -131,7 +135,7 @@ def identify(
         if os.path.exists(path):
             found = digest(path, hashed := stamp(path))
             for files in [hashed, stamp(path)]:
-                BEFORE_LOADING.check(source, revision, _state_of(files, lambda: found))
+                BEFORE_LOADING.check(source, revision, (_without_inodes(files), found))
             BEFORE_LOADING.check_way(path, hashed)
             _check_unchanged_since_the_start(path)
         else:
@@ -176,9 +180,8 @@ def commit(name: str, revision: str | None = None, download_dir: str | None = No
     """Which a hub's branch stood for when this process loaded it, by what the hub's library has kept on this host."""
     if _COMMIT.fullmatch(revision := getattr(revision, "resolved", revision) or "main"):
         return revision
-    caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
     commits = set()
-    for copy in [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]:
+    for copy in _copies_of(name, download_dir):
         if os.path.isfile(branch := copy / "refs" / revision):
             commits.add(branch.read_text().strip())
             if branch.stat().st_ctime_ns >= _process_start_ns():
@@ -200,16 +203,35 @@ def watch(kind: type, method: str, notice: Callable[..., None]) -> None:
     setattr(kind, method, watched)
 
 
-def _state_of(files: Stamp, contents: Callable[[], str]) -> object:
-    """Without inodes, which FUSE may number anew. Times in whole seconds may be made up, as an image's are."""
-    has_true_times = all(changed_ns % 1_000_000_000 for *_, changed_ns in files)
-    return [(name, size, changed_ns) for name, _, size, changed_ns in files], has_true_times or contents()
+def _copies_of(name: str, download_dir: str | None) -> list[Path]:
+    caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
+    return [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]
+
+
+def _without_inodes(files: Stamp) -> object:
+    """FUSE may number them anew."""
+    return [(name, size, changed_ns) for name, _, size, changed_ns in files]
 
 
 def _glance_at(path: Path) -> object:
-    """It reads no file. Their device is left out, since an automounter may give them another."""
+    """It reads none of the files."""
     with contextlib.suppress(Unidentified, OSError):
-        return _state_of(stamp(path), str)
+        files = stamp(path)
+        return _without_inodes(files), _mounts_at([path / name for name, *_ in files])
+    return None
+
+
+def _mounts_at(paths: list[Path]) -> object:
+    """Where they lead, and what is mounted above or under that. An automounter may change a mount's numbers."""
+    with contextlib.suppress(OSError):
+        places = {Path(os.path.realpath(path)) for path in paths}
+        above, mounts = {folder for place in places for folder in place.parents}, []
+        for line in Path(_MOUNTS).read_bytes().split(b"\n")[:-1]:
+            root, escaped = line.split(b" ")[3:5]
+            point = Path(os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), escaped)))
+            if point in above or places.intersection([point, *point.parents]):
+                mounts.append((point, root))
+        return places, sorted(mounts)
     return None
 
 

@@ -134,10 +134,11 @@ def make_up_times(monkeypatch, time_ns):
     monkeypatch.setattr(_weights, "stamp", lambda path: tuple((*file[:3], time_ns) for file in stamp(path)))
 
 
+@pytest.mark.parametrize("time_ns", [0, 1])
 def test_files_of_the_same_names_lengths_and_times_are_told_apart_by_their_bytes(
-    clock_behind, model, monkeypatch
+    clock_behind, model, monkeypatch, time_ns
 ):
-    make_up_times(monkeypatch, 0)
+    make_up_times(monkeypatch, time_ns)
     BEFORE_LOADING.look_at(str(model))
     assert is_known(model)
     (model / "model.safetensors").write_text("new model.safetensors")
@@ -202,27 +203,46 @@ def test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_no
     assert not is_known(model)
 
 
-@pytest.mark.parametrize("is_over_them", [True, False])
-def test_files_that_are_mounted_over_only_while_an_engine_loads_them_equal_none(model, is_over_them):
+def is_known_after_a_mount(source, staged, target, cache="", times="true"):
     apart = ["unshare", "--map-root-user", "--mount"]
-    if subprocess.run(["env", *apart, "mount", "--bind", model, model], capture_output=True).returncode:
+    if subprocess.run(["env", *apart, "mount", "--bind", staged, staged], capture_output=True).returncode:
         pytest.skip("it needs mounts of its own")
     program = """if True:
         import subprocess, sys, threading, types, lanebreak._weights as it
-        model, staged, target = sys.argv[1:]
+        model, staged, target, cache, times = sys.argv[1:]
         it._process_start_ns = lambda: 2**63
+        if times == "made up":
+            it.stamp = lambda path, stamp=it.stamp: tuple((*file[:3], 0) for file in stamp(path))
         has_looked_again = threading.Event()
         it.time = types.SimpleNamespace(sleep=lambda _: has_looked_again.set())
-        it.BEFORE_LOADING.look_at(model)
+        it.BEFORE_LOADING.look_at(model, None, cache)
         subprocess.run(["mount", "--bind", staged, target], check=True)
         # The engine loads them now.
         has_looked_again.wait(20)
         subprocess.run(["umount", "--lazy", target], check=True)
-        print(it.identify(model, None))
+        print(it.identify(model, None, download_dir=cache))
     """
+    command = [*apart, sys.executable, "-c", program, source, staged, target, cache, times]
+    return not subprocess.check_output(command, text=True).startswith("unidentified")
+
+
+@pytest.mark.parametrize("is_over_them", [True, False])
+def test_files_that_are_mounted_over_only_while_an_engine_loads_them_equal_none(model, is_over_them):
     staged = make(model.with_name("staged"), "newer")
-    command = [*apart, sys.executable, "-c", program, model, staged, model if is_over_them else staged]
-    assert subprocess.check_output(command, text=True).startswith("unidentified") == is_over_them
+    assert is_known_after_a_mount(model, staged, model if is_over_them else staged) != is_over_them
+
+
+def test_a_mount_is_seen_though_it_brings_files_of_the_same_names_lengths_and_times(model):
+    assert not is_known_after_a_mount(model, make(model.with_name("staged"), "new"), model, times="made up")
+
+
+@pytest.mark.parametrize("target", [".", "models--someone--model/blobs", "models--someone--other"])
+def test_a_hubs_model_that_is_mounted_over_only_while_an_engine_loads_it_equals_none(model, tmp_path, target):
+    copy = (cache := tmp_path / "a cache") / "models--someone--model"
+    for folder in [copy / "refs", cache / target]:
+        folder.mkdir(parents=True, exist_ok=True)
+    (copy / "refs/main").write_text(OLD)
+    assert is_known_after_a_mount("someone/model", model, cache / target, cache) == target.endswith("other")
 
 
 def test_an_engine_begins_to_start_when_its_process_does(model):
