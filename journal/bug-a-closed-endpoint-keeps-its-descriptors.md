@@ -43,4 +43,5 @@ The tests that demand no descriptor at once did not fail in 120 runs (Python's) 
 
 It found that an endpoint kept the waker of a Tokio task that had read its socket, and so the descriptors of that runtime after its end: three for each closed Python endpoint that had been reading a stream.
 The task now takes its waker with it: `a_closed_endpoint_keeps_no_descriptors_of_a_runtime_that_has_read_for_it` failed before.
+An independent review saw that too, and found no wake-up to lose: the waker goes before another task can take the place, and a new task looks for mail and packets before it sleeps.
 A closed `AsyncEndpoint` that has served still refers to its event loop's one eventfd, until it is dropped.

@@ -9,9 +9,10 @@ Status: open
 With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same facts as before. Then the same held for weights in a subfolder or an object store, a hub's branch that had moved,
 adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran, also by a mount or where their clock was behind. **All of those are mended.** These still pass for the same weights:
 
-- Files that are there only while an engine loads them, and are then put back with no trace: on a file system whose times do not follow changes, or by a mount
-  that comes and goes over a hub's cache, brings files of the same names, lengths and times, or is gone before the plugin's thread has looked.
-  If such a file system makes up times that are not whole seconds, files of the same names and lengths need not even be put back.
+- Files that are changed while an engine loads them and then put back, on a file system whose times do not follow changes, where inotify says nothing:
+  the change is made by another host, beneath the file system or through a memory map, or the user has no inotify instance or watch to spare.
+  The same goes for files that are written by hand in a hub's cache, which is trusted to hold the commit that it names, put back or not.
+- A mount that both comes and goes before the plugin's thread has looked. That takes milliseconds, or as long as other code holds Python's lock.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -29,14 +30,22 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
-| The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. Where times are whole seconds, as in an image, it hashes the files. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
-| A mount that comes and goes as they are loaded | A thread lists the files again whenever the kernel tells of a change of mounts, from the plugin's look until the connector's. Unknown if they ever differ |
+| The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. It hashes the files, since their times may be made up, and has inotify tell of this host's writes to them. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
+| A mount that comes and goes as they are loaded | A thread lists the files again, and the mounts above them or in a hub's copy, whenever the kernel tells of a change of mounts, from the plugin's look until the connector's. Unknown if they ever differ |
 | Replaced while running | No engine tells a connector, so it wraps the method that all updates pass: vLLM's `EngineCore.collective_rpc`, and SGLang's `_observe_weight_load` |
 | Adapters | Their files are part of an offer and of a salt. vLLM's are known from `EngineCore.add_lora` or their first request, until the files change (`vllm/_changes.py`) |
 
 ## Why the rest is open
 
-Only the tensors themselves could show either. All of this was tried with vLLM on CPU, and none of it on a GPU.
+The first two leave the files, their times and the table of mounts as they were, so no look at those can show them.
+
+| Tried | Result |
+|---|---|
+| inotify | Kept. It told of a `write`, but neither of a write through a map nor of one beneath an overlay |
+| The thread, against brief mounts | Of ten mounts that lasted 5 ms it saw all, and of ten that were undone at once, none. The kernel tells only that some mount has changed, and not which |
+| Taking any change of mounts for a change of weights | It needs no look, but an engine shared nothing after a mount elsewhere, as two tests showed. Where containers or an automounter come and go, that would be most engines. Undone |
+
+Only the tensors themselves could show the rest. All of this was tried with vLLM on CPU, and none of it on a GPU.
 
 | Tried | Result |
 |---|---|
@@ -44,13 +53,11 @@ Only the tensors themselves could show either. All of this was tried with vLLM o
 | A digest just before that packing, by wrapping `process_weights_after_loading` | It sees all 27, but two ranks of one engine had different digests. LMCache looks for every rank's KV under one name, and SGLang's ranks share MLA's pages, so nothing would be found unless the ranks first exchanged their digests. By the source, quantization at load packs the tensors earlier still. Not kept: that is a new collective step in each engine's start, which could not be tested on a GPU |
 | PyTorch's count of each tensor's versions, for writes | It showed `mul_`, but neither a write through `.data`, which is how the engines' own loaders write, nor one through NumPy. The tokens had changed |
 
-Hashing the files at the plugin's look, whatever their times, would show those that have made-up times and are not put back. It is done only where times are whole seconds, since every engine would read its weights a third time.
-
-No fix of the second is possible from within the process. Even if every tensor were hashed at every step, other code could write one during a step and then restore it, or replace a layer's `forward`.
+No fix of the last is possible from within the process. Even if every tensor were hashed at every step, other code could write one during a step and then restore it, or replace a layer's `forward`.
 
 ## Test
 
-`scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow` in `crates/python/tests/test_weights.py` is expected to fail.
+`scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow` in `crates/python/tests/test_weights.py` is expected to fail. Its changes stand for another host's.
 `scripts/check-vllm weights mounts` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes and its loader of plugins, but no running engine.
 Without the plugin, the real decoder of `mounts` gave wrong tokens.
 
@@ -58,10 +65,11 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 
 ## Cost
 
-vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and twice where their times are whole seconds, as on Lustre. One file went at 1.5 GB/s, so 140 GB cost each process about 90 s of one core's time.
+vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and each that loads them does so twice, before and after. One file went at 1.5 GB/s, so 140 GB cost such a process about 180 s of one core's time, spread over up to eight files at once.
+Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
-Each process that loads weights for a connector has one more thread, which sleeps.
+Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter.
 Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. That takes about 30 ms. vLLM also imports its workers' base class earlier than it would have. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
 
 Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written,
@@ -99,4 +107,11 @@ An independent review undid each of the two comparisons, and saw its own test fa
 An independent review of the plugin undid eleven of its rules one at a time, and a test failed for each. The built package has both entry points, and `scripts/check-vllm mounts weights` and SGLang's check passed. It found two things, each mended with a test that failed before:
 
 - The plugin raised if SGLang's scheduler was only half imported.
-- A mount that came and went could be seen after all, while it was there. The expected failure of that case passes now that its loading lasts until the thread has looked, and has a twin with a mount elsewhere. Nobody else has reviewed that thread.
+- A mount that came and went could be seen after all, while it was there. The expected failure of that case passes now that its loading lasts until the thread has looked, and has a twin with a mount elsewhere.
+
+An independent review of that thread had other mounts come and go without pause, beside 500 that stayed. Twenty looks of twenty were still known, forked children looked for themselves, no descriptor leaked, and the process ended.
+It found these, each mended with a test that failed before. Those changes were tried with stand-ins alone, and nobody else has reviewed them.
+
+- A mount over a hub's cache, or one that brought files of the same names, lengths and times, was not seen.
+- Files whose made-up times were not whole seconds could be replaced unseen, and any with made-up times could be changed by this host and put back.
+- The thread followed files for ever if they were found unknown before they were compared.

@@ -6,6 +6,7 @@ loading. Weights that cannot be identified equal no others, unless the user vouc
 """
 
 import contextlib
+import ctypes
 import functools
 import hashlib
 import operator
@@ -14,6 +15,7 @@ import re
 import secrets
 import select
 import stat
+import struct
 import sys
 import threading
 import time
@@ -43,6 +45,8 @@ _MOUNTS = "/proc/self/mountinfo"
 _COMMIT = re.compile("[0-9a-f]{40}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
 _BETWEEN_GLANCES_SECONDS = 0.01
+# inotify's IN_MODIFY, IN_ATTRIB and IN_MOVE_SELF. Each would set a true time of change.
+_WRITTEN = 0x2 | 0x4 | 0x800
 
 
 class Unidentified(Exception):
@@ -58,11 +62,12 @@ class BeforeLoading:
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
         # Of the files that may be loading now.
         self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
+        self._inotifies: dict[tuple[str, str | None], int] = {}
         self._follower: threading.Thread | None = None
 
     def look_at(self, source: str, revision: str | None = None, download_dir: str | None = None) -> None:
         path, key = Path(source).expanduser(), (source, revision)
-        self._glances.pop(key, None)
+        self.stop_following(source, revision)
         self._states.pop(key, None)
         glance = functools.partial(_glance_at, path.absolute())
         with contextlib.suppress(Unidentified, OSError):
@@ -70,6 +75,8 @@ class BeforeLoading:
                 # If its files cannot be listed, no later ones are the same.
                 self._states[key] = None
                 files = stamp(path)
+                if (inotify := _inotify_of(path, files)) >= 0:
+                    self._inotifies[key] = inotify
                 self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
                 self._states[key] = _without_inodes(files), digest(path, files)
             else:
@@ -95,8 +102,16 @@ class BeforeLoading:
                     self._states[key] = None
             time.sleep(_BETWEEN_GLANCES_SECONDS)
 
+    def stop_following(self, source: str, revision: str | None) -> None:
+        self._glances.pop(key := (source, revision), None)
+        if (inotify := self._inotifies.pop(key, None)) is not None:
+            with open(inotify, "rb", buffering=0) as file:
+                events = struct.iter_unpack("iIII", file.read(_READ_BYTES) or b"")
+            if any(mask & _WRITTEN for _, mask, _, _ in events):
+                self._states[key] = None
+
     def check(self, source: str, revision: str | None, state: object) -> None:
-        self._glances.pop((source, revision), None)
+        self.stop_following(source, revision)
         if self._states.get((source, revision), state) != state:
             raise Unidentified("they have changed since the engine began to load them")
 
@@ -147,6 +162,7 @@ def identify(
         if doubt:
             raise Unidentified(doubt)
     except (Unidentified, OSError) as why:
+        BEFORE_LOADING.stop_following(source, revision)
         if not tag:
             warn(source, str(why))
             return f"unidentified-{secrets.token_hex(8)}"
@@ -211,6 +227,15 @@ def _copies_of(name: str, download_dir: str | None) -> list[Path]:
 def _without_inodes(files: Stamp) -> object:
     """FUSE may number them anew."""
     return [(name, size, changed_ns) for name, _, size, changed_ns in files]
+
+
+def _inotify_of(path: Path, files: Stamp) -> int:
+    """It tells of this host's writes, even where no time does. Negative if the user has none to spare."""
+    libc = ctypes.CDLL(None)
+    inotify: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+    for name, *_ in files:
+        libc.inotify_add_watch(inotify, bytes(path / name), _WRITTEN)
+    return inotify
 
 
 def _glance_at(path: Path) -> object:

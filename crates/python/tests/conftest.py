@@ -127,4 +127,6 @@ def engines_start(monkeypatch, tmp_path_factory):
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_states", {})
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_ways", {})
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_glances", {})
-    return SimpleNamespace(now=now)
+    yield SimpleNamespace(now=now)
+    for key in list(_weights.BEFORE_LOADING._inotifies):
+        _weights.BEFORE_LOADING.stop_following(*key)

@@ -113,6 +113,8 @@ def test_files_that_change_as_an_engine_starts_equal_none(engines_start, model, 
 @pytest.fixture
 def clock_behind(engines_start, monkeypatch):
     """No time of change is after the engine's start. The same goes for files that a mount brings."""
+    # The changes are another host's, of which this kernel tells nothing.
+    monkeypatch.setattr(_weights, "_inotify_of", lambda *_: -1)
     monkeypatch.setattr(_weights, "_process_start_ns", lambda: time.time_ns() + 3_600 * 10**9)
 
 
@@ -201,6 +203,32 @@ def test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_no
     weights.write_text("what the engine loads")
     weights.write_text(old)
     assert not is_known(model)
+
+
+@pytest.mark.parametrize("how", ["written", "renamed", "read"])
+def test_files_that_this_host_changes_and_puts_back_equal_none_though_their_times_do_not_follow(
+    engines_start, model, monkeypatch, how
+):
+    if (spare := _weights._inotify_of(model, ())) < 0:
+        pytest.skip("it needs inotify")
+    os.close(spare)
+    make_up_times(monkeypatch, 0)
+    BEFORE_LOADING.look_at(str(model))
+    old = (weights := model / "model.safetensors").read_text()
+    if how == "written":
+        weights.write_text("what the engine loads")
+        weights.write_text(old)
+    elif how == "renamed":
+        weights.rename(model / "aside").rename(weights)
+    # That goes by times too.
+    monkeypatch.setattr(BEFORE_LOADING, "check_way", lambda *_: None)
+    assert is_known(model) == (how == "read")
+
+
+def test_files_are_followed_no_longer_once_they_are_found_to_be_unknown(engines_start, model):
+    BEFORE_LOADING.look_at(str(model))
+    assert not is_known(model, load_format="dummy")
+    assert not BEFORE_LOADING._glances and not BEFORE_LOADING._inotifies
 
 
 def is_known_after_a_mount(source, staged, target, cache="", times="true"):
