@@ -11,8 +11,8 @@ adapters of one name and path in prefill and decode, and weights that were repla
 
 - Files that are changed while an engine loads them and then put back, on a file system whose times do not follow changes, where inotify says nothing:
   the change is made by another host, beneath the file system or through a memory map, or the user has no inotify instance or watch to spare.
-  The same goes for files that are written by hand in a hub's cache, which is trusted to hold the commit that it names, put back or not.
 - A mount that both comes and goes before the plugin's thread has looked. That takes milliseconds, or as long as other code holds Python's lock.
+- Edits by hand in a hub's cache that has no links to blobs, where nothing records what was downloaded. In any hub's cache: a file that is removed, an edit that is undone as the engine starts, and an edit to an adapter of vLLM's.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -29,6 +29,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
+| An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
 | The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. It hashes the files, since their times may be made up, and has inotify tell of this host's writes to them. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
 | A mount that comes and goes as they are loaded | A thread lists the files again, and the mounts above them or in a hub's copy, whenever the kernel tells of a change of mounts, from the plugin's look until the connector's. Unknown if they ever differ |
@@ -38,6 +39,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 ## Why the rest is open
 
 The first two leave the files, their times and the table of mounts as they were, so no look at those can show them.
+In a hub's cache the engine itself writes as it starts, and each host holds only the files that it has needed, so the rules for folders would keep equal engines apart. Give such a model by its folder's path, and they apply.
 
 | Tried | Result |
 |---|---|
@@ -66,7 +68,7 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 ## Cost
 
 vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and each that loads them does so twice, before and after. One file went at 1.5 GB/s, so 140 GB cost such a process about 180 s of one core's time, spread over up to eight files at once.
-Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
+A hub's model, which was not read at all, is read once. Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
 Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter.
@@ -114,4 +116,5 @@ It found these, each mended with a test that failed before. Those changes were t
 
 - A mount over a hub's cache, or one that brought files of the same names, lengths and times, was not seen.
 - Files whose made-up times were not whole seconds could be replaced unseen, and any with made-up times could be changed by this host and put back.
+- A model's file that was edited in a hub's cache passed for its commit's.
 - The thread followed files for ever if they were found unknown before they were compared.

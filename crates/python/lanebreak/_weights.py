@@ -155,7 +155,10 @@ def identify(
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
+            snapshots = [copy / "snapshots" / found for copy in _copies_of(source, download_dir)]
+            edits = {_edits_to(each) for each in snapshots if os.path.isdir(each)}
             BEFORE_LOADING.check(source, revision, found)
+            found += "".join(sorted(edits))
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
@@ -224,6 +227,32 @@ def _copies_of(name: str, download_dir: str | None) -> list[Path]:
     return [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]
 
 
+def _edits_to(snapshot: Path) -> str:
+    """A digest of the files that are not the hub's. Empty also for a copy without links, in which nothing tells."""
+    files = list(_files_under(snapshot))
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
+        edited = [
+            file
+            for file, is_so in zip(files, readers.map(_is_as_downloaded, files), strict=True)
+            if not is_so
+        ]
+    if len(edited) in (0, len(files)):
+        return ""
+    digests = [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
+    for file in edited:
+        if max(file.stat().st_ctime_ns, file.lstat().st_ctime_ns) >= _process_start_ns():
+            raise Unidentified(f"{file} has changed since the engine began to start")
+    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}"
+
+
+def _is_as_downloaded(file: Path) -> bool:
+    """The hub's library links to a blob that is named by its SHA-256, or as Git would name it."""
+    if _COMMIT.fullmatch(name := file.resolve().name):
+        as_git = hashlib.sha1(b"blob %d\0" % file.stat().st_size, usedforsecurity=False)
+        return _digest_of_file(file, as_git).hex() == name
+    return len(name) == 64 and _digest_of_file(file).hex() == name
+
+
 def _without_inodes(files: Stamp) -> object:
     """FUSE may number them anew."""
     return [(name, size, changed_ns) for name, _, size, changed_ns in files]
@@ -273,8 +302,8 @@ def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
             yield from _files_under(entry, (*above, real))
 
 
-def _digest_of_file(path: Path) -> bytes:
-    digest = hashlib.sha256()
+def _digest_of_file(path: Path, begun: "hashlib._Hash | None" = None) -> bytes:
+    digest = begun or hashlib.sha256()
     # What this process may not read, it has not loaded either.
     with contextlib.suppress(PermissionError), open(path, "rb") as file:
         while part := file.read(_READ_BYTES):

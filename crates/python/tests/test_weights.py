@@ -1,5 +1,6 @@
 """Which weights are taken for the same, and which for no others."""
 
+import hashlib
 import os
 import subprocess
 import sys
@@ -299,3 +300,33 @@ def test_a_branch_of_a_hub_is_known_by_the_commit_that_this_host_had(engines_sta
     assert identify("someone/model", None) == NEW and not is_known("someone/model", revision="other")
     download(OLD, "chosen")
     assert not is_known("someone/model", download_dir=str(tmp_path / "chosen"))
+
+
+@pytest.mark.parametrize("keeps_its_link", [True, False])
+@pytest.mark.parametrize("name", ["config.json", "model.safetensors"])
+def test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits(
+    engines_start, tmp_path, name, keeps_its_link
+):
+    (snapshot := tmp_path / "models--someone--model/snapshots" / OLD).mkdir(parents=True)
+    blobs = {"config.json": hashlib.sha1(b"blob 3\0old"), "model.safetensors": hashlib.sha256(b"old")}
+    for file, digest in blobs.items():
+        (blob := tmp_path / digest.hexdigest()).write_text("old")
+        (snapshot / file).symlink_to(blob)
+    how = {"revision": OLD, "download_dir": str(tmp_path)}
+    engines_start.now()
+    seen = [identify("someone/model", None, **how)]
+    if not keeps_its_link:
+        (snapshot / name).unlink()
+    for text in ["new", "newer"]:
+        (snapshot / name).write_text(text)
+        assert not is_known("someone/model", **how)
+        engines_start.now()
+        assert is_known("someone/model", **how)
+        seen.append(identify("someone/model", None, **how))
+    assert seen[0] == OLD and len(set(seen)) == 3
+
+
+def test_a_copy_of_a_hubs_cache_without_links_is_known_by_its_commit(engines_start, tmp_path):
+    engines_start.now()
+    make(tmp_path / "models--someone--model/snapshots" / OLD, "old")
+    assert identify("someone/model", None, revision=OLD, download_dir=str(tmp_path)) == OLD
