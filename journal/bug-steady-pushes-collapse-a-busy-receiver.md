@@ -14,12 +14,20 @@ where TCP failed none. Simulated, with one core for each host, 14,114 of 27,000 
 Once messages waited, each got a fairness grant every 47 ms, and the cap grew to many times the port. Both are more work for whatever is
 behind already, so that it fell further behind.
 
+What is left shows where threads lose their cores. In [one trace](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room), they caught up in clumps, which the port marked, and the marks kept the ceiling too low for the next absence.
+That need not be all of it: ignoring the marks showed no clear gain on real cores.
+
 ## What was tried
 
-The fixes for [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md). The
-simulated run now fails no call. On four real cores of a busy machine, the same load at 3 Gbit/s failed 1,162 of 8,311 calls in one run before, and
-none in two since. But at 5 Gbit/s it still fails 376 to 9,600 of 13,811, where TCP fails none and takes 1.1 to 1.3 s. There the measured rate falls
-to a few percent of the link while chunks wait over 8 ms in hosts. Why was not found. The whole scenario has not been run on quiet cores.
+| | What it did |
+|---|---|
+| The fixes for [the backlog of pages](bug-a-backlog-of-pages-feeds-itself.md) and [the overflowing port](bug-grants-overflow-the-port.md) | Kept. The simulated run fails no call. [The whole scenario on 32 idle cores](#after-the-profile-of-the-backlog-of-pages) fails none on plain hosts, and some in about one tuned run of eight |
+| [Ignoring marks while the link has room](#an-attempt-that-was-undone-ignoring-marks-while-the-link-has-room) | Undone, since [it fails loads that had passed](#review-of-that-attempt) |
+| [A narrower rule](#review-of-that-attempt), by which only the ceiling ignores them | Not kept, since it showed no gain on real cores |
+
+The first fixes were first measured on four real cores of a busy machine. The same load at 3 Gbit/s failed 1,162 of 8,311 calls in one run before, and
+none in two after. But at 5 Gbit/s it still failed 376 to 9,600 of 13,811, where TCP failed none and took 1.1 to 1.3 s. There the measured rate fell
+to a few percent of the link while chunks waited over 8 ms in hosts. The later runs follow below, in order.
 
 ## Test
 
@@ -45,7 +53,7 @@ On 32 idle cores, `lanebreak lab starve` then failed no call in seven runs, wher
 ## After the profile of the backlog of pages
 
 [Those fixes](bug-a-backlog-of-pages-feeds-itself.md) apply to pushes too. On eight cores of a busy machine, `lab starve --seed 2` failed no call in two plain and two tuned runs, where 416700f failed 1,209 of 6,906 in one plain run.
-Pushed pages failed none, for 5,304 and 25,805. 
+Pushed pages failed none, for 5,304 and 25,805.
 The whole scenario then ran on 32 idle cores, on random seeds. Plain hosts failed no call in six runs. Tuned ones failed none in 14 runs of 16, 279 in one and 4,797 in another, so this stays open.
 
 [Later](what-the-third-fixes-cost.md) one tuned run of four failed calls on a calm machine. While a hypervisor took the cores away, all four tuned runs did, and one plain run of four.
