@@ -231,6 +231,8 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | an independent review |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | an independent review |
 | [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | reading the code |
+| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | a neighbouring load |
+| [An overload of short calls of over 2 KB is not shed](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | a neighbouring load |
 | [Heavy loss amid jitter passes for an overflow, and calls are shed](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) | an independent review |
 | [After a cut, a window that slow handlers fill opens too slowly, and calls are shed](bug-slow-handlers-keep-a-cut-window-small.md) | a generated load |
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |

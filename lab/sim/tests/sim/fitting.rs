@@ -457,6 +457,16 @@ fn assert_few_end_unknown(seeds: Range<u64>, load: Load) {
     });
 }
 
+/// Rules M3 and R6. Twenty callers offer a port of 16 ms twice what it carries, in requests that have the second priority.
+#[test]
+fn an_overload_of_requests_of_over_2_kb_is_shed() {
+    expect_failure("bug-an-overload-of-calls-of-over-2-kb-is-not-shed", "ended unknown", || {
+        let topology = Topology { link_gbps: 0.05, port_buffer_bytes: 100_000, ..rack(21) };
+        let steps = Steps { request_bytes: 3_000, ..Steps::new(0..4_000, 4_096, 1..21, 0..1) };
+        assert_few_end_unknown(1..3, Load::new("overload-of-3-kb", topology, steps));
+    });
+}
+
 /// Rule R7. The port's answers take 16 ms, which is quick beside the other peer's.
 #[test]
 fn a_slow_peer_does_not_let_an_overload_of_a_shallow_port_pass_unshed() {
@@ -620,6 +630,16 @@ fn a_little_loss_keeps_no_call_waiting_in_sessions_that_begin_under_it_at_any_di
         Load { options: COLD, ..load }.with(Action::Loss, 0..1, 0..9_000, 3.0)
     };
     assert_no_call_waits(&[load("cold-10-ms", 4, 10), load("cold-20-ms", 4, 20), load("cold-wide", 40, 10)]);
+}
+
+/// Rule R6. About one call in six loses one of its packets.
+#[test]
+fn a_little_loss_sheds_no_call_of_several_packets_in_sessions_that_begin_under_it() {
+    expect_failure("bug-a-little-loss-sheds-calls-of-several-packets", "calls failed", || {
+        let steps = Steps { request_bytes: 6_000, ..Steps::new(0..3_000, 4_000, 0..1, 1..4) };
+        let load = Load::new("loss-of-6-kb", distant(4, 10), steps);
+        assert_no_errors(&[load.with(Action::Loss, 0..1, 0..9_000, 3.0)]);
+    });
 }
 
 fn assert_no_call_waits(loads: &[Load]) {
