@@ -43,6 +43,7 @@ _FORMATS_THAT_READ_THE_FILES = """auto bitsandbytes fastsafetensors flash_rl ggu
 runai_streamer runai_streamer_sharded safetensors sharded_state""".split()
 _MOUNTS = "/proc/self/mountinfo"
 _COMMIT = re.compile("[0-9a-f]{40}")
+_BLOB = re.compile("[0-9a-f]{40}|[0-9a-f]{64}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
 _BETWEEN_GLANCES_SECONDS = 0.01
 # inotify's IN_MODIFY, IN_ATTRIB and IN_MOVE_SELF. Each would set a true time of change.
@@ -60,6 +61,7 @@ class BeforeLoading:
         self.is_seen = False
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
+        self._held: dict[Path, dict[Path, tuple[int, int]]] = {}
         # Of the files that may be loading now.
         self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
         self._inotifies: dict[tuple[str, str | None], int] = {}
@@ -80,10 +82,12 @@ class BeforeLoading:
                 self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
                 self._states[key] = _without_inodes(files), digest(path, files)
             else:
-                # The engine may yet download files, so only the mounts must stay.
+                # The engine may yet download files, so only the mounts and the files that it has must stay.
                 glance = functools.partial(_mounts_at, _copies_of(source, download_dir))
                 # One that is yet to be downloaded has no state.
-                self._states[key] = commit(source, revision, download_dir)
+                self._states[key] = found = commit(source, revision, download_dir)
+                for snapshot in snapshots_of(source, found, download_dir):
+                    self._held[snapshot] = {file: _length_and_time(file) for file in _files_under(snapshot)}
         with contextlib.suppress(OSError):
             if not (self._follower and self._follower.is_alive()):
                 self._follower = threading.Thread(
@@ -122,6 +126,12 @@ class BeforeLoading:
                 if may_be_new and all(map(operator.ne, times, before.get(step, ()))):
                     raise Unidentified(f"{step} has changed since the engine began to load them")
 
+    def check_held(self, snapshot: Path) -> None:
+        """An edit in a hub's cache that is undone leaves the file as the hub has it."""
+        for file, before in self._held.get(snapshot, {}).items():
+            if _length_and_time(file) != before:
+                raise Unidentified(f"{file} has changed since the engine began to load them")
+
     def doubt(self, allowed_plugins: str) -> str | None:
         if self.is_seen:
             return None
@@ -155,10 +165,12 @@ def identify(
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
-            snapshots = [copy / "snapshots" / found for copy in _copies_of(source, download_dir)]
-            edits = {_edits_to(each) for each in snapshots if os.path.isdir(each)}
+            edits = {each: _edited_in(each) for each in snapshots_of(source, found, download_dir)}
             BEFORE_LOADING.check(source, revision, found)
-            found += "".join(sorted(edits))
+            found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
+            for snapshot, edited in edits.items():
+                BEFORE_LOADING.check_held(snapshot)
+                _check_copy(snapshot, edited)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
@@ -223,34 +235,59 @@ def watch(kind: type, method: str, notice: Callable[..., None]) -> None:
 
 
 def _copies_of(name: str, download_dir: str | None) -> list[Path]:
+    # What is kept under the same name is then not what was loaded.
+    if any(
+        os.getenv(f"{engine}_USE_MODELSCOPE", "").lower() in ("1", "true") for engine in ["VLLM", "SGLANG"]
+    ):
+        return []
     caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
     return [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]
 
 
-def _edits_to(snapshot: Path) -> str:
-    """A digest of the files that are not the hub's. Empty also for a copy without links, in which nothing tells."""
+def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> list[Path]:
+    folders = [copy / "snapshots" / commit for copy in _copies_of(name, download_dir)]
+    return list(filter(os.path.isdir, folders))
+
+
+def _edited_in(snapshot: Path) -> list[Path]:
+    """The files that may not be the hub's, which in a copy without links is all of them."""
     files = list(_files_under(snapshot))
     with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
-        edited = [
-            file
-            for file, is_so in zip(files, readers.map(_is_as_downloaded, files), strict=True)
-            if not is_so
-        ]
-    if len(edited) in (0, len(files)):
-        return ""
+        are_so = readers.map(_is_as_downloaded, files)
+        return [file for file, is_so in zip(files, are_so, strict=True) if not is_so]
+
+
+def _digest_of_edits(snapshot: Path, edited: list[Path]) -> str:
     digests = [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
-    for file in edited:
-        if max(file.stat().st_ctime_ns, file.lstat().st_ctime_ns) >= _process_start_ns():
-            raise Unidentified(f"{file} has changed since the engine began to start")
-    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}"
+    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if edited else ""
 
 
 def _is_as_downloaded(file: Path) -> bool:
-    """The hub's library links to a blob that is named by its SHA-256, or as Git would name it."""
-    if _COMMIT.fullmatch(name := file.resolve().name):
-        as_git = hashlib.sha1(b"blob %d\0" % file.stat().st_size, usedforsecurity=False)
-        return _digest_of_file(file, as_git).hex() == name
-    return len(name) == 64 and _digest_of_file(file).hex() == name
+    """The hub's library links to a blob that is named by its SHA-256, or as Git would name it.
+
+    That may be a link in its turn, to a file that is named by another hash.
+    """
+    name, git_head = file.readlink().name if file.is_symlink() else "", b"blob %d\0" % file.stat().st_size
+    if _COMMIT.fullmatch(name):
+        return _digest_of_file(file, hashlib.sha1(git_head, usedforsecurity=False)).hex() == name
+    hashes = [hashlib.sha256(), hashlib.sha256(git_head)] if _BLOB.fullmatch(name) else []
+    return any(_digest_of_file(file, begun).hex() == name for begun in hashes)
+
+
+def _check_copy(snapshot: Path, edited: list[Path]) -> None:
+    for file in edited:
+        if max(file.stat().st_ctime_ns, file.lstat().st_ctime_ns) >= _process_start_ns():
+            raise Unidentified(f"{file} has changed since the engine began to start")
+    # A file that is removed leaves its blob, and so does each that has taken a link's place.
+    blobs = {blob.name for blob in snapshot.parents[1].glob("blobs/*") if _BLOB.fullmatch(blob.name)}
+    files = [file for file in snapshot.parent.rglob("*") if not file.is_dir()]
+    links = [file.readlink().name for file in files if file.is_symlink()]
+    if len(left := blobs.difference(links)) > len(files) - len(links):
+        raise Unidentified(f"a file is gone from {snapshot.parent}, and has left the blob {min(left)}")
+
+
+def _length_and_time(file: Path) -> tuple[int, int]:
+    return (status := file.stat()).st_size, status.st_ctime_ns
 
 
 def _without_inodes(files: Stamp) -> object:

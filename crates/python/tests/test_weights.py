@@ -1,5 +1,6 @@
 """Which weights are taken for the same, and which for no others."""
 
+import ctypes
 import hashlib
 import os
 import subprocess
@@ -12,6 +13,7 @@ from support import run_python
 
 from lanebreak import _weights
 from lanebreak._weights import BEFORE_LOADING, identify
+from lanebreak.vllm._changes import Changes
 
 OLD, NEW = "0" * 40, "1" * 40
 
@@ -210,9 +212,13 @@ def test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_no
 def test_files_that_this_host_changes_and_puts_back_equal_none_though_their_times_do_not_follow(
     engines_start, model, monkeypatch, how
 ):
-    if (spare := _weights._inotify_of(model, ())) < 0:
-        pytest.skip("it needs inotify")
-    os.close(spare)
+    def inotify_or_skip(*files, inotify_of=_weights._inotify_of):
+        inotify, in_delete_self = inotify_of(*files), 0x400
+        if ctypes.CDLL(None).inotify_add_watch(inotify, bytes(model), in_delete_self) < 0:
+            pytest.skip("it needs an inotify instance and watches")
+        return inotify
+
+    monkeypatch.setattr(_weights, "_inotify_of", inotify_or_skip)
     make_up_times(monkeypatch, 0)
     BEFORE_LOADING.look_at(str(model))
     old = (weights := model / "model.safetensors").read_text()
@@ -326,7 +332,91 @@ def test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits(
     assert seen[0] == OLD and len(set(seen)) == 3
 
 
-def test_a_copy_of_a_hubs_cache_without_links_is_known_by_its_commit(engines_start, tmp_path):
+def download(cache, name="model.safetensors", layout="lfs", commit=OLD):
+    """As `huggingface_hub` lays a file out."""
+    copy, content = cache / "models--someone--model", f"{commit} {name}".encode()
+    head = b"blob %d\0" % len(content) if "git" in layout else b""
+    blob = copy / "blobs" / (hashlib.sha1 if layout == "git" else hashlib.sha256)(head + content).hexdigest()
+    file, shared = copy / "snapshots" / commit / name, cache / "blobs/ee" / ("e" * 64)
+    for folder in [blob.parent, file.parent, shared.parent, copy / "refs"]:
+        folder.mkdir(parents=True, exist_ok=True)
+    (copy / "refs/main").write_text(OLD)
+    if layout == "xet":
+        blob.symlink_to(os.path.relpath(shared, blob.parent))
+    if layout != "no links":
+        file.symlink_to(os.path.relpath(blob, file.parent))
+    file.write_bytes(content)
+    return file
+
+
+def identify_in(cache, tag=None):
+    return identify("someone/model", tag, revision=OLD, download_dir=str(cache))
+
+
+@pytest.mark.parametrize("layout", ["lfs", "xet", "git", "git with SHA-256"])
+def test_a_model_that_an_engine_downloads_as_it_starts_is_known_by_its_commit(
+    engines_start, tmp_path, layout
+):
+    download(tmp_path, commit=NEW)
     engines_start.now()
-    make(tmp_path / "models--someone--model/snapshots" / OLD, "old")
-    assert identify("someone/model", None, revision=OLD, download_dir=str(tmp_path)) == OLD
+    download(tmp_path, "config.json", "git")
+    BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
+    download(tmp_path, layout=layout).resolve().with_suffix(".incomplete").touch()
+    assert identify_in(tmp_path) == OLD
+
+
+@pytest.mark.parametrize("layout", ["lfs", "xet", "no links"])
+def test_a_hubs_model_is_told_from_a_copy_in_which_every_file_is_edited(engines_start, tmp_path, layout):
+    *_, edited = (download(tmp_path / host, layout=layout) for host in "abc")
+    edited.write_text("new")
+    assert identify_in(tmp_path / "a") == identify_in(tmp_path / "b") != identify_in(tmp_path / "c")
+    # One that downloads as it starts has the same tagged identity.
+    engines_start.now()
+    download(tmp_path / "d", layout=layout)
+    assert identify_in(tmp_path / "d", "tag") == identify_in(tmp_path / "a", "tag")
+
+
+def test_a_hubs_model_from_which_a_file_was_removed_is_not_its_commits(engines_start, tmp_path):
+    download(tmp_path)
+    (settings := download(tmp_path, "hf_quant_config.json", "git")).unlink()
+    assert identify_in(tmp_path).startswith("unidentified")
+    settings.write_text("edited")
+    assert identify_in(tmp_path).startswith(f"{OLD} edited")
+
+
+def test_an_edit_in_a_hubs_cache_that_is_undone_as_an_engine_starts_leaves_it_unknown(
+    engines_start, tmp_path
+):
+    old = (weights := download(tmp_path)).read_text()
+    weights.write_text("what the engine loads")
+    BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
+    weights.write_text(old)
+    assert identify_in(tmp_path).startswith("unidentified")
+
+
+@pytest.mark.parametrize("setting", ["VLLM_USE_MODELSCOPE", "SGLANG_USE_MODELSCOPE"])
+def test_a_model_from_modelscope_is_not_taken_for_its_namesake(engines_start, tmp_path, monkeypatch, setting):
+    download(tmp_path)
+    assert is_known("someone/model", download_dir=str(tmp_path))
+    monkeypatch.setenv(setting, "True")
+    assert not is_known("someone/model", download_dir=str(tmp_path))
+
+
+def test_an_adapter_that_is_edited_in_a_hubs_cache_is_not_its_commits(engines_start, tmp_path, monkeypatch):
+    def seen_by(engine, host):
+        constants = SimpleNamespace(HF_HUB_CACHE=str(tmp_path / host))
+        monkeypatch.setitem(sys.modules, "huggingface_hub.constants", constants)
+        fields = {
+            "lora_name": "a",
+            "lora_path": "someone/model",
+            "lora_int_id": 1,
+            "is_3d_lora_weight": False,
+        }
+        return engine.of_adapter(SimpleNamespace(**fields))
+
+    running = Changes(None)
+    assert seen_by(running, "a") is None
+    weights, _ = download(tmp_path / "a"), download(tmp_path / "b", layout="xet")
+    assert (old := seen_by(running, "a")) and seen_by(Changes(None), "b") == old
+    weights.write_text("new")
+    assert seen_by(running, "a") is None and seen_by(Changes(None), "a") not in (old, None)

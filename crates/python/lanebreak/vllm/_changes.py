@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .._log import log
-from .._weights import Stamp, Unidentified, commit, digest, stamp, warn, watch
+from .._weights import Stamp, Unidentified, commit, digest, snapshots_of, stamp, warn, watch
 
 # The methods of its workers that vLLM calls while it serves, and that leave the weights alone.
 _HARMLESS = """checkpoint_prepare checkpoint_restore compute_weight_checksums get_model_inspection
@@ -57,8 +57,7 @@ class Changes:
         # First, since one that cannot be identified takes the place of another all the same.
         self._see(adapter.lora_int_id, (name, path))
         try:
-            state = adapter_state(path)
-            found = state if isinstance(state, str) else self._digest(Path(path).expanduser(), state)
+            found = self._digest(*(state := adapter_state(path)))
             self._see((name, path), state)
             if self.was_replaced(adapter):
                 raise Unidentified("the adapter has been replaced")
@@ -78,6 +77,9 @@ class Changes:
             self._first_seen[key] = None
 
 
-def adapter_state(path: str) -> Stamp | str:
-    """Its files, or its commit on a hub."""
-    return stamp(Path(local)) if os.path.exists(local := os.path.expanduser(path)) else commit(path)
+def adapter_state(path: str) -> tuple[Path, Stamp]:
+    """Its folder and its files. vLLM downloads all of one that is on a hub, so its copy is a folder like any other."""
+    local = Path(os.path.expanduser(path))
+    for folder in [local] if os.path.exists(local) else snapshots_of(path, commit(path)):
+        return folder, stamp(folder)
+    raise Unidentified("they are in no folder of this host")
