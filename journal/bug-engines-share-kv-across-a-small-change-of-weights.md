@@ -12,7 +12,7 @@ adapters of one name and path in prefill and decode, and weights that were repla
 - Files that are changed while an engine loads them and then put back, on a file system whose times do not follow changes, where inotify says nothing:
   the change is made by another host, beneath the file system or through a memory map, or the user has no inotify instance or watch to spare.
 - A mount that both comes and goes before the plugin's thread has looked. That takes milliseconds, or as long as other code holds Python's lock.
-- In a hub's cache: a link that is turned to another blob, a file that is removed with its blob or as another is added, and an edit that is undone before the plugin looks, or both made and undone after it in a file that the engine has just downloaded or by a link.
+- In a hub's cache: a file that is removed with its blob, from a cache without links, or where another was added; a link that is turned to another blob where the library has kept no list of the commit's files; and a file that is replaced and put back, or in a cache without links edited and put back, before the plugin looks or after the engine itself has downloaded it.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -29,7 +29,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
-| An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began. In a cache without links that is every file. Also unknown if a file has changed since the plugin's look, or if more blobs have lost their links than there are files in links' places. An adapter of vLLM's is hashed as a folder |
+| An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began. The hash comes from the library's list of the commit's files, or else from the link. With neither, the file counts as edited. Also unknown if a file has changed since the plugin's look, or its blob since both its link and the process began, or if more blobs have lost their links than there are files in links' places. An adapter of vLLM's is hashed as a folder |
 | ModelScope | Unknown, unless the revision is a commit |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
 | The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. It hashes the files, since their times may be made up, and has inotify tell of this host's writes to them. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
@@ -41,7 +41,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 
 The first two leave the files, their times and the table of mounts as they were, so no look at those can show them.
 In a hub's cache the engine itself writes as it starts, and each host holds only the files that it has needed, so the rules for folders would keep equal engines apart. Give such a model by its folder's path, and they apply.
-A file that is removed with its blob leaves what a host has that never needed it. Not tried: comparing the links with the list of a commit's files that recent versions of the hub's library keep, which could show a link that was turned.
+A file that is removed with its blob leaves what a host has that never needed it, and one that is put back leaves what a download does. Nothing was built for those. Lost blobs are only counted, so that a file in its link's place is known as edited, and so an added file can hide a removed one.
 
 | Tried | Result |
 |---|---|
@@ -71,7 +71,7 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 
 vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and each that loads them does so twice, before and after. One file went at 1.5 GB/s, so 140 GB cost such a process about 180 s of one core's time, spread over up to eight files at once.
 A hub's model, which was not read at all, is read once. Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
-In a hub's cache without links, only hosts that hold the same files share, and not the engine that downloads them. A snapshot that was deleted by hand leaves a model unknown until its blobs are deleted too.
+In a hub's cache with neither links nor that list, only hosts that hold the same files share, and not the engine that downloads them. A snapshot that was deleted by hand leaves a model unknown until its blobs are deleted too.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
 Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter.
@@ -126,6 +126,6 @@ An independent review of those changes had `huggingface_hub` 2.9.0 fill caches f
 It found these, each mended with a test that failed before. Nobody else has reviewed those changes.
 
 - A blob in that store, where Xet's files go, is named by another hash, and so passed for edited. The engine that downloaded it shared nothing, and the next did not share with hosts that lack the store. The same held for Git's SHA-256 names.
-- These passed for the commit: edits in a cache without links, edits of every file, a removed file, an edit that was undone during the loading, an edited adapter of vLLM's, and a model from ModelScope whose name was also in the cache.
+- These passed for the commit: edits in a cache without links, edits of every file, a removed file, a link to another blob, an edit that was undone during the loading, an edited adapter of vLLM's, and a model from ModelScope whose name was also in the cache.
   `test_a_copy_of_a_hubs_cache_without_links_is_known_by_its_commit` demanded the first, and was replaced.
 - The test of inotify could fail on a host that was short of instances or watches. It is now skipped there.

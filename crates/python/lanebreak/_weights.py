@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import functools
 import hashlib
+import json
 import operator
 import os
 import re
@@ -61,7 +62,7 @@ class BeforeLoading:
         self.is_seen = False
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
-        self._held: dict[Path, dict[Path, tuple[int, int]]] = {}
+        self._held: dict[Path, dict[Path, object]] = {}
         # Of the files that may be loading now.
         self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
         self._inotifies: dict[tuple[str, str | None], int] = {}
@@ -87,7 +88,7 @@ class BeforeLoading:
                 # One that is yet to be downloaded has no state.
                 self._states[key] = found = commit(source, revision, download_dir)
                 for snapshot in snapshots_of(source, found, download_dir):
-                    self._held[snapshot] = {file: _length_and_time(file) for file in _files_under(snapshot)}
+                    self._held[snapshot] = {file: _length_and_times(file) for file in _files_under(snapshot)}
         with contextlib.suppress(OSError):
             if not (self._follower and self._follower.is_alive()):
                 self._follower = threading.Thread(
@@ -129,7 +130,7 @@ class BeforeLoading:
     def check_held(self, snapshot: Path) -> None:
         """An edit in a hub's cache that is undone leaves the file as the hub has it."""
         for file, before in self._held.get(snapshot, {}).items():
-            if _length_and_time(file) != before:
+            if _length_and_times(file) != before:
                 raise Unidentified(f"{file} has changed since the engine began to load them")
 
     def doubt(self, allowed_plugins: str) -> str | None:
@@ -250,10 +251,18 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
 
 
 def _edited_in(snapshot: Path) -> list[Path]:
-    """The files that may not be the hub's, which in a copy without links is all of them."""
-    files = list(_files_under(snapshot))
+    """The files that may not be the hub's. That is all of them in a copy with neither links nor a list."""
+    # A blob may be a link in its turn, to a file that is named by another hash.
+    files = {file: file.readlink().name if file.is_symlink() else "" for file in _files_under(snapshot)}
+    with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
+        listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
+        for name, entry in listed.items():
+            if snapshot / name in files and _BLOB.fullmatch(
+                blob := entry.get("lfs_sha256") or entry["blob_id"]
+            ):
+                files[snapshot / name] = blob
     with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
-        are_so = readers.map(_is_as_downloaded, files)
+        are_so = readers.map(_is_as_downloaded, files, files.values())
         return [file for file, is_so in zip(files, are_so, strict=True) if not is_so]
 
 
@@ -262,12 +271,9 @@ def _digest_of_edits(snapshot: Path, edited: list[Path]) -> str:
     return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if edited else ""
 
 
-def _is_as_downloaded(file: Path) -> bool:
-    """The hub's library links to a blob that is named by its SHA-256, or as Git would name it.
-
-    That may be a link in its turn, to a file that is named by another hash.
-    """
-    name, git_head = file.readlink().name if file.is_symlink() else "", b"blob %d\0" % file.stat().st_size
+def _is_as_downloaded(file: Path, name: str) -> bool:
+    """The hub names a blob by its SHA-256, or as Git would."""
+    git_head = b"blob %d\0" % file.stat().st_size
     if _COMMIT.fullmatch(name):
         return _digest_of_file(file, hashlib.sha1(git_head, usedforsecurity=False)).hex() == name
     hashes = [hashlib.sha256(), hashlib.sha256(git_head)] if _BLOB.fullmatch(name) else []
@@ -275,8 +281,10 @@ def _is_as_downloaded(file: Path) -> bool:
 
 
 def _check_copy(snapshot: Path, edited: list[Path]) -> None:
-    for file in edited:
-        if max(file.stat().st_ctime_ns, file.lstat().st_ctime_ns) >= _process_start_ns():
+    for file in _files_under(snapshot):
+        written, linked = file.stat().st_ctime_ns, file.lstat().st_ctime_ns
+        # A download makes its link last.
+        if max(written, linked) >= _process_start_ns() and (file in edited or written > linked):
             raise Unidentified(f"{file} has changed since the engine began to start")
     # A file that is removed leaves its blob, and so does each that has taken a link's place.
     blobs = {blob.name for blob in snapshot.parents[1].glob("blobs/*") if _BLOB.fullmatch(blob.name)}
@@ -286,8 +294,8 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
         raise Unidentified(f"a file is gone from {snapshot.parent}, and has left the blob {min(left)}")
 
 
-def _length_and_time(file: Path) -> tuple[int, int]:
-    return (status := file.stat()).st_size, status.st_ctime_ns
+def _length_and_times(file: Path) -> object:
+    return (status := file.stat()).st_size, status.st_ctime_ns, file.lstat().st_ctime_ns
 
 
 def _without_inodes(files: Stamp) -> object:

@@ -2,6 +2,7 @@
 
 import ctypes
 import hashlib
+import json
 import os
 import subprocess
 import sys
@@ -343,9 +344,9 @@ def download(cache, name="model.safetensors", layout="lfs", commit=OLD):
     (copy / "refs/main").write_text(OLD)
     if layout == "xet":
         blob.symlink_to(os.path.relpath(shared, blob.parent))
+    (file if layout == "no links" else blob).write_bytes(content)
     if layout != "no links":
         file.symlink_to(os.path.relpath(blob, file.parent))
-    file.write_bytes(content)
     return file
 
 
@@ -392,6 +393,29 @@ def test_an_edit_in_a_hubs_cache_that_is_undone_as_an_engine_starts_leaves_it_un
     BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
     weights.write_text(old)
     assert identify_in(tmp_path).startswith("unidentified")
+
+
+def test_a_file_that_is_written_after_its_download_or_linked_anew_leaves_a_hubs_model_unknown(
+    engines_start, tmp_path
+):
+    written, linked = download(tmp_path / "a"), download(tmp_path / "b")
+    BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path / "b"))
+    engines_start.now()
+    written.write_bytes(written.read_bytes())
+    turn(linked, linked.readlink())
+    assert [identify_in(tmp_path / host).partition("-")[0] for host in "ab"] == ["unidentified"] * 2
+
+
+@pytest.mark.parametrize("layout", ["lfs", "no links"])
+def test_the_list_of_a_commits_files_says_which_are_the_hubs(engines_start, tmp_path, layout):
+    weights, other = download(tmp_path, layout=layout), download(tmp_path, commit=NEW)
+    entry = {"blob_id": NEW, "lfs_sha256": hashlib.sha256(weights.read_bytes()).hexdigest()}
+    (lists := weights.parents[2] / "trees").mkdir()
+    (lists / f"{OLD}.json").write_text(json.dumps({"files": {weights.name: entry}}))
+    assert identify_in(tmp_path) == OLD
+    weights.rename(other.with_name("kept.safetensors"))
+    weights.symlink_to(other.readlink())
+    assert identify_in(tmp_path).startswith(f"{OLD} edited")
 
 
 @pytest.mark.parametrize("setting", ["VLLM_USE_MODELSCOPE", "SGLANG_USE_MODELSCOPE"])
