@@ -123,7 +123,7 @@ It found these, each mended with a test that failed before.
 - The thread followed files for ever if they were found unknown before they were compared.
 
 An independent review of those changes had `huggingface_hub` 2.9.0 fill caches from a stand-in for a hub: whole, in part, read-only, without links, and with its store of shared blobs.
-It found these, each mended with a test that failed before. Nobody else has reviewed those changes.
+It found these, each mended with a test that failed before. Nobody else has reviewed those changes. With them, `scripts/check-vllm weights mounts` and `scripts/check-sglang` passed, and real engines shared a model and an adapter from a cache with that store.
 
 - A blob in that store, where Xet's files go, is named by another hash, and so passed for edited. The engine that downloaded it shared nothing, and the next did not share with hosts that lack the store. The same held for Git's SHA-256 names.
 - These passed for the commit: edits in a cache without links, edits of every file, a removed file, a link to another blob, an edit that was undone during the loading, an edited adapter of vLLM's, and a model from ModelScope whose name was also in the cache.
