@@ -1,14 +1,14 @@
 # The verdict on each promise
 
-An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 48 bugs that were open when this was written.
+An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 51 bugs that were open when this was written.
 
-**88 held, 7 held in part, 33 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
+**87 held, 7 held in part, 34 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
 
 | Verdict | Means | Promises |
 |---|---|---|
 | Held | What judges it passed, and no open bug breaks it. That is evidence, and no proof | The rest |
 | Held in part | Likewise, but nothing judges the clause that its row names | P27, P34, P107, P112, P113, P119, P130 |
-| **Broken** | An open bug breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P31, P40, P49, P51, P57, P59, P61, P64, P65, P66, P78, P79, P81, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
+| **Broken** | An open bug breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P31, P40, P49, P51, P57, P59, P61, P64, P65, P66, P78, P79, P81, P83, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
 | Not judged | Nothing that was run judges it | P76, P111 |
 
 *Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed, but for two of the black box's, under P31 and W5.
@@ -47,7 +47,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P20 | A step's results | Held | Audit: `whole.response` |
 | P21 | No stall of 500 ms | **Broken**: [a lost call](bug-lost-call-waits-for-its-retry.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md), [a burst of short calls](bug-burst-of-short-messages-waits.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md) | Audit: `moves.stall`, `moves.short` |
 | P22 | What fits gets no errors | **Broken**: [steady pushes](bug-steady-pushes-collapse-a-busy-receiver.md), [a backlog of pages](bug-a-backlog-of-pages-feeds-itself.md), [overlapping bursts](bug-bursts-that-run-into-each-other-are-refused.md), [hanging lookups](bug-a-new-name-waits-while-4096-lookups-hang.md), [slow senders](bug-slow-senders-keep-a-fast-one-out.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md), [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [a long path](bug-a-long-path-sheds-calls-after-an-overload.md), [a pressed host](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md), [a lossy caller](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md), [hasty long requests](bug-hasty-long-requests-take-short-calls-room.md), [slow handlers](bug-slow-handlers-keep-a-cut-window-small.md), [a very slow bottleneck](bug-turns-fill-a-very-slow-bottleneck.md), [a full port](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Audit: `moves.needless`. Programs: `exchange.needless`, `pages.needless` |
-| P23 | An overload finishes what fits | **Broken**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Audit: `moves.overload` |
+| P23 | An overload finishes what fits | **Broken**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md), [a crowd of transfers](bug-a-crowd-of-transfers-wastes-a-slow-link.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Audit: `moves.overload` |
 | P24 | A known rate refuses the fewest at once | Held | Test: `what_cannot_fit_at_the_stated_rate_is_refused_at_once_and_no_more`. Black box: `excess_is_refused_at_once` |
 | P25 | Steps are shed whole, and others go on | **Broken**: [a deep port](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md), [a shallow port](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md), [a hidden overflow](bug-jitter-hides-an-overflowing-port.md), [an overload of larger calls](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), [unknown in an overload](bug-an-overload-leaves-more-calls-unknown.md) | Test: `an_overload_sheds_whole_steps_that_cross_the_bottleneck_and_no_others` |
 | P26 | Tower, and any executor | Held | Tests: `tower_layers_wrap_both_sides`, `a_call_ends_on_another_executor_inside_a_tokio_task` |
@@ -105,11 +105,11 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P58 | It is on disk | Held | Programs: `object.durable`. On ext4, with a copied image for the loss of power |
 | P59 | One version | **Broken**: [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Audit: `transfer.whole`. Test: `a_file_that_is_written_to_while_it_is_pushed_is_not_delivered` |
 | P60 | No push replaces a later one | Held | Audit: `transfer.fence`. Programs: `object.fence` |
-| P61 | A push goes on | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md) | Audit: `transfer.needless`. Programs: `object.needless` |
+| P61 | A push goes on | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.needless`. Programs: `object.needless` |
 | P62 | Only what differs is sent again | Held | Programs: `object.resumes` |
 | P63 | A quick restart is no error | Held | Audit: `transfer.needless`. Programs: `object.needless` |
 | P64 | Load is no error | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.needless`. Programs: `object.needless` |
-| P65 | Silence fails it | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Audit: `transfer.silence`. Programs: `object.silence`, `object.stalled` |
+| P65 | Silence fails it | **Broken**: [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Audit: `transfer.silence`. Programs: `object.silence`, `object.stalled` |
 | P66 | Nothing outside the folder | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Programs: `check.confined` |
 | P67 | Cancelling stops it | Held | Audit: `transfer.silence`. Programs: `check.still` |
 
@@ -135,10 +135,10 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P78 | Messages whole and in order | **Broken**: [a cut upload](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.order`. Programs: `exchange.order`. The bug's 16 false bytes |
 | P79 | A cut never looks complete | **Broken**: [a cut upload](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.complete`. Programs: `exchange.complete`, `exchange.upload` |
 | P80 | It ends at its deadline | Held | Audit: `grpc.timeout`. Programs: `exchange.timeout` |
-| P81 | It lasts while both ends live | **Broken**: [a saturated thread](bug-streams-end-on-a-saturated-thread.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The bug was shown only in the streams beneath |
+| P81 | It lasts while both ends live | **Broken**: [a saturated thread](bug-streams-end-on-a-saturated-thread.md), [a blocked only thread](bug-a-long-call-dies-if-it-blocks-its-only-thread.md), [an upload's very long message](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.needless`. Programs: `exchange.needless`. The first two bugs were shown only in the streams beneath |
 | P82 | Silence ends it in 2 s | Held | Audit: `grpc.silence`. Programs: `exchange.silence`, `exchange.dropped` |
-| P83 | Four kinds, with metadata | Held | Audit: `grpc.cancel`. Programs: `check.metadata` |
-| P84 | A reader holds back its writer | **Broken**: [shared connections](bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |
+| P83 | Four kinds, with metadata | **Broken**: [an upload's deadline](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Audit: `grpc.cancel`. Programs: `check.metadata`. Only behind `proxy out`, where the handler is told of 1.2 s too much |
+| P84 | A reader holds back its writer | **Broken**: [shared connections](bug-calls-that-share-a-connection-stall-each-other.md), [an upload's very long message](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Programs: `exchange.apart`. Test: `a_client_that_does_not_read_holds_back_its_handler_and_no_other` |
 | P85 | Statuses are as in the guide | **Broken**: [a long message](bug-a-failure-in-a-long-message-was-internal.md) | Audit: `grpc.once`. Programs: `exchange.reason` |
 | P86 | All that through the proxies | **Broken**: [a cut upload](bug-grpcio-took-a-cut-upload-for-a-whole-one.md), [a long message](bug-a-failure-in-a-long-message-was-internal.md), [a saturated thread](bug-streams-end-on-a-saturated-thread.md), [shared connections](bug-calls-that-share-a-connection-stall-each-other.md) | Programs: `exchange.*`, `process.drains`. Test: `grpc_go_passes_its_interop_cases_through_the_proxies` |
 
@@ -153,7 +153,7 @@ No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost
 | P91 | A waiting request is not executed | Held | Audit: `once.not-executed`, `handler.start`. Programs: `exchange.start` |
 | P92 | Lists and `Pages` | Held | Audit: `whole.*`. Tests: `test_pages_of_one_array_arrive_in_other_pages_and_the_rest_are_untouched`, `test_a_buffer_that_cannot_be_used_in_place_is_refused_and_not_copied` |
 | P93 | Streams keep P45 to P55 | **Broken**: [a saturated thread](bug-streams-end-on-a-saturated-thread.md) | Programs: `exchange.*`. [By hand](the-last-audit.md#by-hand). The bug was shown only in the streams beneath |
-| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
+| P94 | Transfers keep P56 to P67 | **Broken**: [a server that cannot look](bug-a-server-that-cannot-look-misses-a-mount.md), [a renamed folder](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md), [a memory map](bug-bytes-changed-back-through-a-map-go-unnoticed.md), [long load or a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md), [an orphan's lock](bug-an-orphan-keeps-a-draft-locked.md) | Programs: `object.*`, `check.still`. The bugs were shown in the transfers beneath |
 | P95 | The GIL, threads and Ctrl-C | Held | Tests: `test_the_lanes_move_and_drop_buffers_while_the_gil_is_held`, `test_ctrl_c_interrupts_a_call_and_frees_its_buffer`. Audit: `whole.*` |
 | P96 | Exits and forks | Held | Programs: `check.fork`. Test: `test_the_interpreter_exits_cleanly_with_calls_and_handlers_under_way` |
 
@@ -224,7 +224,7 @@ Each was an excuse in the guides. *Gone* means that no open bug shows it, and th
 | W5 | Half of what fits | **Remains**: [an unknown rate](bug-an-overloaded-receiver-finishes-less-than-fits.md) | The scene `overload`. Black box: `most_of_what_fits_finishes` |
 | W6 | Busy cores with loss refuse a long message | Gone | The scene `pulls` |
 | W7 | Near saturation, calls wait and are shed | **Remains**: [a relapse](bug-a-shrunk-relapse-sheds-steps.md), [a lost call](bug-lost-call-waits-for-its-retry.md) | The scenes `behind` and `busy` |
-| W8 | Loss or jitter holds short calls back | **Remains**: [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md) | The scene `loss` |
+| W8 | Loss or jitter holds short calls back | **Remains**: [heavy loss](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md), [long jitter](bug-half-a-second-of-ambient-delay-sheds-calls.md), [jitter at every port](bug-jitter-at-every-port-stalls-messages.md), [a little loss](bug-a-little-loss-sheds-calls-of-several-packets.md) | The scene `loss` |
 | W9 | A server that is behind loses sessions | Gone | The scene `behind` |
 | W10 | Bursts wait over 500 ms | **Remains**: [a burst of short calls](bug-burst-of-short-messages-waits.md), [little memory](bug-a-backlog-beyond-the-memory-stalls.md) | The scene `burst` |
 | W11 | A suspect behind a dead path | **Remains**: [many suspects](bug-one-of-many-suspects-returns-late.md) | The scene `suspect` |
