@@ -153,6 +153,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 
 | Entry | About | Overtaken by |
 |---|---|---|
+| [Where the fixes ended](where-the-fixes-ended.md) | **The account of the final code**: the promises, the open bugs, the costs and the original reproductions | |
 | [The promises](the-promises.md) | The 130 promises of 416700f, as an independent review listed them. `lab/audit` judges by this list | |
 | [An audit after the first fixes](audit-after-the-first-fixes.md) | Real processes under faults, judged against that list | |
 | [A third search of streams and gRPC](a-third-search-of-streams.md) | A reading, and a stress with an oracle under kills, pauses and loss | |
@@ -167,7 +168,7 @@ and [the thread that waits does the work](the-thread-that-waits.md). An entry th
 | [Long messages on busy, lossy hosts](long-messages-on-busy-lossy-hosts.md) | A known limit that could no longer be reproduced | |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | Speed, availability and formats, against 416700f | in part, [what the second fixes cost](what-the-second-fixes-cost.md) |
 | [What the second fixes cost](what-the-second-fixes-cost.md) | The same, for wire version 2 | in part, [what the third fixes cost](what-the-third-fixes-cost.md) |
-| [What the third fixes cost](what-the-third-fixes-cost.md) | The same, on a calm machine and on a contended one | |
+| [What the third fixes cost](what-the-third-fixes-cost.md) | The same, on a calm machine and on a contended one | in part, [where the fixes ended](where-the-fixes-ended.md) |
 | [An audit of the last fixes](audit-of-the-last-fixes.md) | Six separate, busy VMs under faults, with TCP and plain timers beside them. Loss broke Moves. Repeated on the mended code, Moves holds and Ends is still overrun | |
 | [A third search of the protocol](a-third-search-of-the-protocol.md) | Wire version 2, read for wrong answers: none, but four lesser bugs. The model and the swarm now close servers | |
 | [A last search](a-last-search.md) | What follows a cancellation in streams, tonic and the cache: two wrong answers, both mended | |

@@ -57,6 +57,7 @@ Pushed pages failed none, for 5,304 and 25,805.
 The whole scenario then ran on 32 idle cores, on random seeds. Plain hosts failed no call in six runs. Tuned ones failed none in 14 runs of 16, 279 in one and 4,797 in another, so this stays open.
 
 [Later](what-the-third-fixes-cost.md) one tuned run of four failed calls on a calm machine. While a hypervisor took the cores away, all four tuned runs did, and one plain run of four.
+[On the final code](where-the-fixes-ended.md#speed) four calm runs of each failed none. While a hypervisor took about a quarter of the cores, tuned runs failed 23 to 81% of their calls, and four plain runs of five failed some, as did all five of `incast`. TCP was not run there.
 
 ## An attempt that was undone: ignoring marks while the link has room
 
