@@ -28,3 +28,23 @@ None of the 100,000 seeds of the swarm fails. None of the 1,015 loads has an err
 
 At cc55e22, a little earlier, each fuzzer ran for ten minutes and found nothing: `insider` 103,989 inputs, `outsider` 43,769, and `parser` 118 million.
 Each of the 59 planted bugs was caught by a test (`QUICK=1 lab/planted/run`), in three runs on commits from c88de13 on. One patch no longer built, and one kept four tests from ending, so the script now stops those.
+
+## The last runs
+
+These ran at ca30a83, with overflow checks. The seeds are new again.
+
+    lanebreak survey --seeds 9300..9445             # and likewise from 10009300 and so on to 60009300
+    lanebreak swarm --seeds 93300000..93320000      # and likewise in each of its four later ranges
+
+None of the 100,000 seeds of the swarm fails. Of the 1,015 loads, **two have errors and two stall for 500 ms or more**. All four do the same at 8abcd68a.
+
+| Seed | Conditions | What happens | Bug |
+|---|---|---|---|
+| 10009310 | A busy core and a neighbour | 12 pulls and 2 pushes fail | [A pressed host yields its link](bug-a-pressed-host-yields-to-a-neighbours-queue.md) |
+| 30009396 | Jitter and a neighbour | 3 pushes are not executed | [A neighbour's marks](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) |
+| 30009384 | Jitter | Without its bulk, a stall of 603 ms | [Jitter at every port](bug-jitter-at-every-port-stalls-messages.md#three-more) |
+| 60009375 | Jitter and a pause | Without its bulk, a stall of 555 ms | The same |
+
+The first two bugs were found here. In the lab, TCP fails more calls of those two loads, so they may not fit.
+
+Each fuzzer ran for ten minutes and found nothing: `insider` 142,285 inputs, `outsider` 92,248, and `parser` 115 million.

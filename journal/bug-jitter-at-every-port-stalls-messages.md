@@ -59,3 +59,12 @@ In 30008084 answers just over 50 ms cut it to one, as in the two seeds above. 60
 | The share of losses is taken over at least 64 answers | 166 | 954 | not run | not run |
 
 None was kept.
+
+## Three more
+
+[Another thousand loads](a-thousand-generated-loads.md#the-last-runs) have two such stalls, both with their bulk left out, and the same at 8abcd68a. Neither loses a packet, and both are waits for the caller's window.
+
+- 30009384 stalls for 603 ms, with 30 ms of jitter at every port. Answers just over the target cut the window to about ten, and a burst of calls follows. In the lab, `tcp-dscp` ended every call within 0.51 s.
+- 60009375 stalls for 555 ms, with 27 ms. A quiet caller's window stays at one for half a second. It barely fits, if at all: `tcp-dscp` took 1.23 s. With twelve other draws it stalls in five, and at 3947977a in three.
+
+30009501, with 15 ms beside a neighbour and a busy core, stalls for 515 ms, as it does at 8abcd68a. It was not traced.

@@ -1,6 +1,6 @@
 # Where the fixes ended
 
-Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 242 bugs. **191 are mended, and 51 are open.**
+Independent reviews of 416700f reproduced 105 findings. Mending them, attacking each fix and searching again brought the journal to 244 bugs. **191 are mended, and 53 are open.**
 This entry is the account of the final code: [the promises](#the-promises), [the open bugs](#the-open-bugs), [the costs](#what-the-fixes-cost) and [the first 105](#the-original-reproductions). [The index](README.md#mended-bugs) lists each mended bug.
 
 ## The promises
@@ -48,6 +48,8 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | Four cures were built, and each harmed another load |
 | [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | Mended up to 80 ms of path |
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Three more changes were no better |
+| [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | A cure was built. It mends the load, but trips one test, and was found too late to be reviewed |
+| [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |

@@ -1,7 +1,9 @@
 //! Long messages that fit get no errors, and none waits 500 ms (the promise Moves). Hosts have no settings.
 
 use lanebreak_sim::{Hosts, Options, simulate};
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload};
+use lanebreak_workload::{
+    Action, Fault, History, Host, MS, Row, SECOND, Target, Topology, US, Workload, scenarios,
+};
 use rayon::prelude::*;
 
 const MB: u32 = 1_000_000;
@@ -185,6 +187,37 @@ fn a_sender_with_jitter_keeps_moving_beside_one_without() {
         "a wait of",
         || {
             judge(&[1, 2, 3], |&seed| wait(100_000, seed));
+        },
+    );
+}
+
+fn assert_generated_load_has_no_errors(seed: u64) {
+    let history =
+        simulate(&scenarios::generate(seed), Options { seed, ..crate::loads::COLD }, |_| ()).unwrap();
+    let failed = errors(&history);
+    assert!(failed == 0, "{failed} calls failed");
+}
+
+/// Rules B4 and B5. The neighbour keeps 14 ms of queue, and the host is pressed before it has learned that.
+#[test]
+fn long_messages_get_through_beside_a_neighbour_at_a_busy_host() {
+    lanebreak_test_support::expect_failure(
+        "bug-a-pressed-host-yields-to-a-neighbours-queue",
+        "calls failed",
+        || {
+            assert_generated_load_has_no_errors(10_009_310);
+        },
+    );
+}
+
+/// Rule B1. The neighbour's queue lies around the threshold for marks, and one sender of eleven has 17 ms of jitter.
+#[test]
+fn long_messages_get_through_beside_a_neighbour_from_a_sender_with_jitter() {
+    lanebreak_test_support::expect_failure(
+        "bug-a-neighbours-marks-starve-a-sender-with-jitter",
+        "calls failed",
+        || {
+            assert_generated_load_has_no_errors(30_009_396);
         },
     );
 }
