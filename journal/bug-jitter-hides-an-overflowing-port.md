@@ -50,4 +50,4 @@ A second independent review checked that change (3f8a63d5) on forty new seeds, a
 But what remains is worse than the table says: of 51 seeds, three leave over 1,000 calls unknown at 2 ms, and one at 3 ms. Seed 7 leaves 10,566 and 3,184.
 
 A later review found two loads in which it still shows on each of sixteen seeds, amid 3 ms of jitter. Where nine servers overflow their caller's port with responses of 4 KB, 85% of the calls end unknown; with one such server none does.
-Where requests overflow a port whose link also loses 25% each way, 66% do. Neither was traced. The first is an expected failure, `jitter_does_not_hide_a_port_that_responses_overflow`.
+Where requests overflow a port whose link also loses 25% each way, 66% do. Neither was traced. The first is an expected failure, `jitter_does_not_hide_a_port_that_responses_overflow`. It is probably [the bug of calls of over 2 KB](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), since a cure for that mends it too.

@@ -43,6 +43,31 @@ The entries of their bugs have earlier verdicts on the tests of [stopped turns](
 **The simulator's ends of calls** now [pass its backlog](bug-simulated-calls-end-late-behind-a-backlog.md). Its checker and limits are unchanged, and the old order was one that the library no longer has.
 But the library lets up to 30 requests a worker go first, and the model none. So the simulator can no longer show a call that ends late for its runtime's sake. Only `api/deadlines.rs`, `healing.rs` and the audit can.
 
+## From 416700f to 8abcd68
+
+Another independent review read, at 8abcd68, the 24 test files of 416700f that had lost lines. No limit was loosened, and no seed changed. `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing` and the shrunk `relapse` keep theirs, as expected failures.
+The insider's new attacks changed what its seeds play. The one narrower check, of a waiter that is stopped in the middle of a turn, has since been [restored](#weaker).
+
+## Since 8abcd68
+
+A last one, by someone who wrote none of them, read every changed line of the tests, the snapshot, the checkers and the lab. It ran nothing. No file was deleted, and no limit or seed of a test changed. Three tests have another setup, and come first.
+
+| Check | Verdict |
+|---|---|
+| `a_draft_is_free_when_its_process_has_died_though_a_child_of_that_lives` | Its mark is gone, and it demands the same. It now waits until the child has begun to run, since only then does that close its copy. A transfer waits out that moment |
+| `a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` | Its mark is gone. It has 18 cases for one, and also demands that the commit fails. Its file now lies one folder down, and the old layout is in the test of a folder that is copied back |
+| `test_files_that_change_as_an_engine_starts_equal_none_though_their_clock_is_behind` | Its mark is gone, and it has six changes for one. It now has the plugin's look first, which the fixture `engines_start` also feigns. New tests demand that weights are unknown without it |
+| The two tests of a closed cache's descriptors | Stricter. They waited 5 and 10 s, and Rust's allowed some to stay. Both now demand none, at once |
+| `any_one_packet_of_a_goodbye_spares_the_next_call`, the test of a mount over a served folder, `kept_tests.rs`, the tests of a stopped turn | The old cases, and more |
+| Four tests of a paused caller in `fitting.rs`, and `test_a_closed_endpoint_keeps_no_descriptors` | Marks are gone, with the same loads and seeds. Two new expected failures have the seeds that still fail |
+| `test_an_upload_that_is_cut_does_not_look_complete` | It is newly marked, but only for grpcio 1.49, and the tests pin 1.86.1 |
+| The table of simulated scenarios | `chaos` has 734 errors for 733, [a stated cost](bug-a-call-that-waited-was-withdrawn-too-late.md#cost) |
+| Three planted bugs | They plant the same, in code that had changed |
+| The lab's tuned hosts | A thread that [had no seat](bug-a-tuned-host-had-no-seat-for-an-added-thread.md) shares one, where it panicked. No checker changed |
+| The rest | Only signatures, shared functions and new cases |
+
+One guide had lost a figure: that a waiting message tries a path each 47 ms. It has it again, with a link to the open bug.
+
 ## The guides
 
 | Was added | Now |
