@@ -12,8 +12,8 @@ This entry is the account of the final code: [the promises](#the-promises), [the
 | Whole | Held |
 | Once | Held |
 | Ends | **Broken**, by up to about 40 ms, at a crowded caller when a partition heals |
-| Fast | **Broken** where threads wake late, or the switch has no priorities. `lab incast` kept it in four calm runs of four |
-| Moves | **Broken** by most of the open bugs: overloads, loss, jitter and busy cores can stall messages, or fail calls that fit |
+| Fast | **Broken** where threads wake late, the switch has no priorities, or a bottleneck is very slow. `lab incast` kept it in four calm runs of four |
+| Moves | **Broken** by about half of the open bugs: overloads, loss, jitter and busy cores can stall messages, or fail calls that fit |
 
 Above calls, two bugs can still lose a file and three can give a wrong answer. They come first below.
 
@@ -28,56 +28,56 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise. A plain `rename` checks only names |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. When no process lives to write a cut, only grpcio can mend it |
-| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages are written back. The entry shows that no fix is possible elsewhere |
-| [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible, and what was not built |
+| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages are written back. Refusing mapped files was built and undone, and the entry shows that no fix is possible on tmpfs. Sandboxes, volatile overlays and other hosts' writes had no attempt of their own |
+| [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Some edits in a hub's cache were **not attempted** |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
-| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Three cures were built. **One cures nearly all of it in the simulator**, but is not in the code: it was found too late to be reviewed |
+| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Three changes were built. **One cures nearly all of it in the simulator**, but is not in the code: it has had no independent review, and no run on real processes |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
-| [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. The best halved it, and failed five other tests |
-| [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | Mended in part. It fails fewer calls than at 416700f on other seeds |
+| [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |
+| [The shrunk `relapse` sheds steps, which its scenario does not allow](bug-a-shrunk-relapse-sheds-steps.md) | A rise that other fixes had caused is mended. Further rules were built, and gained little or left more calls unknown |
 | [Bursts of long requests that run into each other are refused in part](bug-bursts-that-run-into-each-other-are-refused.md) | Five rules were built. Two pass its test, and fail longer runs of bursts |
 | [Long requests that have no time to wait get the same caller's short calls refused](bug-hasty-long-requests-take-short-calls-room.md) | Two rules were built, and each harmed another load |
 | [Behind a bottleneck of 200 Mbit/s or less, a host that knows a faster link fills it with turns](bug-turns-fill-a-very-slow-bottleneck.md) | Removing the floor cured the errors, and lengthened other stalls |
 | [While 4,096 different names hang in the resolver, a call by a new name fails](bug-a-new-name-waits-while-4096-lookups-hang.md) | Mended in part. Three ways to take a thread back were tried outside the library |
 | [Senders that keep their own slow link full get a long message from a fast one refused](bug-slow-senders-keep-a-fast-one-out.md) | Mended in part. The fix can fail the slow senders |
 | [Ambient delay of about half a second still sheds calls](bug-half-a-second-of-ambient-delay-sheds-calls.md) | Mended in part. Further rules helped at one delay and harmed at another |
-| [After a cut, a window that slow handlers fill opens too slowly, and calls are shed](bug-slow-handlers-keep-a-cut-window-small.md) | Three rules were built, and each harmed an overload or a recovery |
+| [After a cut, a window that slow handlers fill opens too slowly, and calls are shed](bug-slow-handlers-keep-a-cut-window-small.md) | Three rules were built, and each harmed an overload |
 | [Heavy loss amid jitter passes for an overflow, and calls are shed](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) | Caused by another fix. A cure was built and undone, since it hid real overflows |
 | [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | Mended in part. The last fix had to be narrowed |
-| [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | Four cures were built, and each harmed another load |
-| [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | Mended up to 80 ms of path |
-| [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Three more changes were no better |
-| [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | A cure was built. It mends the load, but trips one test, and was found too late to be reviewed |
+| [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | Six rules were built, and each harmed another load or cured too little |
+| [On a long path, calls are still shed seconds after an overload](bug-a-long-path-sheds-calls-after-an-overload.md) | Mended up to 80 ms of path, and nearly at 150. A cure for the case of jitter harmed another load |
+| [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
+| [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | A cure was built. It mends the load, but trips one test, and has had no review |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |
-| [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | An earlier retry gained nothing. In part of it the link allows no cure |
-| [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Several cuts were built. They cured a third of the loads, and could slow a healthy sender |
+| [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | Earlier retries, other budgets and more room for retries were built, and cured no case. In part of it the link allows no cure |
+| [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Several cuts were built. The best cured a third of the loads that stalled, and a healthy sender could be slowed |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | Two cures were built. One passes its test, at three times the processor time, and fails other loads |
 | [Thousands of long messages that wait for memory can go over 500 ms without a byte](bug-a-backlog-beyond-the-memory-stalls.md) | Two constants were changed, and each harmed other loads |
-| [Grants overflow the port](bug-grants-overflow-the-port.md) | Mended but for some hundreds of packets, for tens of thousands |
-| [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Mended in part. A shared window was built, and slowed a slow disk twelvefold |
-| [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | Caused by the fix for pages. Turns every 47 ms brought that collapse back |
+| [Grants overflow the port](bug-grants-overflow-the-port.md) | Mended in part. Some hundreds of packets are still lost on idle cores, and about 2,000 on busy ones. Three more rules did not reach the aim |
+| [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Mended in part. A shared window was built. It fell short, or else slowed pushes to a slow disk twelvefold |
+| [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | Caused by the fix for pages. Turns every 47 ms were built, and failed three quarters of a burst at a busy host |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | Several rules were built, and none met the aims |
-| [An overload of short calls of over 2 KB is not shed](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | A cure was built, and breaks the test that a large head gets through |
-| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. The case of responses of several packets was **not traced or attempted** |
-| [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | Caused in part by other fixes. Several rules were built, and each brought another bug back |
-| [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | Mended in part. No further rule helped on every seed |
-| [The short calls of `incast` miss Fast on plain hosts, and without priority queues](bug-an-incast-misses-fast.md) | Traced to late wakings, as at 416700f. Polling made it worse. The case without priorities was **not attempted** |
+| [An overload of short calls of over 2 KB is not shed](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Two cures were built. One breaks the test that a large head gets through, and the other queues small calls behind larger ones |
+| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. What is left was not traced. A cure for calls of over 2 KB, which was not kept, also mends the case of responses. The case of a link that loses a quarter of its packets was **not attempted** |
+| [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | Caused in part by other fixes. Several rules were built, and each gained little or harmed another load |
+| [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | Mended in part. Further rules helped some seeds and harmed others, or looked like chance |
+| [The short calls of `incast` miss Fast on plain hosts, and without priority queues](bug-an-incast-misses-fast.md) | Traced to late wakings in the simulator, and no worse than at 416700f. Polling, built only there, made it worse. The case of tuned hosts without priorities was **not attempted** |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | Mended in part. Handshakes for all calls add to the bottleneck |
 | [A failure in the middle of a long message reaches the client as `INTERNAL`](bug-a-failure-in-a-long-message-was-internal.md) | Mended in part. A reset lost the status, and each other way breaks another promise |
 | [Short of descriptors, calls through `proxy out` can stall each other](bug-calls-that-share-a-connection-stall-each-other.md) | Refusing to share was built, and fails calls that could be served |
 | [A long call fails if its handler begins by blocking its runtime's only thread](bug-a-long-call-dies-if-it-blocks-its-only-thread.md) | A cure was built, and doubles the calls of every quick one |
-| [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. A lock in a memory map was not built |
+| [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | Mended for an ordinary `fork`. The rest was **not attempted**: a lock in a memory map would not close all of it |
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
-| [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. The rest is the price of working behind NAT |
-| [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were built. They trip the shrunk relapse, break rule K7 or need a server that lingers |
-| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended in part. A larger margin only moves the limit |
+| [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
+| [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
+| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended in part. The rest was **not attempted**: a larger margin would only move the limit, and a caller's own verdict would mend only a part |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Mended for one lost packet. With all lost it cannot be told from a crash |
 | [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | Quicker probes were built, and break the bound on packets to dead peers |
-| [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | Mended in part. Three more attempts each harmed another load |
+| [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | Mended in part. Of three more attempts two gained little or nothing, and one harmed another load |
 
 ## What the fixes cost
 
@@ -115,40 +115,47 @@ Five more rounds, at ca30a83, met a hypervisor that kept the cores waiting for 2
 | with tuned hosts: failed calls | 24,000 to 26,200 | 6,300 to 22,400 |
 | runs with a stall of 500 ms | 2 | 2 |
 
-Elsewhere, each measured once, in a test build or on a busy machine:
+Elsewhere, from a few runs each, in a test build or on a busy machine:
 
 - Small gRPC calls through the proxies are about 15% fewer, and uploads of long messages to grpcio take 9 to 31% longer.
-- A Tokio handler on a runtime that is full of other tasks serves about a quarter fewer calls.
-- A push from tmpfs takes half as long again. Committing 2,000 small files there takes 0.2 to 0.4 s, for 0.1. On ext4 it takes no longer.
-- An engine with a connector hashes its weights as it starts, twice if they are local: about 180 s of a core for 140 GB, in each rank that loads them. Any vLLM or SGLang beside the package imports its plugin, in about 30 ms.
+- A Tokio handler on a runtime that is full of other tasks serves about a quarter fewer calls. A slow one serves [up to two thirds fewer](bug-calls-end-late-when-a-partition-heals.md#cost) while a task of that runtime waits for a call.
+- A push from tmpfs takes half as long again. Committing 2,000 small files there takes 0.2 to 0.4 s, for 0.1. On ext4 that takes no longer.
+- An engine with a connector hashes its weights as it starts, twice if they are local and once if they are a hub's. At the measured 1.5 GB/s, twice 140 GB is about 180 s of a core, in each rank that loads them. Any vLLM or SGLang beside the package imports its plugin, in about 30 ms.
+
+Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptors.md#cost) for each system call, and [a second rename](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md#cost) in each commit, which on a mounted object store is a second copy.
 
 ### Availability
 
 | What got worse | Entry |
 |---|---|
-| A server must be restarted after its folder is renamed or mounted over. One that may not look at its path needs `/proc` | [entry](bug-a-server-that-cannot-look-misses-a-mount.md) |
+| A server must be restarted after its folder is renamed or mounted over. One that may not look at its path needs `/proc`, and after `chroot` an `inotify` instance | [entry](bug-a-server-that-cannot-look-misses-a-mount.md) |
 | A push whose order among its rivals cannot be known fails | [entry](bug-an-earlier-push-inherited-a-later-ones-object.md) |
 | A transfer that gets nothing through ends after ten minutes or an hour, even if load is the cause | [entry](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) |
 | `proxy out` refuses uploads to gRPC's C core in a sandbox that forbids its standby, and cuts one before a message of over 16 MiB that finds no room. One of over 1,040 MiB always fails. `--no-standby` lets both pass | [entry](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
+| The handler of such an upload is told of 1.2 s more than it has | [entry](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) |
 | A gRPC server that ignores `proxy out` for 1.4 s loses its open calls | [entry](bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) |
-| Weights that cannot be identified share no KV without a `weights_tag` | [entry](bug-engines-share-kv-across-a-small-change-of-weights.md) |
+| Weights that cannot be identified share no KV without a `weights_tag`. That includes all that the plugin did not see, as under SGLang with Ray, or a `VLLM_PLUGINS` that leaves it out | [entry](bug-engines-share-kv-across-a-small-change-of-weights.md) |
 | With a quarter of packets lost amid jitter, most short calls can be shed | [entry](bug-heavy-loss-amid-jitter-passes-for-an-overflow.md) |
 | Some overloads leave more calls *unknown*: five times as many at callers that are paused half the time | [entry](bug-an-overload-leaves-more-calls-unknown.md) |
+| A caller that is behind with its timers leaves about an eighth more calls *unknown* | [entry](bug-calls-end-late-when-a-partition-heals.md) |
+| A long request that has waited, and would have become whole in its last 15 ms, ends *not executed* | [entry](bug-a-call-that-waited-was-withdrawn-too-late.md) |
 | Letting fast senders in can fail the calls of slow ones | [entry](bug-slow-senders-keep-a-fast-one-out.md) |
 | Behind a lasting backlog a message gets a packet every 150 to 360 ms, for 50 | [entry](bug-turns-are-rare-behind-a-lasting-backlog.md) |
 | A crowd of transfers uses less of a slow link | [entry](bug-a-crowd-of-transfers-wastes-a-slow-link.md) |
+| A child of `fork` cannot write to a draft that its parent opened | [entry](bug-an-orphan-keeps-a-draft-locked.md) |
 | Behind source NAT a new session waits 100 to 300 ms | [entry](bug-a-rewritten-address-failed-calls-with-short-timeouts.md) |
 | A drain can take two seconds longer | [entry](bug-a-drain-did-not-wait-for-one-way-handlers.md) |
 | An endpoint may hold 224 MiB more | [entry](bug-a-burst-of-answers-is-refused.md) |
 
 ### Formats
 
-The wire is version 2, and does not talk to version 1. The calls of streams and transfers have changed, as have the connectors' keys, so their caches start cold once. A draft has a second name for the instant of its commit.
+The wire is version 2, and does not talk to version 1. The calls of streams and transfers have changed, as have the connectors' keys, so their caches start cold once. A goodbye is four packets, for one. A draft has a second name for the instant of its commit.
 Two settings were added as ways round the refusals above: `weights_tag` and `proxy out --no-standby`. [The changelog](../CHANGELOG.md#mended-after-independent-reviews) has each change.
 
 ## The original reproductions
 
 The reviews' own tests, 97 of them, ran once and unchanged at 4485740: **93 hold, and four fail.** Two of those speak to a stream in the old envelope, and hold once they use the new one, with no assertion changed. The other two are open bugs.
+In the run with that envelope, **streams-4 failed once, for no known cause**: [see its note](bug-streams-end-on-a-saturated-thread.md#one-that-was-not-explained).
 The remaining eight are commands, and scenes of [the last audit](the-last-audit.md). A reproduction can hold while its bug stays open for a neighbouring case: 95 findings are mended, and 10 have an open entry.
 
 | Finding | Its reproduction | Its entries |
@@ -170,7 +177,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | streams-1 | holds | [`proxy in` dropped a client's connection, and a retry ran a handler twice](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md): mended |
 | streams-2 | holds | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md): mended |
 | streams-3 | holds | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md): mended |
-| streams-4 | holds | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md): mended |
+| streams-4 | holds, but **failed in one run** of 119 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md): mended |
 | streams-5 | holds | [A cut item was delivered as whole when a `Receiver` was passed on](bug-a-cut-item-was-passed-on-as-whole.md): mended |
 | streams-6 | holds | [A handler that called `finish()` was dropped, and its client was told that all went well](bug-a-handler-that-finished-its-responses-was-dropped.md): mended |
 | streams-7 | holds | [One call made a gRPC server allocate 73 times its length, and another made it panic](bug-one-call-made-a-grpc-server-allocate-or-panic.md): mended |
