@@ -9,6 +9,7 @@ Status: open
 `lab/blackbox/run.py tuned-overload` finished under 85% of what fitted in 4 floods of 10, and 5 of 8 at worst. In the simulator, 7 of 40 floods finish 4 shards where 5 fit, or 5 where 6 do.
 The older figure, half of what fits, did not show there.
 In [a later audit](audit-after-the-second-fixes.md#the-black-box) it was 3 floods of 10, and 7 of 10 with plain hosts, which finished 80% at worst.
+In [the last audit](the-last-audit.md#each-layer-of-the-black-box), with tuned hosts on six cores, it was all 30 floods. They finished 54% of what fitted by the gauge, and 2 of 8 at worst. What the relay carried in those was not looked at.
 
 ## Cause
 

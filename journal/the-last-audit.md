@@ -1,7 +1,51 @@
 # The last audit
 
 An independent review, by someone who wrote none of the library, ran [the audit](../lab/audit/README.md) and the black box against [the promises](the-promises.md). These are all of its runs, with a section for each commit.
-No failure was run again. [The verdict on each promise](the-verdict-on-each-promise.md) rests on them.
+**[The section on 0806b97](#on-0806b97) is of the final code.** The one [on 8abcd68](#on-8abcd68) is of an earlier commit, and has the tests and the probes by hand, which were not repeated.
+No failure was run again to make it pass. [The verdict on each promise](the-verdict-on-each-promise.md) rests on both.
+
+## On 0806b97
+
+That is "Record two more readings of the changed tests, and restore a figure in the guide to failover".
+
+**No data was lost and no answer was wrong. Both parts of the audit held. Two layers of the black box failed, both by a known bug, and no bug is new.** No rule caught any of the other open bugs, which does not close them.
+
+### Both parts of the audit
+
+| Command | Cores | Verdict |
+|---|---|---|
+| `lab/audit/run --seed 111` | 10 | 72 promises held, none was broken, and 58 were not judged |
+| `lab/audit/programs/run --seed 41` | 6 | All 58 of its promises held |
+
+The first was run from the review's own copy, whose scenes and rules are the same. It had 1,557,387 calls, 2,947 streams, 2,782 gRPC calls, 1,334 transfers and 41,790 cache requests, through 31 kills, 34 pauses and 45 cuts. Every rule of both parts caught a doctored record.
+The short calls' P99 in `incast` was 3.5 and 3.3 times their unloaded median. In `overload` 27 shards finished each time, where 28 fitted.
+5,269 calls outlasted their timer by over 100 ms, pauses included, and none of them while the sleeping threads were on time.
+
+### Each layer of the black box
+
+Each ran with 30 s of faults: `lab/blackbox/run.py --seed 261 LAYER`. The first eight had six cores, which they shared with a run of the tests. The last four ran up to three at a time, on five or six cores each.
+
+| Layer | Requests | Verdict |
+|---|---|---|
+| `rust` | 156,946 calls, 692 transfers | Held |
+| `tuned-rolling` | 142,591 calls, 517 transfers | Held |
+| `python` | 44,810 calls, 513 transfers | Held |
+| `grpc` | 7,157 calls | Held |
+| `cache` | 3,015 stores and loads | Held |
+| `paths` | 180,710 calls, 642 transfers | Held |
+| `tuned` | 156,918 calls, 428 transfers | Held |
+| `stated-overload` | 400 calls | Held: 13 of 13 finished in each flood |
+| `tuned-named` | 160,291 calls, 334 transfers | Held |
+| `tuned-surge` | 154,522 calls, 340 transfers | Held. One timeout was late with its core |
+| `overload` | 400 calls | **P23 broken** in 3 floods of 10, of which the worst finished 20 of 29. It is [an open bug](bug-an-overloaded-receiver-finishes-less-than-fits.md) |
+| `tuned-overload` | 400 calls | **P23 broken** likewise in all 10, of which the worst finished 2 of 8 |
+
+That last layer did worse than it had on 8abcd68. To see whether the code had got worse, it was run twice more on each commit, side by side on six cores each, which were swapped in between. **All four runs failed, and the commits did alike.**
+
+| | Floods under 85%, of 20 | Finished, of what fitted | The worst |
+|---|---|---|---|
+| 8abcd68 | 19 | 109 of 217 | 4 of 14 |
+| 0806b97 | 20 | 115 of 212 | 5 of 12 |
 
 ## On 8abcd68
 

@@ -1,6 +1,6 @@
 # The verdict on each promise
 
-An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 51 bugs that were open when this was written. Two that [were found later](a-thousand-generated-loads.md#the-last-runs) have been added under P22.
+An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](the-promises.md). It rests on [the last audit](the-last-audit.md), and on the 53 bugs that were open when this was written.
 
 **87 held, 7 held in part, 34 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
 
@@ -11,8 +11,8 @@ An independent review, by someone who wrote none of the library, gave a verdict 
 | **Broken** | An open bug breaks it, however rarely, even if what judges it passed | P2, P4, P5, P6, P11, P14, P21, P22, P23, P25, P28, P31, P40, P49, P51, P57, P59, P61, P64, P65, P66, P78, P79, P81, P83, P84, P85, P86, P93, P94, P102, P106, P108, P129 |
 | Not judged | Nothing that was run judges it | P76, P111 |
 
-*Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed, but for two of the black box's, under P31 and W5.
-Each named test is in `scripts/test`, was read to see that it asserts its promise, and passed. A row names what suffices, and not every test of its subject. A bug that was mended after the audit's commit counts as mended, on the word of its own test.
+*Audit* and *Programs* are the rules of [the audit's two parts](../lab/audit/README.md), and *Black box* those of [the black box](../docs/testing.md#the-black-box). All that are named passed on the final code, but for the black box's under W5. The one under P31 failed on an earlier commit.
+Each named test is in `scripts/test`, was read to see that it asserts its promise, and passed. That and the probes by hand were on the earlier commit. A row names what suffices, and not every test of its subject.
 
 No promise on the list is broken by [a lost panic hook](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](bug-crowded-links-miss-their-aims.md) or [rare turns](bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.
 
