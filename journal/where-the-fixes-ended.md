@@ -257,7 +257,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | bulk-9 | holds | [An endpoint silently takes another program's port and datagrams](bug-an-endpoint-takes-another-programs-port.md): mended |
 | pages-1 | holds | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md): **open** |
 | pages-2 | holds | [Behind a bottleneck slower than the NIC, waiting messages fill it at the top priority](bug-waiting-messages-fill-a-slower-bottleneck.md): mended |
-| pages-3 | **fails** in part: `lab incast` dropped nothing in four calm runs, but at 8abcd68 pages overflowed the kernel's rack by 278 to 429 packets, where the aim is under 400 | [Grants overflow the port](bug-grants-overflow-the-port.md): **open** |
+| pages-3 | holds: `lab incast` dropped nothing in four calm runs, and pages overflowed the kernel's rack by 43 to 300 packets on three seeds, where the aim is under 400. At 8abcd68 two seeds of three had missed it | [Grants overflow the port](bug-grants-overflow-the-port.md): **open** |
 | pages-4 | holds on a calm machine, on four seeds, plain and tuned. **Fails** on a contended one | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md): **open** |
 | audit-1 | holds: the scene `behind` | [A server with many callers does not come back from a pause of half a second](bug-server-does-not-come-back-from-a-pause.md): mended |
 | audit-2 | holds: the scene `heal` | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md): **open** |
