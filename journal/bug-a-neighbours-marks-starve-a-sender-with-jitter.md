@@ -23,6 +23,10 @@ But the receiver has one target for all of its senders, mostly of 1 to 4 ms, and
 While time was short, a mark too left a window enough for 100 Mbit/s, at the flow's latest round trip. Then 6 runs of 16 fail 1 to 4 calls. But it breaks `sixty_receivers_behind_one_slow_uplink_lose_under_a_tenth_of_their_chunks`
 and `a_scout_does_not_cost_senders_behind_a_slow_uplink_their_calls`, and moves the table of scenarios. It was not kept.
 
+Then each flow kept its own jitter, the smoothed change of its delay from one grant to the next. While time was short, a delay within four times that let no mark count, and let slow start resume.
+2 runs of 10 then fail one call each, where all 10 failed 46 together, but drops nearly double. What is left begins before time is short, when marks have already cut the window to two chunks.
+On 1,100 random loads, most of them at busy hosts, 16 had fewer errors and 17 more. One with several receivers behind a slow uplink failed 205 calls, for none. It was not kept either.
+
 ## Test
 
 An expected failure in `lab/sim/tests/sim/long_messages.rs`.

@@ -28,6 +28,17 @@ So the link is full, and this is no regression: [the rule was never reliably kep
 The relay is one thread, and its gauge read from 17 to 31 shards within a minute. Its profile is much the same in a flood as while gauging, so why it is slower then was not found.
 In `tuned-overload` on those cores, where hosts spin, it waited for a core for 25 to 33% of each flood, with both commits.
 
+`tuned-overload` was looked at again on five cores of a crowded machine. Its hosts have five express threads that spin, and those took about four of the cores. The relay's busiest thread waited for a core for longer than it ran.
+
+| `tuned-overload` | Floods | Fitted | Carried | Finished |
+|---|---|---|---|---|
+| Seed 261 | 7 | 40 | 26 | 21 |
+| Seed 262 | 5 | 22 | 20 | 17 |
+| Seed 263, with `Polling::Forever` taken out of its hosts | 12 | 159 | 145 | 136 |
+
+So there only four to seven shards fit, and the relay can carry a third less than that. No flood wasted more than 1.2 shards, mostly on the one under way when time ran out, but that is a fifth of so few.
+Without the spinning, 6 floods of the 12 still finish under 85%, and 71% at worst. Whether other grants would get more through a relay that waits for a core was not found. `overload` kept the rule in all 7 floods of seed 261.
+
 ## What was tried
 
 An independent review gave more deferred flows credit, and fewer finished on busy hosts. [The part that random loss caused](bug-loss-amid-jitter-refuses-pulls-that-fit.md) is mended.

@@ -210,6 +210,28 @@ fn long_messages_get_through_beside_a_neighbour_at_a_busy_host() {
     );
 }
 
+/// Rules B4 and B5. The neighbour begins with the messages, and its queue grows to 30 ms. Half of the link carries them in 0.7 s.
+#[test]
+fn long_messages_get_through_at_a_busy_host_beside_a_neighbour_whose_queue_grows() {
+    let failed = |is_busy: bool, seed| {
+        let topology =
+            Topology { port_buffer_bytes: 4_000_000, host_cores: 1, ..Topology::new(1, 8, 1.0, 10.0) };
+        let mut workload = Workload::new(topology);
+        workload.trace.extend((0..200).map(|row| call(0, 1 + row % 5, 200_000, false)));
+        let lasting = |action, value| Fault { value, ..Fault::outage(0, action, 0, 3 * SECOND) };
+        workload.faults.push(lasting(Action::Neighbour, 1.0));
+        workload.faults.extend(is_busy.then(|| lasting(Action::Busy, 100.0)));
+        let failed = errors(&run(&workload, seed));
+        (failed > 0).then(|| format!("{failed} calls failed"))
+    };
+    assert_eq!(failed(false, 1), None, "CONTROL: they fail with an idle core too");
+    lanebreak_test_support::expect_failure(
+        "bug-a-pressed-host-yields-to-a-neighbours-queue",
+        "calls failed",
+        || judge(&[1, 2, 3], |&seed| failed(true, seed)),
+    );
+}
+
 /// Rule B1. The neighbour's queue lies around the threshold for marks, and one sender of eleven has 17 ms of jitter.
 #[test]
 fn long_messages_get_through_beside_a_neighbour_from_a_sender_with_jitter() {
