@@ -244,6 +244,18 @@ fn long_messages_get_through_beside_a_neighbour_from_a_sender_with_jitter() {
     );
 }
 
+/// Every port has 24 ms of jitter. The calls that fail are mostly short ones, of the host that has the neighbour.
+#[test]
+fn calls_get_through_beside_a_neighbour_amid_jitter() {
+    lanebreak_test_support::expect_failure(
+        "bug-jitter-beside-a-neighbour-sheds-calls",
+        "calls failed",
+        || {
+            assert_generated_load_has_no_errors(30_020_244);
+        },
+    );
+}
+
 /// Rule B6. Three messages that cannot fit share the link with those that do. They wait less only because the others'
 /// senders have jitter.
 #[test]
