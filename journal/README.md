@@ -208,6 +208,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [An overloaded port now and then still sheds a few calls to other hosts](bug-a-deep-overloaded-port-now-and-then-sheds-other-calls.md) | known-5 |
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | known-6 |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | known-10 |
+| [While a server catches up after a pause, some calls are overtaken for half a second](bug-calls-are-overtaken-while-a-server-catches-up.md) | an independent audit |
 | [A congested caller loses a call to a server that restarted seconds before](bug-restart-costs-a-congested-caller-a-call.md) | known-11 |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | pages-1 |
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | pages-3 |

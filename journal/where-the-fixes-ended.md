@@ -56,6 +56,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A call that was lost in an overload or an outage waits 0.55 to 1.9 s](bug-lost-call-waits-for-its-retry.md) | Earlier retries, other budgets and more room for retries were built, and cured no case. In part of it the link allows no cure |
 | [A sender that keeps a small port full shuts out one with jitter](bug-a-full-port-shuts-out-a-sender-with-jitter.md) | Several cuts were built. The best cured a third of the loads that stalled, and a healthy sender could be slowed |
 | [Thousands of short messages at one instant wait 0.8 s](bug-burst-of-short-messages-waits.md) | Two cures were built. One passes its test, at three times the processor time, and fails other loads |
+| [While a server catches up after a pause, some calls are overtaken for half a second](bug-calls-are-overtaken-while-a-server-catches-up.md) | Five changes were built. The one that cures it leaves far more calls unknown at an overloaded server |
 | [Thousands of long messages that wait for memory can go over 500 ms without a byte](bug-a-backlog-beyond-the-memory-stalls.md) | Two constants were changed, and each harmed other loads |
 | [Grants overflow the port](bug-grants-overflow-the-port.md) | Mended in part. Some hundreds of packets are still lost on idle cores, and about 2,000 on busy ones. Three more rules did not reach the aim |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | Mended in part. A shared window was built. It fell short, or else slowed pushes to a slow disk twelvefold |

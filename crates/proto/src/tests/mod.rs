@@ -5,6 +5,7 @@
 #[cfg(test)]
 mod addresses;
 #[cfg(test)]
+mod behind;
 mod bounds;
 mod bulk_lane;
 #[cfg(test)]
