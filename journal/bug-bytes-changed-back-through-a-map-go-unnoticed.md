@@ -33,18 +33,46 @@ Refusing both was tried: a read lease fails while a file is open or mapped for w
 `writes_through_a_memory_map_fail_a_push_and_give_a_pull_one_version` failed, since a pull of a file at rest under a map never succeeded. So would every transfer of shared
 memory that its owner still has. Refusing only files that are mapped, and not those that are merely open, refuses the same ones. It was undone.
 
-It also stays open where a sandbox forbids those calls, on an overlay that is mounted `volatile`, and for a writer on another host of a network file system.
+### Where a sync is forbidden or skipped
+
+A mix arrived under a seccomp filter that forbids syncs, under one that only pretends to make them, and on an overlay that is mounted `volatile`. Under a filter that
+answers `EACCES`, the second reading failed outright. These are mended, in `page_cache.rs` and `unseen_writes.rs`:
+
+1. On ext4, XFS, btrfs and overlays, the sync is followed by `FIEMAP` with `FIEMAP_FLAG_SYNC`, which writes the file back and is no sync to an overlay or a filter.
+2. If that fails, and on every other file system but tmpfs, the piece is dropped from the cache and read with `O_DIRECT`, which writes it back first.
+3. If the sync, `FIEMAP` and `O_DIRECT` are all refused on one of those four, a file that has a writer is refused, with the reason. Any other is sent.
+
+It stays open in a sandbox that takes all three away and also pretends to sync or hides the writer. A lease tells nothing of another user's file, or of a map on an overlay
+whose descriptor is closed. The pages then stay dirty as on tmpfs, so the same two runs look alike, and refusing both would refuse every file there.
+
+### Another host of a network file system
+
+The kernel that this was tried on has no NFS, SMB or 9P. **So none of this has run on a real network file system.** The tests serve a file by FUSE, whose client
+keeps times and pages as that of NFS does. Each case gave a mix at first.
+
+| The writer | Why it was missed | Now |
+|---|---|---|
+| changes the file through a map on the server | No time moves, and the second reading came from the client's cache | Mended by the direct read. Dropping the cache was not enough where the client has the file mapped |
+| changes it and changes it back, through a map on the server | No time moves, and a reader's sync does not reach the server's pages | **Open** |
+
+In the last case the server gives the same answer to every request in the two runs above, so no client can tell them apart.
 
 ## Test
 
 `a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix` in `crates/transfer/tests/transfers/maps.rs`, which is expected to fail:
-`cargo test -p lanebreak-transfer --test transfers maps::`. That also runs the tests on a disk and on an overlay, which pass.
+`cargo test -p lanebreak-transfer --test transfers maps::`. That also runs the tests on a disk, on overlays, in sandboxes and by FUSE. Two more of those are expected to fail:
+`a_sandbox_that_forbids_every_write_back_and_hides_the_writer_delivers_no_mix` and `a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix`.
+Leaving out any one of `FIEMAP`, the direct read and the dropping of the cache fails a test.
 
 ## Cost
 
 A second reading or a resume waits for the source's dirty pages to be written, and fails if the disk does. `lanebreak cp` of 300 MB, just written to ext4 and
 still open, in a development build, three runs each: 0.68 to 0.77 s against 0.73 to 0.80. A slow disk would show more. Other than on those three file systems, each piece
 costs a sync, which may flush the disk's cache; not measured.
+
+`FIEMAP` makes the first piece wait for the whole file's dirty pages, and is one more call that a filter may kill the process for. Where the direct read is used, as on NFS or ZFS, a second reading or a resume fetches the file
+again, takes a second descriptor, and leaves the file out of the cache. A push of 300 MB to memory, in a development build on shared cores, three runs each: 0.91 to 1.25 s by FUSE
+against 0.54 to 0.63, and 0.43 to 0.90 s on ext4 against 0.47 to 1.22. The direct read needs `/proc`; without it, pages that the client has mapped are read from its cache. While such pages are stale, the file fails as changed.
 
 ## Review
 

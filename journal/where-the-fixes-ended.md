@@ -28,7 +28,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | Mended in part. Putting the old file back lost other data, and was undone. The rest needs a lookup that the kernel forbids it |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | Mended in part. Putting the old file back was undone likewise. A plain `rename` checks only names |
 | [grpcio's asyncio server takes a cut upload for a whole one](bug-grpcio-took-a-cut-upload-for-a-whole-one.md) | Mended in most cases. Stored deflate, a later timer and a cut before every uncopied message were built and undone. When no process lives to write a cut, only grpcio can mend it |
-| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages are written back. Refusing mapped files was built and undone, and the entry shows that no fix is possible on tmpfs. Sandboxes, volatile overlays and other hosts' writes had no attempt of their own |
+| [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
 | [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Some edits in a hub's cache were **not attempted** |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
 | [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Three changes were built. **One cures nearly all of it in the simulator**, but is not in the code: it has had no independent review, and no run on real processes |
@@ -142,6 +142,7 @@ Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptor
 | Letting fast senders in can fail the calls of slow ones | [entry](bug-slow-senders-keep-a-fast-one-out.md) |
 | Behind a lasting backlog a message gets a packet every 150 to 360 ms, for 50 | [entry](bug-turns-are-rare-behind-a-lasting-backlog.md) |
 | A crowd of transfers uses less of a slow link | [entry](bug-a-crowd-of-transfers-wastes-a-slow-link.md) |
+| On a network file system, a file's second reading fetches it again | [entry](bug-bytes-changed-back-through-a-map-go-unnoticed.md) |
 | A child of `fork` cannot write to a draft that its parent opened | [entry](bug-an-orphan-keeps-a-draft-locked.md) |
 | Behind source NAT a new session waits 100 to 300 ms | [entry](bug-a-rewritten-address-failed-calls-with-short-timeouts.md) |
 | A drain can take two seconds longer | [entry](bug-a-drain-did-not-wait-for-one-way-handlers.md) |

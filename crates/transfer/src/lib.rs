@@ -39,6 +39,7 @@ mod locked;
 mod memory_store;
 mod message;
 mod pace;
+mod page_cache;
 mod pages;
 mod park;
 mod pass;

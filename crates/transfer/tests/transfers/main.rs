@@ -12,6 +12,7 @@ mod load;
 mod maps;
 mod moving;
 mod patience;
+mod remote_file;
 mod restarts;
 mod rivals;
 

@@ -1,27 +1,33 @@
 //! A file that goes back and forth between two versions through a memory map, and so keeps its times.
 
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::{expect_failure, in_own_network, skip};
+use lanebreak_test_support::{expect_failure, in_own_network, in_own_process, may_fail, skip};
 use lanebreak_transfer::Draft;
 use memmap2::MmapMut;
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
 use tempfile::NamedTempFile;
 
+use crate::remote_file::RemoteFile;
 use crate::*;
 
+const BUG: &str = "bug-bytes-changed-back-through-a-map-go-unnoticed";
 /// Each half is longer than all the pieces that are under way at once.
 const LENGTH: usize = 40 * MB;
 
 /// A store or a draft that gives the file one version while its first half is asked about, and another for the second.
-struct Flipping<T>(Arc<Mutex<MmapMut>>, T);
+struct Flipping<T>(Arc<Mutex<dyn FnMut(u8) + Send>>, T);
 
 impl<T> Flipping<T> {
     fn flip_for(&self, offset: u64) {
-        let (mut map, version) = (self.0.lock().unwrap(), if offset < LENGTH as u64 / 2 { 1 } else { 2 });
-        (map[0], map[LENGTH - 1]) = (version, version);
+        self.0.lock().unwrap()(if offset < LENGTH as u64 / 2 { 1 } else { 2 });
     }
 }
 
@@ -55,17 +61,32 @@ impl Draft for Flipping<Box<dyn Draft>> {
     }
 }
 
-/// Pushes such a file from `folder`, and gives the check that no mix has arrived.
-#[allow(unsafe_code)]
-fn push_from(folder: &Path) -> impl FnOnce() + use<> {
-    let (file, store) = (NamedTempFile::new_in(folder).unwrap(), store());
+fn file_in(folder: &Path) -> NamedTempFile {
+    let file = NamedTempFile::new_in(folder).unwrap();
     file.as_file().set_len(LENGTH as u64).unwrap();
+    file
+}
+
+/// What gives both ends of the file a version.
+#[allow(unsafe_code)]
+fn through_a_map(file: &File) -> impl FnMut(u8) + Send + use<> {
     // SAFETY: nothing else writes to the file, or shortens it.
-    let map = unsafe { MmapMut::map_mut(file.as_file()) }.unwrap();
-    let flipping = Flipping(Arc::new(Mutex::new(map)), store.clone());
+    let mut map = unsafe { MmapMut::map_mut(file) }.unwrap();
+    move |version| (map[0], map[LENGTH - 1]) = (version, version)
+}
+
+/// Pushes such a file from `folder`, and gives the check that no mix has arrived.
+fn push_from(folder: &Path) -> impl FnOnce() + use<> {
+    let file = file_in(folder);
+    push_flipping(file.path(), through_a_map(file.as_file()))
+}
+
+fn push_flipping<F: FnMut(u8) + Send + 'static>(file: &Path, flip: F) -> impl FnOnce() + use<F> {
+    let store = store();
+    let flipping = Flipping(Arc::new(Mutex::new(flip)), store.clone());
     flipping.flip_for(0);
     let server = serve(flipping);
-    let result = bind(builder()).push(server.address(), "a", Source::file(&file).unwrap()).wait();
+    let result = bind(builder()).push(server.address(), "a", Source::file(file).unwrap()).wait();
     assert!(matches!(result, Ok(()) | Err(TransferError::Changed)), "{result:?}");
     move || {
         let ends = store.get("a").map(|object| (object[0], object[LENGTH - 1]));
@@ -76,7 +97,7 @@ fn push_from(folder: &Path) -> impl FnOnce() + use<> {
 #[test]
 fn a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
     let check = push_from(Path::new("/dev/shm"));
-    expect_failure("bug-bytes-changed-back-through-a-map-go-unnoticed", "it is a mix", check);
+    expect_failure(BUG, "it is a mix", check);
 }
 
 #[test]
@@ -89,16 +110,181 @@ fn a_file_on_disk_that_is_changed_and_changed_back_through_a_map_is_not_delivere
 /// As are the files of a container.
 #[test]
 fn a_file_on_an_overlay_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix() {
+    on_an_overlay("rw", |overlay| push_from(overlay)());
+}
+
+/// It skips every sync, and says that it has made it.
+#[test]
+fn a_volatile_overlay_delivers_files_at_rest_and_no_mix() {
+    on_an_overlay("volatile", delivers_files_at_rest_and_no_mix);
+}
+
+fn on_an_overlay(option: &str, test: fn(&Path)) {
     in_own_network(|| {
         let Some(folder) = folder_on_disk() else { return };
-        let sh =
-            |line| Command::new("sh").args(["-c", line]).current_dir(&folder).status().unwrap().success();
-        if !sh("mkdir l u w all && mount -t overlay overlay -o lowerdir=l,upperdir=u,workdir=w all") {
+        let sh = |line: &str| {
+            Command::new("sh").args(["-c", line]).current_dir(&folder).status().unwrap().success()
+        };
+        let options = format!("{option},lowerdir=l,upperdir=u,workdir=w");
+        if !sh(&format!("mkdir l u w all && mount -t overlay overlay -o {options} all")) {
             return skip("it needs overlayfs");
         }
-        let check = push_from(&folder.path().join("all"));
+        let result = std::panic::catch_unwind(|| test(&folder.path().join("all")));
         sh("umount --lazy all");
-        check();
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    });
+}
+
+fn delivers_files_at_rest_and_no_mix(folder: &Path) {
+    push_from(folder)();
+    let file = file_in(folder);
+    file.as_file().write_all_at(&object(LENGTH, 1), 1).unwrap();
+    let mut still_mapped = through_a_map(file.as_file());
+    still_mapped(1);
+    for result in push_and_pull(file.path()) {
+        result.unwrap();
+    }
+}
+
+/// What arrives must be the file.
+fn push_and_pull(file: &Path) -> [Result<(), TransferError>; 2] {
+    let (store, client, name) = (store(), bind(builder()), file.file_name().unwrap().to_str().unwrap());
+    let (to, from) = (serve(store.clone()), serve(Folder::open(file.parent().unwrap()).unwrap()));
+    let pushed = client.push(to.address(), name, Source::file(file).unwrap()).wait();
+    [pushed.map(|()| store.get(name).unwrap()), client.pull(from.address(), name).wait()]
+        .map(|result| result.map(|object| assert!(object == fs::read(file).unwrap())))
+}
+
+/// What a sandbox can take away.
+#[derive(Clone, Copy)]
+enum Calls {
+    Syncs,
+    Ioctls,
+    DirectReads,
+    Advice,
+    Leases,
+}
+
+/// Runs a test in a folder on disk, and in a process in which those calls do nothing but give `errno`.
+fn in_a_sandbox(without: &[Calls], errno: i32, test: fn(&Path)) {
+    let only_if = |argument, comparison, value| {
+        let condition = SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value);
+        vec![SeccompRule::new(vec![condition.unwrap()]).unwrap()]
+    };
+    let direct = libc::O_DIRECT as u64;
+    let rules = without.iter().flat_map(|calls| match calls {
+        Calls::Syncs => [libc::SYS_sync_file_range, libc::SYS_fdatasync, libc::SYS_fsync, libc::SYS_msync]
+            .map(|call| (call, Vec::new()))
+            .into(),
+        Calls::Ioctls => vec![(libc::SYS_ioctl, only_if(1, SeccompCmpOp::Ne, libc::FIONBIO as _))],
+        Calls::DirectReads => vec![(libc::SYS_openat, only_if(2, SeccompCmpOp::MaskedEq(direct), direct))],
+        Calls::Leases => vec![(libc::SYS_fcntl, only_if(1, SeccompCmpOp::Eq, libc::F_SETLEASE as _))],
+        Calls::Advice => vec![(libc::SYS_fadvise64, Vec::new())],
+    });
+    let (answer, architecture) = (SeccompAction::Errno(errno as u32), std::env::consts::ARCH.try_into());
+    let filter = SeccompFilter::new(rules.collect(), SeccompAction::Allow, answer, architecture.unwrap());
+    in_own_process(|| {
+        let Some(folder) = folder_on_disk() else { return };
+        match seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()) {
+            Ok(()) => test(folder.path()),
+            Err(_) => skip("it needs seccomp"),
+        }
+    });
+}
+
+#[test]
+fn a_sandbox_that_forbids_syncs_delivers_files_at_rest_and_no_mix() {
+    in_a_sandbox(&[Calls::Syncs], libc::EPERM, delivers_files_at_rest_and_no_mix);
+}
+
+/// As `systemd-nspawn --suppress-sync` does.
+#[test]
+fn a_sandbox_that_only_pretends_to_sync_delivers_files_at_rest_and_no_mix() {
+    in_a_sandbox(&[Calls::Syncs, Calls::Advice], 0, delivers_files_at_rest_and_no_mix);
+}
+
+#[test]
+fn a_sandbox_that_leaves_only_direct_reads_delivers_files_at_rest_and_no_mix() {
+    let without = [Calls::Syncs, Calls::Ioctls, Calls::Advice];
+    in_a_sandbox(&without, libc::EACCES, delivers_files_at_rest_and_no_mix);
+}
+
+#[test]
+fn a_sandbox_that_leaves_only_syncs_delivers_files_at_rest_and_no_mix() {
+    let without = [Calls::Ioctls, Calls::DirectReads, Calls::Advice];
+    in_a_sandbox(&without, libc::EPERM, delivers_files_at_rest_and_no_mix);
+}
+
+const EVERY_WRITE_BACK: [Calls; 4] = [Calls::Syncs, Calls::Ioctls, Calls::DirectReads, Calls::Advice];
+
+#[test]
+fn a_sandbox_that_forbids_every_write_back_sends_a_file_only_once_its_writer_has_closed_it() {
+    in_a_sandbox(&EVERY_WRITE_BACK, libc::EPERM, |folder| {
+        let file = file_in(folder);
+        for result in push_and_pull(file.path()) {
+            assert!(result.as_ref().is_err_and(|error| error.to_string().contains("close it")), "{result:?}");
+        }
+        for result in push_and_pull(&file.into_temp_path()) {
+            result.unwrap();
+        }
+    });
+}
+
+/// No lease is to be had on another user's file either. A sync by anybody else shows the change.
+#[test]
+fn a_sandbox_that_forbids_every_write_back_and_hides_the_writer_delivers_no_mix() {
+    let without = [EVERY_WRITE_BACK.as_slice(), &[Calls::Leases]].concat();
+    may_fail(BUG, || in_a_sandbox(&without, libc::EPERM, |folder| push_from(folder)()));
+}
+
+/// Runs a test with a file as its server has it, and as a client of a network file system does.
+fn with_a_remote_file(test: fn(&File, &Path)) {
+    in_own_network(|| {
+        // On a disk, anybody's sync would make the next write through a map move the times.
+        let at_server = file_in(Path::new("/dev/shm")).into_file();
+        if let Some(mounted) = RemoteFile::mount(at_server.try_clone().unwrap()) {
+            test(&at_server, &mounted.path());
+        }
+    });
+}
+
+/// The client's kernel would give the second reading the pages of the first.
+#[test]
+fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_and_is_delivered_at_rest() {
+    with_a_remote_file(|at_server, at_client| {
+        push_flipping(at_client, never_back(through_a_map(at_server)))();
+        for result in push_and_pull(at_client) {
+            result.unwrap();
+        }
+    });
+}
+
+fn never_back(mut flip: impl FnMut(u8)) -> impl FnMut(u8) {
+    let mut newest = 0;
+    move |version| {
+        newest = version.max(newest);
+        flip(newest);
+    }
+}
+
+/// The client's kernel drops no page that is mapped.
+#[test]
+#[allow(unsafe_code)]
+fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_though_the_client_has_it_mapped() {
+    with_a_remote_file(|at_server, at_client| {
+        let mut flip = never_back(through_a_map(at_server));
+        flip(1);
+        // SAFETY: it is read only while the file is at rest.
+        let mapped = unsafe { memmap2::Mmap::map(&File::open(at_client).unwrap()) }.unwrap();
+        assert_eq!(mapped[0], 1);
+        push_flipping(at_client, flip)();
+    });
+}
+
+#[test]
+fn a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix() {
+    with_a_remote_file(|at_server, at_client| {
+        expect_failure(BUG, "it is a mix", push_flipping(at_client, through_a_map(at_server)));
     });
 }
 
