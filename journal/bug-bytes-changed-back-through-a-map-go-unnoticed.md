@@ -52,6 +52,7 @@ keeps times and pages as that of NFS does. Each case gave a mix at first.
 
 | The writer | Why it was missed | Now |
 |---|---|---|
+| writes, and puts the old bytes back | The client kept the old times | Mended: they are asked for with `AT_STATX_FORCE_SYNC` |
 | changes the file through a map on the server | No time moves, and the second reading came from the client's cache | Mended by the direct read. Dropping the cache was not enough where the client has the file mapped |
 | changes it and changes it back, through a map on the server | No time moves, and a reader's sync does not reach the server's pages | **Open** |
 
@@ -62,7 +63,7 @@ In the last case the server gives the same answer to every request in the two ru
 `a_file_that_is_changed_and_changed_back_through_a_map_is_not_delivered_as_a_mix` in `crates/transfer/tests/transfers/maps.rs`, which is expected to fail:
 `cargo test -p lanebreak-transfer --test transfers maps::`. That also runs the tests on a disk, on overlays, in sandboxes and by FUSE. Two more of those are expected to fail:
 `a_sandbox_that_forbids_every_write_back_and_hides_the_writer_delivers_no_mix` and `a_file_that_its_server_changes_and_changes_back_through_a_map_is_not_delivered_as_a_mix`.
-Leaving out any one of `FIEMAP`, the direct read and the dropping of the cache fails a test.
+Leaving out any one of `FIEMAP`, the direct read, the dropping of the cache and the fresh times fails a test.
 
 ## Cost
 
@@ -73,6 +74,7 @@ costs a sync, which may flush the disk's cache; not measured.
 `FIEMAP` makes the first piece wait for the whole file's dirty pages, and is one more call that a filter may kill the process for. Where the direct read is used, as on NFS or ZFS, a second reading or a resume fetches the file
 again, takes a second descriptor, and leaves the file out of the cache. A push of 300 MB to memory, in a development build on shared cores, three runs each: 0.91 to 1.25 s by FUSE
 against 0.54 to 0.63, and 0.43 to 0.90 s on ext4 against 0.47 to 1.22. The direct read needs `/proc`; without it, pages that the client has mapped are read from its cache. While such pages are stale, the file fails as changed.
+Each piece that is read from a network file system also asks its server for the times.
 
 ## Review
 

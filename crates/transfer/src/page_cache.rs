@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, AtFlags, StatxFlags};
 
 use crate::message::{hash, length_of};
 
@@ -90,6 +90,14 @@ impl Direct {
 pub(crate) fn evict(file: &File, range: &Range<u64>) {
     let Range { start, end } = widened(range, LARGEST_FOLIO_BYTES);
     let _ = rustix::fs::fadvise(file, start, NonZero::new(end - start), Advice::DontNeed);
+}
+
+/// The file's length and times as its server has them. A network file system would give what it heard up to a minute ago.
+pub(crate) fn fresh_metadata(file: &File) -> io::Result<std::fs::Metadata> {
+    let from_the_server = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let refreshed = rustix::fs::statx(file, "", from_the_server, StatxFlags::BASIC_STATS);
+    was_made(refreshed.map(drop).map_err(Into::into))?;
+    file.metadata()
 }
 
 fn widened(range: &Range<u64>, unit: u64) -> Range<u64> {

@@ -248,6 +248,21 @@ fn with_a_remote_file(test: fn(&File, &Path)) {
     });
 }
 
+/// The client's kernel would go on giving the old times.
+#[test]
+fn a_file_that_another_host_writes_to_and_puts_back_is_not_delivered_as_a_mix() {
+    with_a_remote_file(|at_server, at_client| {
+        let (file, mut now) = (at_server.try_clone().unwrap(), 0);
+        push_flipping(at_client, move |version| {
+            if std::mem::replace(&mut now, version) != version {
+                [0, LENGTH as u64 - 1]
+                    .into_iter()
+                    .for_each(|end| file.write_all_at(&[version], end).unwrap());
+            }
+        })();
+    });
+}
+
 /// The client's kernel would give the second reading the pages of the first.
 #[test]
 fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_and_is_delivered_at_rest() {
