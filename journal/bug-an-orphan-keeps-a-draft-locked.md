@@ -20,7 +20,17 @@ The record locks of `fcntl` are not inherited, but they do not keep two threads 
 ## What is left
 
 The handler does not reach a child that is made by a bare `clone`, or in the microseconds between the opening of a draft and its being listed. It does nothing in a child that has no descriptor to spare.
-Linux has no flag that closes a descriptor on `fork`. A lock that only a memory map holds, with `MADV_DONTFORK`, would not be inherited. That was not built: not every file system can map a file, and the gap at the opening would stay.
+Linux has no flag that closes a descriptor on `fork`.
+
+## Tried: a lock that only a memory map holds
+
+The draft was opened a second time, mapped with `MADV_DONTFORK` and locked, and that descriptor was closed. No child inherits such a map, and on ext4 the test of a bare `clone` passed.
+
+**On an overlay, as in a container, two writers then got the same draft**, and `a_fork_takes_no_draft_from_the_parent_and_no_other_descriptor_from_the_child` failed.
+A map there holds the file beneath, so the lock went with the descriptor. It was undone. Using it on a list of file systems would rest the fence on what none of them promises,
+and a child that is made while the second descriptor is open would keep a lock that its parent can no longer release.
+
+A thread with a table of descriptors of its own could hold the lock too. That was not built: in a process that is killed it could end, and free the lock, before another thread's last write.
 
 ## Test
 
