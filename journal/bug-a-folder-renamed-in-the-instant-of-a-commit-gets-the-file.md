@@ -52,6 +52,19 @@ That saved the file in both tests that are expected to fail. A second independen
 
 `a_file_that_its_host_edits_and_archives_as_soon_as_it_appears_stays_as_the_host_left_it` failed with it.
 
+## Tried: keeping a link to the old file
+
+A commit linked the old file under a hidden name, and renamed that back only if its own draft was still there after the rename, which proves that a copy had been renamed.
+The test without Landlock passed. But the archive has the new file meanwhile, and an edit that its host made just then was lost. A crash there would leave the file replaced,
+and a crash in any commit would leave the old file's space taken. It was undone.
+
+## Tried: asking a child whether the filter allows Landlock
+
+Under a seccomp filter, a child made with `CLONE_VM | CLONE_VFORK` tried Landlock's calls first, and the commit used them only if that child lived. Under a filter that allows them the folder
+kept its file, and under one that kills for them only the child died. But a filter that kills for `clone`, and allows threads, then ended the whole process in a commit that had worked.
+Before Linux 5.16 the child's death could also take its parent with it, and a child with memory of its own means copying a large process. It was undone.
+It would mend this under filters that allow both, if a process could tell that it has one.
+
 ## Test
 
 `a_folder_that_is_renamed_after_a_commits_last_look_keeps_its_file` in `crates/transfer/src/file_draft_tests.rs`, and those after it. The one whose name ends in `may_not_use_landlock` is expected to fail.

@@ -33,6 +33,12 @@ Both need a lookup that the kernel forbids this process. Only keeping the rights
   closes that gap: any other look is a call of its own. The rename does check the folders within the served one, and the served one's own name if its parent may be entered.
 - **A link is made anew in a folder that it may not enter.** It cannot read the new link, so the same target looks like any other. It refuses until it is restarted, which loses nothing.
 
+## Tried: a signal that takes the folder away
+
+In a small program apart from the server, `inotify` signalled the renaming thread as soon as the folder moved, and the handler replaced the folder's descriptor, so that the rename failed.
+That spared the file in 3 runs of 3 where the process was stopped before its rename. It spared it in none of 3 where `strace` held the call at its entry, as when the bug first showed.
+It also sees no mount, and would take a signal and its handler from the application. It was not built into the server.
+
 ## Test
 
 The tests of `crates/transfer/src/root_tests.rs`, most of which need root. Expected to fail are `a_server_that_may_not_look_at_its_path_goes_on_when_a_link_is_made_anew_as_it_was` there, and the last case of
