@@ -23,6 +23,7 @@ use crate::descriptors::{Allowance, is_shortage, patiently};
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::locked::Locked;
 use crate::message::Ticket;
+use crate::name_cache::refresh_name;
 use crate::place::{Place, version_of};
 use crate::same_folder::within_one_folder;
 use crate::store::if_found;
@@ -192,6 +193,7 @@ fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {
 
 /// The draft that an earlier attempt left, locked. Anything else that has its name is removed, and never written to.
 fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
+    refresh_name(folder, name)?;
     let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
     if named.is_file() {
         let open = |to_write| {
@@ -248,6 +250,7 @@ fn create(folder: &Dir, name: &str) -> io::Result<File> {
 fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
     let file = Locked::new(file)?;
     // Whoever had the lock until now may have made this file the object.
+    refresh_name(folder, name)?;
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 

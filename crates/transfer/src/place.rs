@@ -15,6 +15,7 @@ use lanebreak::internal::PerProcess;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use crate::descriptors::is_shortage;
+use crate::name_cache::refresh_name;
 use crate::root::Root;
 use crate::store::if_found;
 use crate::{Version, lock};
@@ -101,6 +102,7 @@ impl Place {
 
     /// What has the name in `folder`, held open though not to be read. A link is not followed.
     pub fn occupant(&self, folder: &Dir) -> io::Result<Option<File>> {
+        refresh_name(folder, &self.name)?;
         let opened = rustix::fs::openat(folder, &self.name, ONLY_TO_LOOK | OFlags::NOFOLLOW, Mode::empty());
         if_found(opened.map(File::from).map_err(io::Error::from))
     }

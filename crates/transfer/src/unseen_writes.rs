@@ -14,15 +14,12 @@ use bytes::Bytes;
 use lanebreak::internal::PerProcess;
 
 use crate::descriptors::is_shortage;
+use crate::file_systems::FileSystem;
 use crate::lock;
 use crate::message::hash_by_reading;
 use crate::page_cache::{self, Direct, was_made};
 use crate::workload::as_a_commit;
 
-/// ext4, XFS and btrfs. On these a writer who comes later does move the times, and a map counts as a writer.
-const STRICT_FILE_SYSTEMS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
-const TMPFS: u32 = 0x0102_1994;
-const OVERLAY: u32 = 0x794c_7630;
 const F_SETSIG: libc::c_int = 10;
 
 /// Giving a lease back resets the signal, and threads may share the file.
@@ -37,13 +34,14 @@ pub(crate) fn are_possible(file: &File) -> bool {
 /// a map faults, and moves the file's times. If another host may have written to it, it is fetched anew.
 pub(crate) fn hash_exposed(file: &File, direct: &Direct, piece: &Range<u64>) -> io::Result<Bytes> {
     let from_the_cache = || hash_by_reading(piece, |offset, into| file.read_exact_at(into, offset));
+    let system = FileSystem::of(file);
     // To the kernel, no length means the rest of the file. The pages of tmpfs are never clean.
-    if piece.is_empty() || file_system(file) == Some(TMPFS) {
+    if piece.is_empty() || system == FileSystem::Tmpfs {
         return from_the_cache();
     }
-    let is_synced = is_strict(file) && was_made(page_cache::sync_range(file, piece))?
+    let is_synced = system == FileSystem::Strict && was_made(page_cache::sync_range(file, piece))?
         || was_made(as_a_commit(|| file.sync_data()))?;
-    let is_local = is_strict(file) || file_system(file) == Some(OVERLAY);
+    let is_local = system != FileSystem::Other;
     // A sync that has succeeded may still have been skipped, by a volatile overlay or by a sandbox.
     if is_local && as_a_commit(|| page_cache::sync_by_fiemap(file)).is_ok() {
         return from_the_cache();
@@ -61,12 +59,8 @@ pub(crate) fn hash_exposed(file: &File, direct: &Direct, piece: &Range<u64>) -> 
     })
 }
 
-fn file_system(file: &File) -> Option<u32> {
-    rustix::fs::fstatfs(file).ok().map(|system| system.f_type as u32)
-}
-
 fn is_strict(file: &File) -> bool {
-    file_system(file).is_some_and(|system| STRICT_FILE_SYSTEMS.contains(&system))
+    FileSystem::of(file) == FileSystem::Strict
 }
 
 fn has_no_writer(file: &File) -> bool {

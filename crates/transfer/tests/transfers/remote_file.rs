@@ -1,9 +1,10 @@
-//! A stand-in for a network file system: one file, served by FUSE. As with NFS, the client's kernel keeps its times and
-//! its pages, drops the pages when it learns of new times, and sends no sync for a reader.
+//! A stand-in for a network file system: one file or one flat folder, served by FUSE. As with NFS, the client's kernel keeps
+//! names, times and pages, drops the pages when it learns of new times, and sends no sync for a reader. It shares no locks.
 
 #![allow(unsafe_code)]
 
-use std::ffi::CString;
+use std::collections::HashMap;
+use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
@@ -12,18 +13,28 @@ use std::path::PathBuf;
 
 use bytes::Buf;
 use lanebreak_test_support::skip;
+use rustix::fs::{Mode, OFlags};
 use tempfile::TempDir;
 
 // These and the layouts below are those of `linux/fuse.h`.
+const LOOKUP: u32 = 1;
 const GETATTR: u32 = 3;
+const SETATTR: u32 = 4;
+const UNLINK: u32 = 10;
+const RENAME: u32 = 12;
 const OPEN: u32 = 14;
 const READ: u32 = 15;
+const WRITE: u32 = 16;
 const INIT: u32 = 26;
+const OPENDIR: u32 = 27;
+const CREATE: u32 = 35;
+const ROOT: u64 = 1;
+const SET_SIZE: u32 = 1 << 3;
 const AUTO_INVAL_DATA: u32 = 1 << 12;
 const KEEP_CACHE: u32 = 1 << 1;
 const REQUEST_HEADER_BYTES: usize = 40;
 
-const KEEP_TIMES_SECONDS: u64 = 3_600;
+const KEEP_SECONDS: u64 = 3_600;
 
 /// The mount, and the folder that it is in.
 pub struct RemoteFile(CString, TempDir);
@@ -33,18 +44,25 @@ impl RemoteFile {
     pub fn mount(at_server: File) -> Option<Self> {
         let folder = TempDir::new().unwrap();
         let this = Self(CString::new(folder.path().join("a").to_str().unwrap()).unwrap(), folder);
-        File::create(this.path()).unwrap();
+        let kind = at_server.metadata().unwrap().mode() & libc::S_IFMT;
+        let flags = if kind == libc::S_IFDIR {
+            std::fs::create_dir(this.path()).unwrap();
+            0
+        } else {
+            File::create(this.path()).unwrap();
+            // Or each read would make the kernel ask for the times again.
+            libc::MS_RDONLY
+        };
         let Some(device) = File::options().read(true).write(true).open("/dev/fuse").ok().filter(|device| {
-            let options = format!("fd={},rootmode=100000,user_id=0,group_id=0", device.as_raw_fd());
+            let options = format!("fd={},rootmode={kind:o},user_id=0,group_id=0", device.as_raw_fd());
             let (options, fuse) = (CString::new(options).unwrap(), c"fuse".as_ptr());
-            // Read-only, or each read would make the kernel ask for the times again.
             // SAFETY: the strings outlive the call.
-            unsafe { libc::mount(fuse, this.0.as_ptr(), fuse, libc::MS_RDONLY, options.as_ptr().cast()) == 0 }
+            unsafe { libc::mount(fuse, this.0.as_ptr(), fuse, flags, options.as_ptr().cast()) == 0 }
         }) else {
             skip("it needs FUSE");
             return None;
         };
-        std::thread::spawn(move || serve(device, &at_server));
+        std::thread::spawn(move || serve(device, at_server));
         // The kernel learns that a close needs no answer, so the process can end after that thread.
         drop(File::open(this.path()).unwrap());
         Some(this)
@@ -62,36 +80,75 @@ impl Drop for RemoteFile {
     }
 }
 
-fn serve(mut device: File, file: &File) {
-    let mut request = vec![0; 1 << 20];
-    while device.read(&mut request).is_ok() {
-        let answer = answer((&request[4..]).get_u32_ne(), &request[REQUEST_HEADER_BYTES..], file);
+fn serve(mut device: File, root: File) {
+    let (mut request, mut nodes) = (vec![0; 1 << 20], HashMap::from([(ROOT, root)]));
+    while let Ok(length) = device.read(&mut request) {
+        let (opcode, node) = ((&request[4..]).get_u32_ne(), (&request[16..]).get_u64_ne());
+        let answer = answer(opcode, node, &request[REQUEST_HEADER_BYTES..length], &mut nodes);
         let (error, body) = answer.map_or((-libc::ENOSYS, Vec::new()), |body| (0, body));
         let header = short_words(&[16 + body.len() as u32, error as u32]);
         let _ = device.write(&[&header, &request[8..16], &body].concat());
     }
 }
 
-fn answer(opcode: u32, mut arguments: &[u8], file: &File) -> Option<Vec<u8>> {
+fn answer(opcode: u32, node: u64, mut arguments: &[u8], nodes: &mut HashMap<u64, File>) -> Option<Vec<u8>> {
+    let name = |bytes| CStr::from_bytes_until_nul(bytes).unwrap();
+    let opened = short_words(&[0, 0, KEEP_CACHE, 0]);
     Some(match opcode {
         INIT => [short_words(&[7, 31, 128 << 10, AUTO_INVAL_DATA]), vec![0; 48]].concat(),
-        OPEN => short_words(&[0, 0, KEEP_CACHE, 0]),
-        GETATTR => {
-            let it = file.metadata().unwrap();
-            let [written, changed] = [it.mtime(), it.ctime()].map(|seconds| seconds as u64);
-            let long = [KEEP_TIMES_SECONDS, 0, 1, it.len(), it.blocks(), 0, written, changed];
-            let short = [0, it.mtime_nsec() as u32, it.ctime_nsec() as u32, it.mode(), 1, 0, 0, 0, 0, 0];
-            [long.map(u64::to_ne_bytes).concat(), short_words(&short)].concat()
+        LOOKUP => entry(name(arguments), OFlags::empty(), nodes),
+        CREATE => [entry(name(&arguments[16..]), OFlags::CREATE, nodes), opened].concat(),
+        OPEN | OPENDIR => opened,
+        GETATTR | SETATTR => {
+            if opcode == SETATTR && arguments.get_u32_ne() & SET_SIZE != 0 {
+                nodes[&node].set_len((&arguments[12..]).get_u64_ne()).unwrap();
+            }
+            [long_words(&[KEEP_SECONDS, 0]), attributes(&nodes[&node])].concat()
         }
         READ => {
             let (_handle, offset) = (arguments.get_u64_ne(), arguments.get_u64_ne());
             let mut bytes = vec![0; arguments.get_u32_ne() as usize];
-            let length = file.read_at(&mut bytes, offset).unwrap();
+            let length = nodes[&node].read_at(&mut bytes, offset).unwrap();
             bytes.truncate(length);
             bytes
         }
+        WRITE => {
+            let (offset, bytes) = ((&arguments[8..]).get_u64_ne(), &arguments[40..]);
+            nodes[&node].write_all_at(bytes, offset).unwrap();
+            short_words(&[bytes.len() as u32, 0])
+        }
+        RENAME => {
+            let (from, folder) = (name(&arguments[8..]), &nodes[&ROOT]);
+            rustix::fs::renameat(folder, from, folder, name(&arguments[9 + from.count_bytes()..])).ok()?;
+            Vec::new()
+        }
+        UNLINK => {
+            rustix::fs::unlinkat(&nodes[&ROOT], name(arguments), rustix::fs::AtFlags::empty()).ok()?;
+            Vec::new()
+        }
         _ => return None,
     })
+}
+
+/// The node 0 says that there is no such file, which the kernel keeps too.
+fn entry(name: &CStr, flags: OFlags, nodes: &mut HashMap<u64, File>) -> Vec<u8> {
+    let file = rustix::fs::openat(&nodes[&ROOT], name, flags | OFlags::RDWR, Mode::from(0o666));
+    let (node, attributes) = file.map(File::from).map_or((0, vec![0; 88]), |file| {
+        let node = ROOT + file.metadata().unwrap().ino();
+        (node, attributes(nodes.entry(node).or_insert(file)))
+    });
+    [long_words(&[node, 0, KEEP_SECONDS, KEEP_SECONDS, 0]), attributes].concat()
+}
+
+fn attributes(file: &File) -> Vec<u8> {
+    let it = file.metadata().unwrap();
+    let long = [it.ino(), it.len(), it.blocks(), 0, it.mtime() as u64, it.ctime() as u64];
+    let short = [0, it.mtime_nsec() as u32, it.ctime_nsec() as u32, it.mode(), 1, 0, 0, 0, 0, 0];
+    [long_words(&long), short_words(&short)].concat()
+}
+
+fn long_words(words: &[u64]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_ne_bytes()).collect()
 }
 
 fn short_words(words: &[u32]) -> Vec<u8> {

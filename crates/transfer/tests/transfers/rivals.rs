@@ -1,12 +1,16 @@
 //! The fence: no push replaces what a later one wrote, and a push with no rival goes on.
 
+use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 
+use lanebreak_test_support::in_own_network;
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
+use crate::remote_file::RemoteFile;
 use crate::*;
 
 const LENGTH: usize = 40 * MB;
@@ -271,6 +275,57 @@ fn a_push_does_not_replace_a_later_one_that_began_at_another_server_and_resumed_
     assert!(later.begin(&main));
     later.commit(&main);
     assert!(!earlier.begin(&main));
+}
+
+/// Runs a test with a new folder as one host has it, and as another does that mounts it from there.
+fn with_a_shared_folder(test: impl FnOnce(&Path, &Path)) {
+    let there = TempDir::new().unwrap();
+    if let Some(mounted) = RemoteFile::mount(File::open(&there).unwrap()) {
+        test(there.path(), &mounted.path());
+    }
+}
+
+/// The earlier one's host remembers what the name led to, or that it led nowhere.
+#[test]
+fn a_push_does_not_replace_a_later_one_that_went_through_another_host_of_a_shared_folder() {
+    in_own_network(|| {
+        for old in [Some("old"), None] {
+            with_a_shared_folder(|here, mounted| {
+                old.into_iter().for_each(|old| fs::write(here.join("a"), old).unwrap());
+                let [near, far] = [here, mounted].map(|path| serve(Folder::open(path).unwrap()));
+                let client = bind(builder());
+                let mut earlier = ByHand::claim(&client, &far);
+                client.push(near.address(), "a", "later").wait().unwrap();
+                if earlier.begin(&far) {
+                    earlier.commit(&far);
+                }
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "later", "after {old:?}");
+
+                client.push(near.address(), "a", "later still").wait().unwrap();
+                client.push(far.address(), "a", "latest").wait().unwrap();
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "latest");
+            });
+        }
+    });
+}
+
+/// This host remembers the object's file under the draft's name.
+#[test]
+fn a_draft_that_another_host_of_a_shared_folder_has_committed_is_not_written_to_again() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let [near, far] = [here, mounted].map(|path| Folder::open(path).unwrap());
+            let draft = |folder: &Folder, bytes: &[u8]| {
+                let mut draft = folder.draft("a", bytes.len() as u64).unwrap();
+                draft.write_at(0, bytes).unwrap();
+                draft
+            };
+            drop(draft(&far, b"first"));
+            draft(&near, b"second").commit().unwrap();
+            drop(draft(&far, b"third"));
+            assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "second");
+        });
+    });
 }
 
 #[test]
