@@ -71,7 +71,8 @@ impl Direct {
         let direct = match self.0.get() {
             Some(direct) => direct,
             None => {
-                let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+                // `/proc/self` has the descriptors of the first thread, which need not be this one's.
+                let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
                 let opened = File::options().read(true).custom_flags(libc::O_DIRECT).open(path)?;
                 self.0.get_or_init(|| opened)
             }

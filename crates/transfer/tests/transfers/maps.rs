@@ -274,6 +274,27 @@ fn a_file_that_its_server_changes_through_a_map_is_not_delivered_as_a_mix_and_is
     });
 }
 
+#[test]
+#[allow(unsafe_code)]
+fn a_thread_with_descriptors_of_its_own_reads_no_other_file_the_second_time() {
+    with_a_remote_file(|at_server, at_client| {
+        at_server.write_all_at(b"not empty", 0).unwrap();
+        let other = file_in(Path::new("/dev/shm"));
+        let copies = Vec::from_iter((0..100).map(|_| other.reopen().unwrap()));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                // SAFETY: it takes no pointer.
+                assert_eq!(unsafe { libc::unshare(libc::CLONE_FILES) }, 0);
+                // The other threads keep theirs, under the numbers that this one will use next.
+                drop(copies);
+                for result in push_and_pull(at_client) {
+                    result.unwrap();
+                }
+            });
+        });
+    });
+}
+
 fn never_back(mut flip: impl FnMut(u8)) -> impl FnMut(u8) {
     let mut newest = 0;
     move |version| {
