@@ -80,3 +80,12 @@ Each piece that is read from a network file system also asks its server for the 
 
 An independent review saw the test on disk fail without the write-back. Another process flipped both ends of a mapped file on ext4 during 80 pushes and pulls: 39 failed as changed, and no mix arrived.
 A second review tried to refute the argument for tmpfs. A read lease fails alike whether or not the map is being written to. Neither a private map nor pages spliced into a pipe keep the old bytes, so neither is a snapshot.
+
+A third review took out each part of the later fixes in turn. A test failed for each but `FIEMAP`, for which the direct read stood in, so that has a test of its own now.
+It found that the second open went by `/proc/self`, which is another file for a thread with descriptors of its own. A file at rest then failed as changed. That is mended, and
+`a_thread_with_descriptors_of_its_own_reads_no_other_file_the_second_time` shows it.
+
+It pushed, pulled and resumed nine files of 0 to 9 MB, one of them sparse, each open to a writer where that was possible. All arrived from ramfs, squashfs, a read-only mount, three overlays (one on tmpfs),
+`squashfuse`, `fuse2fs`, `fuse-overlayfs` and `bindfs`, the last also with direct I/O, without `/proc`, and with `statx` or `fstatfs` refused.
+By reading, two harms remain, and each ends as `Changed`. A FUSE daemon that makes up new times whenever it is asked now fails every transfer, where a short one could pass before.
+And on an old kernel a `fork` during a direct read can spoil that reading.

@@ -210,6 +210,12 @@ fn a_sandbox_that_leaves_only_direct_reads_delivers_files_at_rest_and_no_mix() {
 }
 
 #[test]
+fn a_sandbox_that_leaves_only_fiemap_delivers_files_at_rest_and_no_mix() {
+    let without = [Calls::Syncs, Calls::DirectReads, Calls::Advice];
+    in_a_sandbox(&without, libc::EPERM, delivers_files_at_rest_and_no_mix);
+}
+
+#[test]
 fn a_sandbox_that_leaves_only_syncs_delivers_files_at_rest_and_no_mix() {
     let without = [Calls::Ioctls, Calls::DirectReads, Calls::Advice];
     in_a_sandbox(&without, libc::EPERM, delivers_files_at_rest_and_no_mix);
