@@ -241,6 +241,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | an independent review |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
+| [Two hosts whose file system shares no locks can write to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
 | [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | an independent review |

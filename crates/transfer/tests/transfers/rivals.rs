@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
@@ -324,6 +324,24 @@ fn a_draft_that_another_host_of_a_shared_folder_has_committed_is_not_written_to_
             draft(&near, b"second").commit().unwrap();
             drop(draft(&far, b"third"));
             assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "second");
+        });
+    });
+}
+
+#[test]
+fn hosts_of_a_shared_folder_that_keep_their_locks_to_themselves_commit_no_mix() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let [near, far] = [here, mounted].map(|path| Folder::open(path).unwrap());
+            let mut earlier = far.draft("a", 2).unwrap();
+            expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
+                let Ok(mut later) = near.draft("a", 2) else { return };
+                later.write_at(0, b"22").unwrap();
+                let _ = earlier.write_at(0, b"1");
+                if later.commit().is_ok() {
+                    assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+                }
+            });
         });
     });
 }
