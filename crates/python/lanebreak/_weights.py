@@ -25,6 +25,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any, TypeAlias
 
+from ._loaders import files_loaded
 from ._log import log
 
 Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
@@ -148,6 +149,7 @@ def identify(
     *,
     revision: str | None = None,
     load_format: str = "auto",
+    prefers_mistral: bool = False,
     download_dir: str | None = None,
     doubt: str | None = None,
     have_changed: Callable[[], bool] = lambda: False,
@@ -166,9 +168,11 @@ def identify(
             _check_unchanged_since_the_start(path)
         else:
             found = commit(source, revision, download_dir)
-            edits = {each: _edited_in(each) for each in snapshots_of(source, found, download_dir)}
+            blobs = {each: _blobs_of(each) for each in snapshots_of(source, found, download_dir)}
+            edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
             BEFORE_LOADING.check(source, revision, found)
             found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
+            found += _digest_of_loaded(blobs, files_loaded(blobs, load_format, prefers_mistral))
             for snapshot, edited in edits.items():
                 BEFORE_LOADING.check_held(snapshot)
                 _check_copy(snapshot, edited)
@@ -250,8 +254,8 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
     return list(filter(os.path.isdir, folders))
 
 
-def _edited_in(snapshot: Path) -> list[Path]:
-    """The files that may not be the hub's. That is all of them in a copy with neither links nor a list."""
+def _blobs_of(snapshot: Path) -> dict[Path, str]:
+    """The hash that each file should have. Empty in a copy with neither links nor a list of the commit's files."""
     # A blob may be a link in its turn, to a file that is named by another hash.
     files = {file: file.readlink().name if file.is_symlink() else "" for file in _files_under(snapshot)}
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
@@ -261,6 +265,10 @@ def _edited_in(snapshot: Path) -> list[Path]:
                 blob := entry.get("lfs_sha256") or entry["blob_id"]
             ):
                 files[snapshot / name] = blob
+    return files
+
+
+def _edited_among(files: dict[Path, str]) -> list[Path]:
     with ThreadPoolExecutor(_FILES_AT_ONCE) as readers:
         are_so = readers.map(_is_as_downloaded, files, files.values())
         return [file for file, is_so in zip(files, are_so, strict=True) if not is_so]
@@ -269,6 +277,16 @@ def _edited_in(snapshot: Path) -> list[Path]:
 def _digest_of_edits(snapshot: Path, edited: list[Path]) -> str:
     digests = [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
     return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if edited else ""
+
+
+def _digest_of_loaded(blobs: dict[Path, dict[Path, str]], loaded: list[Path]) -> str:
+    """A file that was removed, or a link that was turned, shows only beside another host's."""
+    named = {
+        (str(file.relative_to(snapshot)), files[file])
+        for snapshot, files in blobs.items()
+        for file in files.keys() & loaded
+    }
+    return f" files {hashlib.sha256(repr(sorted(named)).encode()).hexdigest()[:16]}" if named else ""
 
 
 def _is_as_downloaded(file: Path, name: str) -> bool:

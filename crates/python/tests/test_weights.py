@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -33,6 +34,10 @@ def make(folder, weights):
 
 def is_known(source, tag=None, **how):
     return identify(str(source), tag, **how) == identify(str(source), tag, **how)
+
+
+def is_unedited(identity):
+    return bool(re.fullmatch(f"{OLD} files [0-9a-f]{{16}}", identity))
 
 
 def swap(one, other):
@@ -330,12 +335,12 @@ def test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits(
         engines_start.now()
         assert is_known("someone/model", **how)
         seen.append(identify("someone/model", None, **how))
-    assert seen[0] == OLD and len(set(seen)) == 3
+    assert is_unedited(seen[0]) and len(set(seen)) == 3
 
 
-def download(cache, name="model.safetensors", layout="lfs", commit=OLD):
+def download(cache, name="model.safetensors", layout="lfs", commit=OLD, content=None):
     """As `huggingface_hub` lays a file out."""
-    copy, content = cache / "models--someone--model", f"{commit} {name}".encode()
+    copy, content = cache / "models--someone--model", (content or f"{commit} {name}").encode()
     head = b"blob %d\0" % len(content) if "git" in layout else b""
     blob = copy / "blobs" / (hashlib.sha1 if layout == "git" else hashlib.sha256)(head + content).hexdigest()
     file, shared = copy / "snapshots" / commit / name, cache / "blobs/ee" / ("e" * 64)
@@ -359,11 +364,13 @@ def test_a_model_that_an_engine_downloads_as_it_starts_is_known_by_its_commit(
     engines_start, tmp_path, layout
 ):
     download(tmp_path, commit=NEW)
+    download(tmp_path / "earlier", "config.json", "git")
+    download(tmp_path / "earlier", layout=layout)
     engines_start.now()
     download(tmp_path, "config.json", "git")
     BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
     download(tmp_path, layout=layout).resolve().with_suffix(".incomplete").touch()
-    assert identify_in(tmp_path) == OLD
+    assert is_unedited(found := identify_in(tmp_path)) and found == identify_in(tmp_path / "earlier")
 
 
 @pytest.mark.parametrize("layout", ["lfs", "xet", "no links"])
@@ -412,7 +419,7 @@ def test_the_list_of_a_commits_files_says_which_are_the_hubs(engines_start, tmp_
     entry = {"blob_id": NEW, "lfs_sha256": hashlib.sha256(weights.read_bytes()).hexdigest()}
     (lists := weights.parents[2] / "trees").mkdir()
     (lists / f"{OLD}.json").write_text(json.dumps({"files": {weights.name: entry}}))
-    assert identify_in(tmp_path) == OLD
+    assert is_unedited(identify_in(tmp_path))
     weights.rename(other.with_name("kept.safetensors"))
     weights.symlink_to(other.readlink())
     assert identify_in(tmp_path).startswith(f"{OLD} edited")

@@ -1,0 +1,60 @@
+"""Which of the files in a hub's cache an engine loads, as vLLM and SGLang choose them.
+
+Hosts hold different parts of one commit, so only these can be compared. A file that is named here and was not needed
+costs a miss. One that was loaded and is not named here is known only by the commit.
+"""
+
+import contextlib
+import itertools
+import json
+import re
+from collections.abc import Collection, Mapping
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+_MISTRALS = "consolidated*.safetensors"
+# A loader takes the first of its patterns that any file has.
+_USUAL = ["*.safetensors", "*.bin", "*.pt"]
+_PATTERNS = {"mistral": [_MISTRALS], "pt": ["*.pt"]}
+_INDEXES = {"*.safetensors": "model.safetensors.index.json", _MISTRALS: "consolidated.safetensors.index.json"}
+# These are read only if the model's configuration does not say how it is quantized.
+_OF_QUANTIZATION = [
+    "hf_quant_config.json",
+    "quant_config.json",
+    "quantization_config.json",
+    "quantize_config.json",
+]
+_IS_QUANTIZED = re.compile(rb'"(quantization|compression)_config"\s*:\s*\{')
+
+
+def files_loaded(
+    held: Mapping[Path, Collection[Path]], load_format: str, prefers_mistral: bool
+) -> list[Path]:
+    """Of the files of each snapshot. With a `download_dir` there are two, and the weights are in the first."""
+    patterns = [_MISTRALS] if prefers_mistral and load_format == "auto" else []
+    pattern, weights = _weights_among(held, patterns + _PATTERNS.get(load_format, _USUAL))
+    on_top = [file for snapshot, files in held.items() for file in files if file.parent == snapshot]
+    if pattern == _MISTRALS:
+        names = ["params.json"]
+    elif any(file.stem == "adapter_model" for file in weights):
+        names = ["adapter_config.json"]
+    else:
+        names = ["config.json", "sparse_attention_config.json"]
+        if not any(file.name == "config.json" and _IS_QUANTIZED.search(file.read_bytes()) for file in on_top):
+            names += _OF_QUANTIZATION
+    return weights + [file for file in on_top if file.name in names]
+
+
+def _weights_among(held: Mapping[Path, Collection[Path]], patterns: list[str]) -> tuple[str, list[Path]]:
+    for (snapshot, files), pattern in itertools.product(held.items(), patterns):
+        if weights := [file for file in files if file.parent == snapshot and fnmatchcase(file.name, pattern)]:
+            index = snapshot / _INDEXES.get(pattern, "")
+            return pattern, [index, *(_shards_of(index) or weights)] if index in files else weights
+    # A model that keeps its weights in subfolders has a loader of its own, which may read any of those.
+    return "", [file for snapshot, files in held.items() for file in files if file.parent != snapshot]
+
+
+def _shards_of(index: Path) -> set[Path]:
+    with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
+        return {index.parent / name for name in json.loads(index.read_bytes())["weight_map"].values()}
+    return set()
