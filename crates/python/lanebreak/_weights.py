@@ -6,7 +6,6 @@ loading. Weights that cannot be identified equal no others, unless the user vouc
 """
 
 import contextlib
-import ctypes
 import functools
 import hashlib
 import json
@@ -15,8 +14,6 @@ import os
 import re
 import secrets
 import select
-import stat
-import struct
 import sys
 import threading
 import time
@@ -25,21 +22,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any, TypeAlias
 
+from . import _inotify
+from ._downloads import Downloads
+from ._files import WEIGHTS, Step, files_under, steps_to
 from ._loaders import files_loaded
 from ._log import log
 
 Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
 """Each file's name, inode, length and time of change. Unlike its time of modification, no program can set that."""
-_Step: TypeAlias = tuple[Path, tuple[int, int], bool]
 
-_WEIGHTS = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
-# Which of the weights are loaded, how they are scaled, and the model's own code.
-_SETTINGS = {".json", ".py"}
-# What a trainer leaves beside the weights, and what decides only the sampling.
-_IGNORED = re.compile(
-    r"\..*|__pycache__|checkpoint-\d+|global_step\d+|(generation_config|trainer_state)\.json"
-    r"|optimizer\.(bin|pt)|scaler\.pt|scheduler\.pt|training_args\.bin"
-)
 # Any other makes the weights up, or has them from another process or from a copy of its own.
 _FORMATS_THAT_READ_THE_FILES = """auto bitsandbytes fastsafetensors flash_rl gguf hf instanttensor layered mistral pt
 runai_streamer runai_streamer_sharded safetensors sharded_state""".split()
@@ -48,8 +39,6 @@ _COMMIT = re.compile("[0-9a-f]{40}")
 _BLOB = re.compile("[0-9a-f]{40}|[0-9a-f]{64}")
 _FILES_AT_ONCE, _READ_BYTES = 8, 1 << 20
 _BETWEEN_GLANCES_SECONDS = 0.01
-# inotify's IN_MODIFY, IN_ATTRIB and IN_MOVE_SELF. Each would set a true time of change.
-_WRITTEN = 0x2 | 0x4 | 0x800
 
 
 class Unidentified(Exception):
@@ -63,7 +52,7 @@ class BeforeLoading:
         self.is_seen = False
         self._states: dict[tuple[str, str | None], object] = {}
         self._ways: dict[Path, dict[Path, tuple[int, int]]] = {}
-        self._held: dict[Path, dict[Path, object]] = {}
+        self._downloads: dict[tuple[str, str | None], Downloads] = {}
         # Of the files that may be loading now.
         self._glances: dict[tuple[str, str | None], tuple[Callable[[], object], object]] = {}
         self._inotifies: dict[tuple[str, str | None], int] = {}
@@ -73,6 +62,7 @@ class BeforeLoading:
         path, key = Path(source).expanduser(), (source, revision)
         self.stop_following(source, revision)
         self._states.pop(key, None)
+        self._downloads.pop(key, None)
         glance = functools.partial(_glance_at, path.absolute())
         with contextlib.suppress(Unidentified, OSError):
             if os.path.exists(path):
@@ -85,11 +75,13 @@ class BeforeLoading:
                 self._states[key] = _without_inodes(files), digest(path, files)
             else:
                 # The engine may yet download files, so only the mounts and the files that it has must stay.
-                glance = functools.partial(_mounts_at, _copies_of(source, download_dir))
+                glance = functools.partial(_mounts_at, copies := _copies_of(source, download_dir))
+                found = ""
                 # One that is yet to be downloaded has no state.
-                self._states[key] = found = commit(source, revision, download_dir)
-                for snapshot in snapshots_of(source, found, download_dir):
-                    self._held[snapshot] = {file: _length_and_times(file) for file in _files_under(snapshot)}
+                with contextlib.suppress(Unidentified, OSError):
+                    self._states[key] = found = commit(source, revision, download_dir)
+                if copies:
+                    self._downloads[key] = Downloads(copies, found)
         with contextlib.suppress(OSError):
             if not (self._follower and self._follower.is_alive()):
                 self._follower = threading.Thread(
@@ -111,10 +103,11 @@ class BeforeLoading:
     def stop_following(self, source: str, revision: str | None) -> None:
         self._glances.pop(key := (source, revision), None)
         if (inotify := self._inotifies.pop(key, None)) is not None:
-            with open(inotify, "rb", buffering=0) as file:
-                events = struct.iter_unpack("iIII", file.read(_READ_BYTES) or b"")
-            if any(mask & _WRITTEN for _, mask, _, _ in events):
+            if any(mask & _inotify.WRITTEN for _, mask, _ in _inotify.events(inotify)):
                 self._states[key] = None
+            os.close(inotify)
+        if key in self._downloads:
+            self._downloads[key].stop()
 
     def check(self, source: str, revision: str | None, state: object) -> None:
         self.stop_following(source, revision)
@@ -128,11 +121,13 @@ class BeforeLoading:
                 if may_be_new and all(map(operator.ne, times, before.get(step, ()))):
                     raise Unidentified(f"{step} has changed since the engine began to load them")
 
-    def check_held(self, snapshot: Path) -> None:
+    def check_downloads(self, source: str, revision: str | None, commit: str, loaded: list[Path]) -> None:
         """An edit in a hub's cache that is undone leaves the file as the hub has it."""
-        for file, before in self._held.get(snapshot, {}).items():
-            if _length_and_times(file) != before:
-                raise Unidentified(f"{file} has changed since the engine began to load them")
+        if downloads := self._downloads.get((source, revision)):
+            if changed := downloads.changed_in(commit):
+                raise Unidentified(f"{min(changed)} has changed since the engine began to load them")
+            if others := downloads.opened_for_lack_of(loaded):
+                raise Unidentified(f"{min(others)} was read before the files that go before it had come")
 
     def doubt(self, allowed_plugins: str) -> str | None:
         if self.is_seen:
@@ -167,14 +162,14 @@ def identify(
             BEFORE_LOADING.check_way(path, hashed)
             _check_unchanged_since_the_start(path)
         else:
-            found = commit(source, revision, download_dir)
-            blobs = {each: _blobs_of(each) for each in snapshots_of(source, found, download_dir)}
+            found = at = commit(source, revision, download_dir)
+            blobs = {each: _blobs_of(each) for each in snapshots_of(source, at, download_dir)}
             edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
-            BEFORE_LOADING.check(source, revision, found)
+            BEFORE_LOADING.check(source, revision, at)
             found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
-            found += _digest_of_loaded(blobs, files_loaded(blobs, load_format, prefers_mistral))
+            found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, prefers_mistral))
+            BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
-                BEFORE_LOADING.check_held(snapshot)
                 _check_copy(snapshot, edited)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
@@ -197,8 +192,8 @@ def warn(source: str, why: str) -> None:
 
 def stamp(path: Path) -> Stamp:
     """Of a file, or of those in and under a folder that may decide the KV."""
-    files = list(_files_under(path)) if path.is_dir() else [path]
-    if path.is_dir() and not any(file.suffix in _WEIGHTS for file in files):
+    files = list(files_under(path)) if path.is_dir() else [path]
+    if path.is_dir() and not any(file.suffix in WEIGHTS for file in files):
         raise Unidentified("the folder has none")
     found = [(str(file.relative_to(path)), file.stat()) for file in files]
     return tuple((name, status.st_ino, status.st_size, status.st_ctime_ns) for name, status in found)
@@ -257,7 +252,7 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
 def _blobs_of(snapshot: Path) -> dict[Path, str]:
     """The hash that each file should have. Empty in a copy with neither links nor a list of the commit's files."""
     # A blob may be a link in its turn, to a file that is named by another hash.
-    files = {file: file.readlink().name if file.is_symlink() else "" for file in _files_under(snapshot)}
+    files = {file: file.readlink().name if file.is_symlink() else "" for file in files_under(snapshot)}
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
         listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
         for name, entry in listed.items():
@@ -299,8 +294,10 @@ def _is_as_downloaded(file: Path, name: str) -> bool:
 
 
 def _check_copy(snapshot: Path, edited: list[Path]) -> None:
-    for file in _files_under(snapshot):
-        written, linked = file.stat().st_ctime_ns, file.lstat().st_ctime_ns
+    for file in files_under(snapshot):
+        # A blob may be a link to the store that all models share.
+        blob = file.parent / file.readlink() if file.is_symlink() else file
+        written, linked = max(blob.stat().st_ctime_ns, blob.lstat().st_ctime_ns), file.lstat().st_ctime_ns
         # A download makes its link last.
         if max(written, linked) >= _process_start_ns() and (file in edited or written > linked):
             raise Unidentified(f"{file} has changed since the engine began to start")
@@ -312,21 +309,16 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
         raise Unidentified(f"a file is gone from {snapshot.parent}, and has left the blob {min(left)}")
 
 
-def _length_and_times(file: Path) -> object:
-    return (status := file.stat()).st_size, status.st_ctime_ns, file.lstat().st_ctime_ns
-
-
 def _without_inodes(files: Stamp) -> object:
     """FUSE may number them anew."""
     return [(name, size, changed_ns) for name, _, size, changed_ns in files]
 
 
 def _inotify_of(path: Path, files: Stamp) -> int:
-    """It tells of this host's writes, even where no time does. Negative if the user has none to spare."""
-    libc = ctypes.CDLL(None)
-    inotify: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+    """Negative if the user has none to spare."""
+    inotify = _inotify.open_instance()
     for name, *_ in files:
-        libc.inotify_add_watch(inotify, bytes(path / name), _WRITTEN)
+        _inotify.add_watch(inotify, path / name, _inotify.WRITTEN)
     return inotify
 
 
@@ -352,19 +344,6 @@ def _mounts_at(paths: list[Path]) -> object:
     return None
 
 
-def _files_under(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[Path]:
-    if (real := folder.resolve()) in above:
-        return
-    for entry in sorted(folder.iterdir()):
-        if _IGNORED.fullmatch(entry.name):
-            continue
-        if entry.suffix in _WEIGHTS | _SETTINGS and entry.is_file():
-            yield entry
-        # Nothing is loaded from a folder such as `lost+found`.
-        elif entry.is_dir() and os.access(entry, os.R_OK | os.X_OK):
-            yield from _files_under(entry, (*above, real))
-
-
 def _digest_of_file(path: Path, begun: "hashlib._Hash | None" = None) -> bytes:
     digest = begun or hashlib.sha256()
     # What this process may not read, it has not loaded either.
@@ -379,30 +358,15 @@ def _check_unchanged_since_the_start(path: Path) -> None:
     # A folder's time tells of files that are gone.
     for each in {path, *files, *(file.parent for file in files if file != path)}:
         was_rerouted = any(
-            may_be and min(times) >= start_ns for _, times, may_be in _steps_to(each.absolute())
+            may_be and min(times) >= start_ns for _, times, may_be in steps_to(each.absolute())
         )
         if each.stat().st_ctime_ns >= start_ns or was_rerouted:
             raise Unidentified(f"{each} has changed since the engine began to start")
 
 
-def _steps_to_files(path: Path, files: Stamp) -> Iterator[_Step]:
+def _steps_to_files(path: Path, files: Stamp) -> Iterator[Step]:
     for name, *_ in files:
-        yield from _steps_to((path / name).absolute())
-
-
-def _steps_to(path: Path) -> Iterator[_Step]:
-    """Each with two times that are both new if it was put there, and whether that is then the likely reason.
-
-    Renaming a folder sets one of its own times alone. Its parent's time tells that from a `chmod`, or from a
-    container's first write under it.
-    """
-    for step in [path, *path.parents]:
-        status = step.lstat()
-        is_link = stat.S_ISLNK(status.st_mode)
-        times = status.st_ctime_ns, step.parent.stat().st_mtime_ns
-        yield step, times, is_link or status.st_ctime_ns != status.st_mtime_ns
-        if is_link:
-            yield from _steps_to(step.parent / step.readlink())
+        yield from steps_to((path / name).absolute())
 
 
 def _process_start_ns() -> int:

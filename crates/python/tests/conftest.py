@@ -127,6 +127,7 @@ def engines_start(monkeypatch, tmp_path_factory):
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_states", {})
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_ways", {})
     monkeypatch.setattr(_weights.BEFORE_LOADING, "_glances", {})
+    monkeypatch.setattr(_weights.BEFORE_LOADING, "_downloads", {})
     yield SimpleNamespace(now=now)
-    for key in list(_weights.BEFORE_LOADING._inotifies):
+    for key in [*_weights.BEFORE_LOADING._inotifies, *_weights.BEFORE_LOADING._downloads]:
         _weights.BEFORE_LOADING.stop_following(*key)

@@ -5,17 +5,30 @@
 
 import hashlib
 import json
+import os
+import shutil
 import sys
 
 import pytest
+from support import eventually
 from test_vllm_connector import Unset
 from test_weights import NEW, OLD, download, identify_in, turn
 
-from lanebreak._weights import identify
+from lanebreak import _downloads, _inotify
+from lanebreak._weights import BEFORE_LOADING, identify
 from lanebreak.vllm._layout import weights_of
 
 SHARDS = ["model-1.safetensors", "model-2.safetensors"]
 INDEX = "model.safetensors.index.json"
+
+
+@pytest.fixture
+def inotify(tmp_path):
+    if (instance := _inotify.open_instance()) >= 0:
+        has_watches = _inotify.add_watch(instance, tmp_path, _inotify.WRITTEN) >= 0
+        os.close(instance)
+    if instance < 0 or not has_watches:
+        pytest.skip("it needs an inotify instance and watches")
 
 
 def fill(cache, names, layout="lfs", contents=None):
@@ -138,3 +151,160 @@ def test_a_model_is_the_same_whether_or_not_its_weights_have_a_cache_of_their_ow
     fill(tmp_path / "default", ["config.json", "pytorch_model.bin"])
     fill(tmp_path / "b", ["model.safetensors"])
     assert identify_in(tmp_path / "b") == together
+
+
+def look_at(cache):
+    BEFORE_LOADING.look_at("someone/model", OLD, str(cache))
+
+
+def is_unknown(cache):
+    return identify_in(cache).startswith("unidentified")
+
+
+def put_in_its_place(file):
+    """Returns how to undo it, as do the next."""
+    file.rename(aside := file.parent.with_name("aside"))
+    file.write_text("what the engine loads")
+    return lambda: aside.replace(file)
+
+
+def link_elsewhere(link):
+    before = link.readlink()
+    turn(link, "elsewhere")
+    return lambda: turn(link, before)
+
+
+def edit(file):
+    before = file.read_text()
+    file.write_text("what the engine loads")
+    return lambda: file.write_text(before)
+
+
+def add_another(file):
+    (added := file.with_name("hf_quant_config.json")).write_text("{}")
+    return added.unlink
+
+
+def move_aside(folder):
+    folder.rename(aside := folder.with_name("aside"))
+    return lambda: aside.rename(folder)
+
+
+UNDONE = {
+    "a link is replaced": ("lfs", put_in_its_place),
+    "a link is turned": ("lfs", link_elsewhere),
+    "a link to the shared store is turned": (
+        "xet",
+        lambda file: link_elsewhere(file.parent / file.readlink()),
+    ),
+    "a file is replaced": ("no links", put_in_its_place),
+    "a file is edited": ("no links", edit),
+    "a file is added": ("lfs", add_another),
+    "the snapshot is swapped": ("lfs", lambda file: move_aside(file.parent)),
+    "the blobs are swapped": ("lfs", lambda file: move_aside(file.resolve().parent)),
+    "the cache is swapped": ("lfs", lambda file: move_aside(file.parents[3])),
+}
+
+
+def arrive(cache, layout):
+    """A download without links is renamed into its place."""
+    if layout != "no links":
+        return download(cache, layout=layout)
+    staged = fill(cache.with_name("staged"), ["model.safetensors"], layout)
+    keep_list(staged)
+    (snapshot := cache / staged.relative_to(staged.parents[2])).mkdir(parents=True, exist_ok=True)
+    (staged.parents[1] / "trees").rename(snapshot.parents[1] / "trees")
+    return (staged / "model.safetensors").rename(snapshot / "model.safetensors")
+
+
+@pytest.mark.parametrize("change", UNDONE)
+@pytest.mark.parametrize("when", ["before the engine", "by the engine"])
+def test_a_hubs_model_that_is_changed_and_put_back_as_it_is_loaded_equals_none(
+    engines_start, inotify, tmp_path, when, change
+):
+    layout, make_change = UNDONE[change]
+    download(cache := tmp_path / "cache", "config.json", "git")
+    file = when == "before the engine" and arrive(cache, layout)
+    engines_start.now()
+    look_at(cache)
+    file = file or arrive(cache, layout)
+    # The clock of files moves by ticks.
+    wait_for_a_tick(tmp_path)
+    make_change(file)()
+    assert is_unknown(cache)
+
+
+@pytest.mark.parametrize("change", [None, "a link is replaced", "a link is turned", "a file is edited"])
+@pytest.mark.parametrize("is_told", [True, False])
+def test_a_download_to_a_new_cache_is_told_from_a_change_that_follows_it(
+    engines_start, tmp_path, monkeypatch, is_told, change
+):
+    """The kernel tells nothing of what another host does."""
+    if not is_told:
+        monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
+    layout, make_change = UNDONE.get(change, ("xet", None))
+    engines_start.now()
+    look_at(cache := tmp_path / "home/cache")
+    tmp_path.joinpath("home").mkdir()
+    file = arrive(cache, layout)
+    eventually(lambda: file in BEFORE_LOADING._downloads["someone/model", OLD]._first_seen)
+    wait_for_a_tick(tmp_path)
+    if make_change:
+        make_change(file)()
+    assert is_unknown(cache) == bool(change)
+
+
+def wait_for_a_tick(folder):
+    (probe := folder / "clock").touch()
+    before = probe.stat().st_ctime_ns
+    eventually(lambda: probe.touch() or probe.stat().st_ctime_ns > before)
+
+
+@pytest.mark.parametrize("change", ["a link is replaced", "a link is turned", "a file is edited"])
+def test_a_change_that_is_undone_before_the_loading_begins_does_no_harm(engines_start, tmp_path, change):
+    layout, make_change = UNDONE[change]
+    file = arrive(cache := tmp_path / "cache", layout)
+    before = identify_in(cache)
+    engines_start.now()
+    make_change(file)()
+    look_at(cache)
+    assert file.read_text() == f"{OLD} model.safetensors" and identify_in(cache) == before
+
+
+def test_what_happens_to_another_commit_as_a_model_is_loaded_does_no_harm(engines_start, tmp_path):
+    download(tmp_path)
+    other = download(tmp_path, commit=NEW)
+    look_at(tmp_path)
+    remove_with_its_blob(other)
+    other.parent.rmdir()
+    download(tmp_path, "config.json", commit=NEW)
+    assert not is_unknown(tmp_path)
+
+
+def test_a_snapshot_that_is_deleted_once_it_is_loaded_does_not_pass_for_the_commit(engines_start, tmp_path):
+    edit(file := download(tmp_path))
+    look_at(tmp_path)
+    shutil.rmtree(file.parents[2])
+    assert is_unknown(tmp_path)
+
+
+def test_a_blob_that_this_host_edits_and_puts_back_is_seen_though_its_times_do_not_follow(
+    engines_start, inotify, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(_downloads, "_times_of", lambda file: 0)
+    file = download(tmp_path)
+    look_at(tmp_path)
+    edit(file)()
+    assert is_unknown(tmp_path)
+
+
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_weights_that_come_after_others_were_loaded_in_their_stead_do_not_speak_for_those(
+    engines_start, inotify, tmp_path, is_loaded
+):
+    others = download(tmp_path, "pytorch_model.bin")
+    look_at(tmp_path)
+    if is_loaded:
+        others.read_bytes()
+    download(tmp_path).read_bytes()
+    assert is_unknown(tmp_path) == is_loaded
