@@ -27,12 +27,13 @@ _OF_QUANTIZATION = [
 _IS_QUANTIZED = re.compile(rb'"(quantization|compression)_config"\s*:\s*\{')
 
 
-def files_loaded(
-    held: Mapping[Path, Collection[Path]], load_format: str, prefers_mistral: bool
-) -> list[Path]:
+def files_loaded(held: Mapping[Path, Collection[Path]], load_format: str, in_vllm: bool) -> list[Path]:
     """Of the files of each snapshot. With a `download_dir` there are two, and the weights are in the first."""
-    patterns = [_MISTRALS] if prefers_mistral and load_format == "auto" else []
+    patterns = [_MISTRALS] if in_vllm and load_format == "auto" else []
     pattern, weights = _weights_among(held, patterns + _PATTERNS.get(load_format, _USUAL))
+    # Its configuration is compared as it was built, and a worker on another host has no files of that.
+    if in_vllm:
+        return weights
     on_top = [file for snapshot, files in held.items() for file in files if file.parent == snapshot]
     if pattern == _MISTRALS:
         names = ["params.json"]

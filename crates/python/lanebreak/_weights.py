@@ -144,7 +144,7 @@ def identify(
     *,
     revision: str | None = None,
     load_format: str = "auto",
-    prefers_mistral: bool = False,
+    in_vllm: bool = False,
     download_dir: str | None = None,
     doubt: str | None = None,
     have_changed: Callable[[], bool] = lambda: False,
@@ -167,7 +167,7 @@ def identify(
             edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
             BEFORE_LOADING.check(source, revision, at)
             found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
-            found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, prefers_mistral))
+            found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, in_vllm))
             BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
                 _check_copy(snapshot, edited)

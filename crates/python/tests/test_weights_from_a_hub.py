@@ -131,15 +131,26 @@ def test_hosts_that_hold_different_files_share_if_they_load_the_same(
     )
 
 
-def test_vllm_is_known_by_mistrals_files_where_a_model_has_both_kinds(engines_start, tmp_path):
+@pytest.mark.parametrize(
+    ("needed", "others"),
+    [
+        (["consolidated.safetensors"], ["params.json", "config.json", INDEX, *SHARDS]),
+        ([INDEX, *SHARDS], ["config.json", "hf_quant_config.json"]),
+    ],
+)
+def test_a_vllm_worker_on_a_host_that_has_only_the_weights_agrees_with_the_others(
+    engines_start, tmp_path, needed, others
+):
+    """It is sent the model's configuration. And vLLM takes Mistral's files where there are both kinds."""
+
     def seen_on(host):
         loading = Unset(load_format="auto", download_dir=str(tmp_path / host))
         config = Unset(load_config=loading, kv_transfer_config=Unset(kv_connector_extra_config={}))
         return weights_of(Unset(model="someone/model", revision=OLD), config)
 
-    fill(tmp_path / "a", needed := ["params.json", "consolidated.safetensors"])
-    fill(tmp_path / "b", [*needed, "config.json", INDEX, *SHARDS])
-    assert seen_on("a") == seen_on("b")
+    fill(tmp_path / "a", needed)
+    fill(tmp_path / "b", needed + others)
+    assert seen_on("a") == seen_on("b") != seen_on("c")
 
 
 def test_a_model_is_the_same_whether_or_not_its_weights_have_a_cache_of_their_own(

@@ -103,7 +103,7 @@ def weights_of(model: Any, config: Any, loading: Any = None) -> str:
         weights_tag(config),
         revision=model.revision,
         load_format=(loading or config.load_config).load_format,
-        prefers_mistral=True,
+        in_vllm=True,
         download_dir=(loading or config.load_config).download_dir,
         doubt=", and ".join(doubts),
         have_changed=lambda: have_files_changed(model, config),
