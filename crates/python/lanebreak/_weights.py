@@ -250,17 +250,21 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
 
 
 def _blobs_of(snapshot: Path) -> dict[Path, str]:
-    """The hash that each file should have. Empty in a copy with neither links nor a list of the commit's files."""
+    """The hash that each file should have. Empty if the commit lacks it, or with neither links nor a list."""
     # A blob may be a link in its turn, to a file that is named by another hash.
     files = {file: file.readlink().name if file.is_symlink() else "" for file in files_under(snapshot)}
+    if listed := _listed_in(snapshot):
+        return {file: (listed[file] or linked) if file in listed else "" for file, linked in files.items()}
+    return files
+
+
+def _listed_in(snapshot: Path) -> dict[Path, str]:
+    """The library's list of the commit's files, if it has kept one, with each hash that the hub has told."""
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
         listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
-        for name, entry in listed.items():
-            if snapshot / name in files and _BLOB.fullmatch(
-                blob := entry.get("lfs_sha256") or entry["blob_id"]
-            ):
-                files[snapshot / name] = blob
-    return files
+        blobs = {name: entry.get("lfs_sha256") or entry["blob_id"] for name, entry in listed.items()}
+        return {snapshot / name: blob if _BLOB.fullmatch(blob) else "" for name, blob in blobs.items()}
+    return {}
 
 
 def _edited_among(files: dict[Path, str]) -> list[Path]:

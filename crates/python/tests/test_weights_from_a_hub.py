@@ -319,3 +319,9 @@ def test_weights_that_come_after_others_were_loaded_in_their_stead_do_not_speak_
         others.read_bytes()
     download(tmp_path).read_bytes()
     assert is_unknown(tmp_path) == is_loaded
+
+
+def test_a_link_under_a_name_that_the_commit_lacks_is_an_edit(engines_start, tmp_path):
+    keep_list(snapshot := fill(tmp_path, ["model.safetensors"]))
+    (snapshot / "processor_config.json").symlink_to(download(tmp_path, "config.json", commit=NEW).readlink())
+    assert identify_in(tmp_path).startswith(f"{OLD} edited")
