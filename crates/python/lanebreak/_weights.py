@@ -309,8 +309,12 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
     blobs = {blob.name for blob in snapshot.parents[1].glob("blobs/*") if _BLOB.fullmatch(blob.name)}
     files = [file for file in snapshot.parent.rglob("*") if not file.is_dir()]
     links = [file.readlink().name for file in files if file.is_symlink()]
-    if len(left := blobs.difference(links)) > len(files) - len(links):
-        raise Unidentified(f"a file is gone from {snapshot.parent}, and has left the blob {min(left)}")
+    left = blobs.difference(links)
+    gone = {blob for file, blob in _listed_in(snapshot).items() if not os.path.lexists(file)}
+    if left & gone or len(left) > len(files) - len(links):
+        raise Unidentified(
+            f"a file is gone from {snapshot.parent}, and has left the blob {min(left & gone or left)}"
+        )
 
 
 def _without_inodes(files: Stamp) -> object:

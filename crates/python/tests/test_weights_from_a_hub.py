@@ -325,3 +325,9 @@ def test_a_link_under_a_name_that_the_commit_lacks_is_an_edit(engines_start, tmp
     keep_list(snapshot := fill(tmp_path, ["model.safetensors"]))
     (snapshot / "processor_config.json").symlink_to(download(tmp_path, "config.json", commit=NEW).readlink())
     assert identify_in(tmp_path).startswith(f"{OLD} edited")
+
+
+def test_a_file_that_is_added_does_not_hide_the_blob_of_one_that_is_listed_and_gone(engines_start, tmp_path):
+    keep_list(snapshot := fill(tmp_path, ["model.safetensors", "processor_config.json"]))
+    remove_and_add_another(snapshot / "processor_config.json")
+    assert is_unknown(tmp_path)
