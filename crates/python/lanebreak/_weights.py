@@ -241,7 +241,8 @@ def _copies_of(name: str, download_dir: str | None) -> list[Path]:
     ):
         return []
     caches = [download_dir, getattr(sys.modules.get("huggingface_hub.constants"), "HF_HUB_CACHE", None)]
-    return [Path(cache, "--".join(["models", *name.split("/")])) for cache in caches if cache]
+    folder = "--".join(["models", *name.split("/")])
+    return [Path(os.path.expanduser(cache), folder).absolute() for cache in caches if cache]
 
 
 def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> list[Path]:

@@ -331,3 +331,9 @@ def test_a_file_that_is_added_does_not_hide_the_blob_of_one_that_is_listed_and_g
     keep_list(snapshot := fill(tmp_path, ["model.safetensors", "processor_config.json"]))
     remove_and_add_another(snapshot / "processor_config.json")
     assert is_unknown(tmp_path)
+
+
+def test_an_edit_is_seen_in_a_cache_that_is_named_from_the_home_folder(engines_start, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    edit(download(tmp_path / "cache"))
+    assert identify_in("~/cache").startswith(f"{OLD} edited")
