@@ -166,7 +166,7 @@ def identify(
             blobs = {each: _blobs_of(each) for each in snapshots_of(source, at, download_dir)}
             edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
             BEFORE_LOADING.check(source, revision, at)
-            found += "".join(sorted({_digest_of_edits(*each) for each in edits.items()}))
+            found += _digest_of_edits(edits)
             found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, in_vllm))
             BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
@@ -274,9 +274,13 @@ def _edited_among(files: dict[Path, str]) -> list[Path]:
         return [file for file, is_so in zip(files, are_so, strict=True) if not is_so]
 
 
-def _digest_of_edits(snapshot: Path, edited: list[Path]) -> str:
-    digests = [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
-    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if edited else ""
+def _digest_of_edits(edits: dict[Path, list[Path]]) -> str:
+    """By snapshot, since an engine loads some files from one and some from the other."""
+    digests = [
+        [(str(file.relative_to(snapshot)), _digest_of_file(file)) for file in edited]
+        for snapshot, edited in edits.items()
+    ]
+    return f" edited {hashlib.sha256(repr(digests).encode()).hexdigest()[:16]}" if any(digests) else ""
 
 
 def _digest_of_loaded(blobs: dict[Path, dict[Path, str]], loaded: list[Path]) -> str:

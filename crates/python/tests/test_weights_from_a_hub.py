@@ -337,3 +337,13 @@ def test_an_edit_is_seen_in_a_cache_that_is_named_from_the_home_folder(engines_s
     monkeypatch.setenv("HOME", str(tmp_path))
     edit(download(tmp_path / "cache"))
     assert identify_in("~/cache").startswith(f"{OLD} edited")
+
+
+def test_an_edit_in_the_cache_that_was_loaded_is_not_one_in_the_other(engines_start, tmp_path, monkeypatch):
+    seen = set()
+    for edited in ["default", "chosen"]:
+        use_cache(tmp_path / edited / "default", monkeypatch)
+        files = {cache: download(tmp_path / edited / cache) for cache in ["default", "chosen"]}
+        edit(files[edited])
+        seen.add(identify_in(tmp_path / edited / "chosen"))
+    assert len(seen) == 2
