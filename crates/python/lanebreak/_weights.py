@@ -250,6 +250,10 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
     return list(filter(os.path.isdir, folders))
 
 
+def check_since_its_download(snapshot: Path) -> None:
+    _check_copy(snapshot, _edited_among(_blobs_of(snapshot)))
+
+
 def _blobs_of(snapshot: Path) -> dict[Path, str]:
     """The hash that each file should have. Empty if the commit lacks it, or with neither links nor a list."""
     # A blob may be a link in its turn, to a file that is named by another hash.

@@ -16,6 +16,7 @@ from test_weights import NEW, OLD, download, identify_in, turn
 
 from lanebreak import _downloads, _inotify
 from lanebreak._weights import BEFORE_LOADING, identify
+from lanebreak.vllm._changes import Changes
 from lanebreak.vllm._layout import weights_of
 
 SHARDS = ["model-1.safetensors", "model-2.safetensors"]
@@ -347,3 +348,17 @@ def test_an_edit_in_the_cache_that_was_loaded_is_not_one_in_the_other(engines_st
         edit(files[edited])
         seen.add(identify_in(tmp_path / edited / "chosen"))
     assert len(seen) == 2
+
+
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_an_adapter_that_is_edited_between_its_download_and_its_first_request_is_unknown(
+    engines_start, tmp_path, monkeypatch, is_edited
+):
+    use_cache(tmp_path, monkeypatch)
+    engines_start.now()
+    running, adapter = Changes(None), Unset(lora_name="a", lora_path="someone/model", lora_int_id=1)
+    assert running.of_adapter(adapter) is None
+    weights = download(tmp_path, "adapter_model.safetensors")
+    if is_edited:
+        edit(weights)
+    assert [running.of_adapter(adapter) is None for _ in "ab"] == [is_edited] * 2

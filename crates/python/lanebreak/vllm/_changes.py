@@ -12,7 +12,17 @@ from pathlib import Path
 from typing import Any
 
 from .._log import log
-from .._weights import Stamp, Unidentified, commit, digest, snapshots_of, stamp, warn, watch
+from .._weights import (
+    Stamp,
+    Unidentified,
+    check_since_its_download,
+    commit,
+    digest,
+    snapshots_of,
+    stamp,
+    warn,
+    watch,
+)
 
 # The methods of its workers that vLLM calls while it serves, and that leave the weights alone.
 _HARMLESS = """checkpoint_prepare checkpoint_restore compute_weight_checksums get_model_inspection
@@ -28,6 +38,8 @@ class Changes:
         self._tag = tag
         # The name and path that each number was first seen with, and the state of each of those. `None` once changed.
         self._first_seen: dict[object, object] = {}
+        # Those that had no files yet, and which a worker may since have downloaded and loaded.
+        self._missed: set[tuple[str, str]] = set()
         self._digest = functools.lru_cache(_REMEMBERED_DIGESTS)(digest)
 
     def follow(self, engine_core: type) -> None:
@@ -57,7 +69,7 @@ class Changes:
         # First, since one that cannot be identified takes the place of another all the same.
         self._see(adapter.lora_int_id, (name, path))
         try:
-            found = self._digest(*(state := adapter_state(path)))
+            found = self._digest(*(state := self._state_of(name, path)))
             self._see((name, path), state)
             if self.was_replaced(adapter):
                 raise Unidentified("the adapter has been replaced")
@@ -71,6 +83,20 @@ class Changes:
     def was_replaced(self, adapter: Any) -> bool:
         keys = [adapter.lora_int_id, (adapter.lora_name, adapter.lora_path)]
         return any(self._first_seen.get(key, "") is None for key in keys)
+
+    def _state_of(self, name: str, path: str) -> tuple[Path, Stamp]:
+        try:
+            folder, files = adapter_state(path)
+        except (Unidentified, OSError):
+            self._missed.add((name, path))
+            raise
+        if (name, path) in self._missed and not os.path.exists(os.path.expanduser(path)):
+            self._missed.remove((name, path))
+            try:
+                check_since_its_download(folder)
+            except (Unidentified, OSError):
+                self._first_seen[name, path] = None
+        return folder, files
 
     def _see(self, key: object, seen: object) -> None:
         if self._first_seen.setdefault(key, seen) != seen:
