@@ -171,6 +171,7 @@ def identify(
             BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
                 _check_copy(snapshot, edited)
+                _check_code(snapshot)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
             raise Unidentified("their files have changed since the engine began to start")
@@ -324,6 +325,20 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
         raise Unidentified(
             f"a file is gone from {snapshot.parent}, and has left the blob {min(left & gone or left)}"
         )
+
+
+def _check_code(snapshot: Path) -> None:
+    """Transformers runs a copy of a model's own code, which it makes once for each commit."""
+    modules = getattr(sys.modules.get("transformers.utils"), "HF_MODULES_CACHE", None)
+    for folder in Path(modules).glob(f"transformers_modules/*/*/{snapshot.name}") if modules else []:
+        for copy in folder.rglob("*.py"):
+            original = snapshot / copy.relative_to(folder)
+            if (
+                copy.name != "__init__.py"
+                and original.is_file()
+                and copy.read_bytes() != original.read_bytes()
+            ):
+                raise Unidentified(f"{copy} differs from {original}")
 
 
 def _without_inodes(files: Stamp) -> object:

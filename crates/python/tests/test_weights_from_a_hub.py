@@ -362,3 +362,19 @@ def test_an_adapter_that_is_edited_between_its_download_and_its_first_request_is
     if is_edited:
         edit(weights)
     assert [running.of_adapter(adapter) is None for _ in "ab"] == [is_edited] * 2
+
+
+@pytest.mark.parametrize("is_put_back", [True, False])
+def test_a_models_code_that_was_edited_when_transformers_copied_it_is_not_the_hubs(
+    engines_start, tmp_path, monkeypatch, is_put_back
+):
+    """It runs that copy from then on."""
+    monkeypatch.setitem(sys.modules, "transformers.utils", Unset(HF_MODULES_CACHE=str(tmp_path / "modules")))
+    code = fill(tmp_path, ["model.safetensors", "modeling.py", "__init__.py"]) / "modeling.py"
+    (copies := tmp_path / "modules/transformers_modules/someone/model" / OLD).mkdir(parents=True)
+    (copies / "__init__.py").touch()
+    put_back = edit(code)
+    shutil.copy(code, copies)
+    if is_put_back:
+        put_back()
+    assert is_unknown(tmp_path) == is_put_back
