@@ -38,6 +38,7 @@ class Downloads:
 
     def __init__(self, copies: list[Path], commit: str) -> None:
         self._copies, self._commit, self._instance = copies, commit, _inotify.open_instance()
+        self.unwatched: _inotify.Unwatched | None = None
         self._first_seen: dict[Path, object] = {}
         # How many had arrived before each did, and before each was first opened.
         self._arrived: dict[Path, int] = {}
@@ -109,7 +110,11 @@ class Downloads:
         self._folders[self._watch(folder, _OF_ENTRIES | MOVE_SELF, folder)] = folder
 
     def _note(self, file: Path) -> None:
-        self._watch(file, WRITTEN | (OPEN if file.suffix in WEIGHTS else 0), file)
+        try:
+            mask = WRITTEN | (OPEN if file.suffix in WEIGHTS else 0)
+            self._reached[_inotify.follow(self._instance, file, mask)].add(file)
+        except _inotify.Unwatched as why:
+            self.unwatched = why
         for step, *_ in steps_to(file):
             self._watch(step, MOVE_SELF, file)
         self._first_seen[file] = _times_of(file)

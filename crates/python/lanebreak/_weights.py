@@ -69,8 +69,12 @@ class BeforeLoading:
                 # If its files cannot be listed, no later ones are the same.
                 self._states[key] = None
                 files = stamp(path)
-                if (inotify := _inotify_of(path, files)) >= 0:
-                    self._inotifies[key] = inotify
+                try:
+                    if (inotify := _inotify_of(path, files)) >= 0:
+                        self._inotifies[key] = inotify
+                except _inotify.Unwatched as why:
+                    self._states[key] = why
+                    return
                 self._ways[path] = {step: times for step, times, _ in _steps_to_files(path, files)}
                 self._states[key] = _without_inodes(files), digest(path, files)
             else:
@@ -111,7 +115,9 @@ class BeforeLoading:
 
     def check(self, source: str, revision: str | None, state: object) -> None:
         self.stop_following(source, revision)
-        if self._states.get((source, revision), state) != state:
+        if isinstance(before := self._states.get((source, revision), state), _inotify.Unwatched):
+            raise Unidentified(before)
+        if before != state:
             raise Unidentified("they have changed since the engine began to load them")
 
     def check_way(self, path: Path, files: Stamp) -> None:
@@ -124,6 +130,8 @@ class BeforeLoading:
     def check_downloads(self, source: str, revision: str | None, commit: str, loaded: list[Path]) -> None:
         """An edit in a hub's cache that is undone leaves the file as the hub has it."""
         if downloads := self._downloads.get((source, revision)):
+            if downloads.unwatched:
+                raise Unidentified(downloads.unwatched)
             if changed := downloads.changed_in(commit):
                 raise Unidentified(f"{min(changed)} has changed since the engine began to load them")
             if others := downloads.opened_for_lack_of(loaded):
@@ -349,8 +357,13 @@ def _without_inodes(files: Stamp) -> object:
 def _inotify_of(path: Path, files: Stamp) -> int:
     """Negative if the user has none to spare."""
     inotify = _inotify.open_instance()
-    for name, *_ in files:
-        _inotify.add_watch(inotify, path / name, _inotify.WRITTEN)
+    try:
+        for name, *_ in files:
+            _inotify.follow(inotify, path / name)
+    except _inotify.Unwatched:
+        if inotify >= 0:
+            os.close(inotify)
+        raise
     return inotify
 
 

@@ -286,6 +286,33 @@ def test_a_hubs_model_that_is_mounted_over_only_while_an_engine_loads_it_equals_
     assert is_known_after_a_mount("someone/model", model, cache / target, cache) == target.endswith("other")
 
 
+@pytest.mark.parametrize("limit", ["max_inotify_instances", "max_inotify_watches"])
+@pytest.mark.parametrize("is_on_a_hub", [True, False])
+@pytest.mark.parametrize(("file_system", "is_trusted"), [("tmpfs", True), ("ramfs", False)])
+def test_with_no_inotify_to_spare_files_are_known_only_where_their_times_are_sure_to_follow(
+    tmp_path, file_system, is_trusted, is_on_a_hub, limit
+):
+    """ramfs stands for FUSE, and any other whose times the kernel may not keep."""
+    weights = download(tmp_path / "staged")
+    (cache := tmp_path / "cache").mkdir()
+    # Both the limit and the mount are this namespace's own.
+    prepare = (
+        f'echo 0 > /proc/sys/user/{limit} && mount -t {file_system} none "$0" && cp -a "$0/../staged/." "$0"'
+    )
+    apart = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{prepare} && exec "$@"', cache]
+    if subprocess.run(["env", *apart, "true"], capture_output=True).returncode:
+        pytest.skip("it needs mounts and limits of its own")
+    program = """if True:
+        import sys, lanebreak._weights as it
+        it._process_start_ns = lambda: 2**63
+        it.BEFORE_LOADING.look_at(sys.argv[1], None, sys.argv[2])
+        print(it.identify(sys.argv[1], None, download_dir=sys.argv[2]))
+    """
+    source = "someone/model" if is_on_a_hub else cache / weights.parent.relative_to(tmp_path / "staged")
+    found = subprocess.check_output([*apart, sys.executable, "-c", program, source, cache], text=True)
+    assert found.startswith("unidentified") != is_trusted
+
+
 def test_an_engine_begins_to_start_when_its_process_does(model):
     assert not is_known(model)
     # The kernel tells a process's start to a tick.

@@ -254,6 +254,7 @@ def test_a_download_to_a_new_cache_is_told_from_a_change_that_follows_it(
     """The kernel tells nothing of what another host does."""
     if not is_told:
         monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
+        monkeypatch.setattr(_inotify, "_has_true_times", lambda _: True)
     layout, make_change = UNDONE.get(change, ("xet", None))
     engines_start.now()
     look_at(cache := tmp_path / "home/cache")
