@@ -14,21 +14,9 @@ from pathlib import Path
 
 from . import _inotify
 from ._files import WEIGHTS, files_under, may_decide_the_kv, steps_to
-from ._inotify import (
-    CREATE,
-    DELETE,
-    IS_FOLDER,
-    MODIFY,
-    MOVE_SELF,
-    MOVED_FROM,
-    MOVED_TO,
-    OPEN,
-    OVERFLOW,
-    WRITTEN,
-)
 
-_ARRIVED = CREATE | MOVED_TO
-_OF_ENTRIES = _ARRIVED | DELETE | MOVED_FROM | MODIFY
+_ARRIVED = _inotify.CREATE | _inotify.MOVED_TO
+_OF_ENTRIES = _ARRIVED | _inotify.DELETE | _inotify.MOVED_FROM | _inotify.MODIFY
 # The longest that another host's download goes unseen, and the least between two listings.
 _POLL_SECONDS, _REST_SECONDS = 0.2, 0.01
 
@@ -63,9 +51,8 @@ class Downloads:
 
     def changed_in(self, commit: str) -> set[Path]:
         """Once it is stopped."""
-        changed = self._changed | {
-            file for file, first in self._first_seen.items() if _times_of(file) != first
-        }
+        touched = {file for file, first in self._first_seen.items() if _times_of(file) != first}
+        changed = self._changed | touched
         snapshots = [copy / "snapshots" / commit for copy in self._copies]
         return {path for path in changed if path in self._copies or any(map(path.is_relative_to, snapshots))}
 
@@ -73,19 +60,22 @@ class Downloads:
         """Weights that a loader passes over now, but may have taken. A file that is put back looks like a download."""
         last = max((self._arrived.get(file, -1) for file in loaded), default=-1)
         folders = {file.parent for file in loaded}
-        return {file for file, after in self._opened.items() if after <= last and file.parent in folders} - {
-            *loaded
-        }
+        opened = {file for file, after in self._opened.items() if after <= last and file.parent in folders}
+        return opened.difference(loaded)
 
     def _follow(self) -> None:
         told = select.poll()
         if self._instance >= 0:
             told.register(self._instance, select.POLLIN)
+        had_changed = True
         while not self._is_stopped.wait(_REST_SECONDS):
             is_told = told.poll(_POLL_SECONDS * 1_000)
             self._read_events()
-            if is_told or any(_modified_ns(folder) != listed for folder, listed in self._listed.items()):
+            has_changed = any(_modified_ns(folder) != listed for folder, listed in self._listed.items())
+            # An entry that comes in the same tick as the last leaves its folder's time as it was.
+            if is_told or has_changed or had_changed:
                 self._list()
+            had_changed = has_changed
 
     def _list(self) -> None:
         """Each folder is watched before it is listed, so that no entry is missed."""
@@ -93,7 +83,7 @@ class Downloads:
         for copy in self._copies:
             snapshots = copy / "snapshots" / self._commit
             for folder in [copy / "blobs", *snapshots.parents]:
-                self._watch(folder, MOVE_SELF, copy)
+                self._watch(folder, _inotify.MOVE_SELF, copy)
             with contextlib.suppress(OSError):
                 for above, below in itertools.pairwise([*reversed(snapshots.parents), snapshots]):
                     if not below.is_dir():
@@ -107,16 +97,16 @@ class Downloads:
 
     def _enter(self, folder: Path) -> None:
         self._listed[folder] = _modified_ns(folder)
-        self._folders[self._watch(folder, _OF_ENTRIES | MOVE_SELF, folder)] = folder
+        self._folders[self._watch(folder, _OF_ENTRIES | _inotify.MOVE_SELF, folder)] = folder
 
     def _note(self, file: Path) -> None:
         try:
-            mask = WRITTEN | (OPEN if file.suffix in WEIGHTS else 0)
+            mask = _inotify.WRITTEN | (_inotify.OPEN if file.suffix in WEIGHTS else 0)
             self._reached[_inotify.follow(self._instance, file, mask)].add(file)
         except _inotify.Unwatched as why:
             self.unwatched = why
         for step, *_ in steps_to(file):
-            self._watch(step, MOVE_SELF, file)
+            self._watch(step, _inotify.MOVE_SELF, file)
         self._first_seen[file] = _times_of(file)
 
     def _watch(self, path: Path, mask: int, reached: Path) -> int:
@@ -125,19 +115,22 @@ class Downloads:
 
     def _read_events(self) -> None:
         for watch, mask, name in _inotify.events(self._instance):
-            if mask & OVERFLOW:
+            if mask & _inotify.OVERFLOW:
                 self._changed.update(self._copies)
-            elif mask & OPEN:
+            elif mask & _inotify.OPEN:
                 self._opened = dict.fromkeys(self._reached[watch], len(self._arrived)) | self._opened
             elif not name:
-                self._changed.update(self._reached[watch] if mask & WRITTEN else [])
-            elif watch in self._folders and may_decide_the_kv(
-                path := self._folders[watch] / name, bool(mask & IS_FOLDER)
-            ):
-                if mask & _ARRIVED and path not in self._arrived:
-                    self._arrived[path] = len(self._arrived)
-                else:
-                    self._changed.add(path)
+                self._changed.update(self._reached[watch] if mask & _inotify.WRITTEN else [])
+            elif watch in self._folders:
+                self._hear_of(self._folders[watch] / name, mask)
+
+    def _hear_of(self, entry: Path, mask: int) -> None:
+        if not may_decide_the_kv(entry, is_folder=bool(mask & _inotify.IS_FOLDER)):
+            return
+        if mask & _ARRIVED and entry not in self._arrived:
+            self._arrived[entry] = len(self._arrived)
+        else:
+            self._changed.add(entry)
 
 
 def _times_of(file: Path) -> object:
