@@ -171,14 +171,15 @@ def identify(
             _check_unchanged_since_the_start(path)
         else:
             found = at = commit(source, revision, download_dir)
-            blobs = {each: _blobs_of(each) for each in snapshots_of(source, at, download_dir)}
+            listed = _listed_in(snapshots := snapshots_of(source, at, download_dir))
+            blobs = {snapshot: _blobs_of(snapshot, listed) for snapshot in snapshots}
             edits = {snapshot: _edited_among(files) for snapshot, files in blobs.items()}
             BEFORE_LOADING.check(source, revision, at)
             found += _digest_of_edits(edits)
             found += _digest_of_loaded(blobs, loaded := files_loaded(blobs, load_format, in_vllm))
             BEFORE_LOADING.check_downloads(source, revision, at, loaded)
             for snapshot, edited in edits.items():
-                _check_copy(snapshot, edited)
+                _check_copy(snapshot, edited, listed)
                 _check_code(snapshot)
         # Hashing can take minutes, in which a mount may come or go.
         if had_changed or have_changed():
@@ -260,24 +261,27 @@ def snapshots_of(name: str, commit: str, download_dir: str | None = None) -> lis
 
 
 def check_since_its_download(snapshot: Path) -> None:
-    _check_copy(snapshot, _edited_among(_blobs_of(snapshot)))
+    listed = _listed_in([snapshot])
+    _check_copy(snapshot, _edited_among(_blobs_of(snapshot, listed)), listed)
 
 
-def _blobs_of(snapshot: Path) -> dict[Path, str]:
+def _blobs_of(snapshot: Path, listed: dict[str, str]) -> dict[Path, str]:
     """The hash that each file should have. Empty if the commit lacks it, or with neither links nor a list."""
     # A blob may be a link in its turn, to a file that is named by another hash.
     files = {file: file.readlink().name if file.is_symlink() else "" for file in files_under(snapshot)}
-    if listed := _listed_in(snapshot):
-        return {file: (listed[file] or linked) if file in listed else "" for file, linked in files.items()}
-    return files
+    if not listed:
+        return files
+    hubs = {snapshot / name: blob for name, blob in listed.items()}
+    return {file: (hubs[file] or linked) if file in hubs else "" for file, linked in files.items()}
 
 
-def _listed_in(snapshot: Path) -> dict[Path, str]:
+def _listed_in(snapshots: list[Path]) -> dict[str, str]:
     """The library's list of the commit's files, if it has kept one, with each hash that the hub has told."""
-    with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
-        listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
-        blobs = {name: entry.get("lfs_sha256") or entry["blob_id"] for name, entry in listed.items()}
-        return {snapshot / name: blob if _BLOB.fullmatch(blob) else "" for name, blob in blobs.items()}
+    for snapshot in snapshots:
+        with contextlib.suppress(OSError, ValueError, LookupError, TypeError, AttributeError):
+            listed = json.loads((snapshot.parents[1] / f"trees/{snapshot.name}.json").read_bytes())["files"]
+            blobs = {name: entry.get("lfs_sha256") or entry["blob_id"] for name, entry in listed.items()}
+            return {name: blob if _BLOB.fullmatch(blob) else "" for name, blob in blobs.items()}
     return {}
 
 
@@ -315,7 +319,7 @@ def _is_as_downloaded(file: Path, name: str) -> bool:
     return any(_digest_of_file(file, begun).hex() == name for begun in hashes)
 
 
-def _check_copy(snapshot: Path, edited: list[Path]) -> None:
+def _check_copy(snapshot: Path, edited: list[Path], listed: dict[str, str]) -> None:
     for file in files_under(snapshot):
         # A blob may be a link to the store that all models share.
         blob = file.parent / file.readlink() if file.is_symlink() else file
@@ -328,7 +332,7 @@ def _check_copy(snapshot: Path, edited: list[Path]) -> None:
     files = [file for file in snapshot.parent.rglob("*") if not file.is_dir()]
     links = [file.readlink().name for file in files if file.is_symlink()]
     left = blobs.difference(links)
-    gone = {blob for file, blob in _listed_in(snapshot).items() if not os.path.lexists(file)}
+    gone = {blob for name, blob in listed.items() if not os.path.lexists(snapshot / name)}
     if left & gone or len(left) > len(files) - len(links):
         raise Unidentified(
             f"a file is gone from {snapshot.parent}, and has left the blob {min(left & gone or left)}"

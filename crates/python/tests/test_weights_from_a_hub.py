@@ -12,7 +12,7 @@ import sys
 import pytest
 from support import eventually
 from test_vllm_connector import Unset
-from test_weights import NEW, OLD, download, identify_in, turn
+from test_weights import NEW, OLD, download, identify_in, is_unedited, turn
 
 from lanebreak import _downloads, _inotify
 from lanebreak._weights import BEFORE_LOADING, identify
@@ -379,3 +379,12 @@ def test_a_models_code_that_was_edited_when_transformers_copied_it_is_not_the_hu
     if is_put_back:
         put_back()
     assert is_unknown(tmp_path) == is_put_back
+
+
+def test_the_list_in_one_cache_serves_for_the_other(engines_start, tmp_path, monkeypatch):
+    """With a `download_dir` the configuration goes to the default cache, by a call that keeps no list."""
+    keep_list(fill(tmp_path / "chosen", ["config.json", "model.safetensors"], "no links"))
+    use_cache(tmp_path / "default", monkeypatch)
+    engines_start.now()
+    fill(tmp_path / "default", ["config.json"], "no links")
+    assert is_unedited(identify_in(tmp_path / "chosen"))
