@@ -9,6 +9,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +20,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
 from pathlib import Path
+from unittest import mock
+
+import check_hub
 
 import lanebreak
 
@@ -363,6 +367,41 @@ def mounts():
     yield "a decoder whose folder was mounted over after the loading gives the tokens of what it loaded"
 
 
+def hub():
+    """One commit, on hosts that have a cache each."""
+    make_model(seed=3, name="other")
+    files = {file.name: file.read_bytes() for file in (FOLDER / "model").iterdir()}
+    files["other.safetensors.bin"] = (FOLDER / "other/model.safetensors").read_bytes()
+    online = {"HF_ENDPOINT": check_hub.serve(files), "HF_HUB_OFFLINE": "0", "HF_HUB_DISABLE_XET": "1"}
+
+    def on(host):
+        return mock.patch.dict(os.environ, online | {"HF_HOME": str(FOLDER / host)})
+
+    def start(host, role, *options):
+        with on(host):
+            return Engine(role, "--model", check_hub.NAME, *options)
+
+    for host in ["whole", "turned"]:
+        with on(host):
+            subprocess.run([sys.executable, check_hub.__file__, "download all"], check=True)
+    prefill, decode = ready(start("whole", "kv_producer"), start("new", "kv_consumer"))
+    check_same_tokens(prefill, prefill, decode)
+    yield "an engine that downloads its model shares with one whose host holds all of the commit"
+
+    decode.kill()
+    (snapshot,) = (FOLDER / "turned").glob("hub/*/snapshots/*")
+    (snapshot / "model.safetensors").rename(snapshot / "aside")
+    (snapshot / "other.safetensors.bin").rename(snapshot / "model.safetensors")
+    # As with a library that keeps no lists.
+    shutil.rmtree(lists := snapshot.parents[1] / "trees")
+    lists.touch()
+    (decode,) = ready(start("turned", "kv_consumer"))
+    prompt = new_prompt()
+    assert decode.tokens(prompt, prefill.prefill(prompt)) != prefill.tokens(prompt)
+    assert "the identity of the weights" in decode.failures()[0]
+    yield "a decoder whose link was turned to another blob says so, and recomputes"
+
+
 def prepare():
     os.environ |= {
         "HF_HUB_OFFLINE": "1",
@@ -383,7 +422,9 @@ def prepare():
 
 
 def main():
-    checks = {check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights, mounts]}
+    checks = {
+        check.__name__: check for check in [tokens, deaths, ranks, refusals, settings, weights, mounts, hub]
+    }
     prepare()
     for name in sys.argv[1:] or checks:
         with running:
