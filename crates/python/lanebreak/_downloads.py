@@ -56,12 +56,13 @@ class Downloads:
         snapshots = [copy / "snapshots" / commit for copy in self._copies]
         return {path for path in changed if path in self._copies or any(map(path.is_relative_to, snapshots))}
 
-    def opened_for_lack_of(self, loaded: list[Path]) -> set[Path]:
-        """Weights that a loader passes over now, but may have taken. A file that is put back looks like a download."""
-        last = max((self._arrived.get(file, -1) for file in loaded), default=-1)
-        folders = {file.parent for file in loaded}
-        opened = {file for file, after in self._opened.items() if after <= last and file.parent in folders}
-        return opened.difference(loaded)
+    def opened_too_soon(self, loaded: list[Path]) -> set[Path]:
+        """A loader has all its files before it opens any weights. One that came later was missing when it chose."""
+        arrivals = defaultdict(list)
+        for file in loaded:
+            arrivals[file.name].append(self._arrived.get(file, -1))
+        last, folders = max(map(min, arrivals.values()), default=-1), {file.parent for file in loaded}
+        return {file for file, after in self._opened.items() if after <= last and file.parent in folders}
 
     def _follow(self) -> None:
         told = select.poll()

@@ -134,8 +134,8 @@ class BeforeLoading:
                 raise Unidentified(downloads.unwatched)
             if changed := downloads.changed_in(commit):
                 raise Unidentified(f"{min(changed)} has changed since the engine began to load them")
-            if others := downloads.opened_for_lack_of(loaded):
-                raise Unidentified(f"{min(others)} was read before the files that go before it had come")
+            if opened := downloads.opened_too_soon(loaded):
+                raise Unidentified(f"{min(opened)} was read before all the files had come")
 
     def doubt(self, allowed_plugins: str) -> str | None:
         if self.is_seen:

@@ -388,3 +388,24 @@ def test_the_list_in_one_cache_serves_for_the_other(engines_start, tmp_path, mon
     engines_start.now()
     fill(tmp_path / "default", ["config.json"], "no links")
     assert is_unedited(identify_in(tmp_path / "chosen"))
+
+
+@pytest.mark.parametrize("name", ["hf_quant_config.json", SHARDS[1]])
+def test_a_file_that_comes_back_once_the_weights_are_being_read_was_not_loaded_with_them(
+    engines_start, inotify, tmp_path, name
+):
+    weights = download(tmp_path, SHARDS[0])
+    look_at(tmp_path)
+    weights.read_bytes()
+    download(tmp_path, name)
+    assert is_unknown(tmp_path)
+
+
+def test_a_second_copy_of_a_models_configuration_may_come_late(engines_start, tmp_path, monkeypatch):
+    use_cache(tmp_path / "default", monkeypatch)
+    download(tmp_path / "default", "config.json")
+    weights = download(tmp_path / "chosen")
+    look_at(tmp_path / "chosen")
+    weights.read_bytes()
+    download(tmp_path / "chosen", "config.json")
+    assert not is_unknown(tmp_path / "chosen")
