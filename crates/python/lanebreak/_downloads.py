@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from . import _inotify
-from ._files import WEIGHTS, files_under, may_decide_the_kv, steps_to
+from ._files import WEIGHTS, files_under, may_decide_the_kv, steps_to, was_put_there
 
 _ARRIVED = _inotify.CREATE | _inotify.MOVED_TO
 _OF_ENTRIES = _ARRIVED | _inotify.DELETE | _inotify.MOVED_FROM | _inotify.MODIFY
@@ -28,6 +28,8 @@ class Downloads:
         self._copies, self._commit, self._instance = copies, commit, _inotify.open_instance()
         self.unwatched: _inotify.Unwatched | None = None
         self._first_seen: dict[Path, object] = {}
+        # Of each file's folder and its blob's, with that file. A container's first write sets those of higher ones.
+        self._folder_times: dict[Path, tuple[Path, tuple[int, int]]] = {}
         # How many had arrived before each did, and before each was first opened.
         self._arrived: dict[Path, int] = {}
         self._opened: dict[Path, int] = {}
@@ -52,7 +54,8 @@ class Downloads:
     def changed_in(self, commit: str) -> set[Path]:
         """Once it is stopped."""
         touched = {file for file, first in self._first_seen.items() if _times_of(file) != first}
-        changed = self._changed | touched
+        moved = {file for folder, (file, first) in self._folder_times.items() if _was_moved(folder, first)}
+        changed = self._changed | touched | moved
         snapshots = [copy / "snapshots" / commit for copy in self._copies]
         return {path for path in changed if path in self._copies or any(map(path.is_relative_to, snapshots))}
 
@@ -106,8 +109,11 @@ class Downloads:
             self._reached[_inotify.follow(self._instance, file, mask)].add(file)
         except _inotify.Unwatched as why:
             self.unwatched = why
-        for step, *_ in steps_to(file):
+        blob = file.parent / file.readlink() if file.is_symlink() else file
+        for step, times, _ in steps_to(file):
             self._watch(step, _inotify.MOVE_SELF, file)
+            if step in (file.parent, blob.parent):
+                self._folder_times.setdefault(step, (file, times))
         self._first_seen[file] = _times_of(file)
 
     def _watch(self, path: Path, mask: int, reached: Path) -> int:
@@ -140,6 +146,12 @@ def _times_of(file: Path) -> object:
         links = [times[0] for step, times, _ in steps_to(file) if step.is_symlink()]
         return (status := file.stat()).st_size, status.st_ctime_ns, links
     return None
+
+
+def _was_moved(folder: Path, first: tuple[int, int]) -> bool:
+    with contextlib.suppress(OSError):
+        return was_put_there(next(steps_to(folder)), first)
+    return True
 
 
 def _modified_ns(folder: Path) -> int | None:

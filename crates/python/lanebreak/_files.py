@@ -1,5 +1,6 @@
 """Which files may decide a model's KV, and the folders and links on the way to them."""
 
+import operator
 import os
 import re
 import stat
@@ -55,3 +56,9 @@ def steps_to(path: Path) -> Iterator[Step]:
         yield step, times, is_link or status.st_ctime_ns != status.st_mtime_ns
         if is_link:
             yield from steps_to(step.parent / step.readlink())
+
+
+def was_put_there(step: Step, before: tuple[int, ...]) -> bool:
+    """Since it had these times."""
+    _, times, may_be_new = step
+    return may_be_new and all(map(operator.ne, times, before))

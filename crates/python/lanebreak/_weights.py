@@ -9,7 +9,6 @@ import contextlib
 import functools
 import hashlib
 import json
-import operator
 import os
 import re
 import secrets
@@ -24,7 +23,7 @@ from typing import IO, Any, TypeAlias
 
 from . import _inotify
 from ._downloads import Downloads
-from ._files import WEIGHTS, Step, files_under, steps_to
+from ._files import WEIGHTS, Step, files_under, steps_to, was_put_there
 from ._loaders import files_loaded
 from ._log import log
 
@@ -123,9 +122,9 @@ class BeforeLoading:
     def check_way(self, path: Path, files: Stamp) -> None:
         """A link that was turned, and then back, leaves the files as they were."""
         if before := self._ways.get(path):
-            for step, times, may_be_new in _steps_to_files(path, files):
-                if may_be_new and all(map(operator.ne, times, before.get(step, ()))):
-                    raise Unidentified(f"{step} has changed since the engine began to load them")
+            for step in _steps_to_files(path, files):
+                if was_put_there(step, before.get(step[0], ())):
+                    raise Unidentified(f"{step[0]} has changed since the engine began to load them")
 
     def check_downloads(self, source: str, revision: str | None, commit: str, loaded: list[Path]) -> None:
         """An edit in a hub's cache that is undone leaves the file as the hub has it."""

@@ -409,3 +409,54 @@ def test_a_second_copy_of_a_models_configuration_may_come_late(engines_start, tm
     weights.read_bytes()
     download(tmp_path / "chosen", "config.json")
     assert not is_unknown(tmp_path / "chosen")
+
+
+is_open = pytest.mark.xfail(
+    reason="bug-engines-share-kv-across-a-small-change-of-weights", strict=True, raises=AssertionError
+)
+
+
+@is_open
+@pytest.mark.parametrize("edit", ["removed", "turned"])
+def test_a_file_that_only_a_models_own_loader_reads_is_part_of_it(engines_start, tmp_path, edit):
+    """Once it is removed, the cache is that of a host whose engine has never needed it."""
+    for host in "ab":
+        file = fill(tmp_path / host, ["config.json", "model.safetensors", "head/extra.pt"]) / "head/extra.pt"
+        other = download(tmp_path / host, "head/extra.pt", commit=NEW)
+    remove_with_its_blob(file)
+    if edit == "turned":
+        file.symlink_to(other.readlink())
+    assert identify_in(tmp_path / "a") != identify_in(tmp_path / "b")
+
+
+@is_open
+def test_a_file_that_is_put_back_just_after_the_engine_missed_it_is_not_taken_for_its_download(
+    engines_start, tmp_path
+):
+    """An engine that downloads the file makes the same events, in the same order."""
+    weights = download(tmp_path)
+    look_at(tmp_path)
+    weights.with_name("hf_quant_config.json").exists()
+    download(tmp_path, "hf_quant_config.json")
+    weights.read_bytes()
+    assert is_unknown(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "the snapshot is swapped",
+        "the blobs are swapped",
+        pytest.param("the cache is swapped", marks=is_open),
+    ],
+)
+def test_a_folder_that_another_host_swaps_and_puts_back_equals_none(
+    engines_start, tmp_path, monkeypatch, change
+):
+    monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
+    monkeypatch.setattr(_inotify, "_has_true_times", lambda _: True)
+    file = download(cache := tmp_path / "cache")
+    look_at(cache)
+    wait_for_a_tick(tmp_path)
+    UNDONE[change][1](file)()
+    assert is_unknown(cache)
