@@ -10,9 +10,12 @@ With stand-ins: after one weight of 8 MB had changed, a vLLM engine had the same
 adapters of one name and path in prefill and decode, and weights that were replaced while an engine started or ran, also by a mount or where their clock was behind. **All of those are mended.** These still pass for the same weights:
 
 - Files that are changed while an engine loads them and then put back, on a file system whose times do not follow changes, where inotify says nothing:
-  the change is made by another host, beneath the file system or through a memory map, or the user has no inotify instance or watch to spare.
+  the change is made by another host, beneath the file system or through a memory map.
 - A mount that both comes and goes before the plugin's thread has looked. That takes milliseconds, or as long as other code holds Python's lock.
-- In a hub's cache: a file that is removed with its blob, from a cache without links, or where another was added; a link that is turned to another blob where the library has kept no list of the commit's files; and a file that is replaced and put back, or in a cache without links edited and put back, before the plugin looks or after the engine itself has downloaded it.
+- In a hub's cache:
+  - A file that is loaded but that `_loaders.py` does not name, such as one that only a model's own loader reads, if it is removed and leaves no blob, or if its link is turned where the library has kept no list of the commit's files.
+  - A file that is missing when the engine looks for it, and is put back before the engine opens its weights.
+  - Where inotify says nothing, as of another host: a swap of a folder above the snapshot that is undone, or a change that is undone within 0.2 s of the file's arrival. With inotify, that is the milliseconds until a new folder is watched.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -29,7 +32,11 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Subfolders | They are hashed, but for a trainer's checkpoints and hidden ones |
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
-| An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began. The hash comes from the library's list of the commit's files, or else from the link. With neither, the file counts as edited. Also unknown if a file has changed since the plugin's look, or its blob since both its link and the process began, or if more blobs have lost their links than there are files in links' places. An adapter of vLLM's is hashed as a folder |
+| An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began. The hash comes from the library's list of the commit's files, or else from the link. With neither, or if the list lacks it, the file counts as edited. Also unknown if its blob has changed since both its link and the process began, if a blob has lost its link, or if Transformers' copy of the model's code differs. An adapter of vLLM's is hashed as a folder |
+| A file removed from it, or a link turned | The names and hashes of the files that the engine loads are part of the identity (`_loaders.py`): the first kind of weights that its `load_format` finds, or their index and its shards, and for SGLang the files of configuration. vLLM's is compared as it was built |
+| An edit there that is undone during the loading | From the plugin's look, inotify and a thread follow the snapshot (`_downloads.py`). A download puts each file in its place once. Unknown after anything else, if a file's times differ from those that it first had, if a folder on the way was moved, or if a file that is loaded came after weights had been opened |
+| An edit there that is undone before the look | No wrong answer: the weights are loaded afterwards, and so by its source is SGLang's configuration. The exception was a model's own code, which Transformers copies once and for all |
+| No inotify instance or watch to spare | Unknown, unless the file system is of a kind that keeps true times (`_inotify.py`). That goes by a list, since a trial would have to write among the weights |
 | ModelScope | Unknown, unless the revision is a commit |
 | Replaced while starting | Unknown if a file, its folder, or a link on the way has changed since the process began, or a folder above was renamed. vLLM's are also compared with a list that is made before it loads them, by wrapping `Executor.get_class` (`vllm/_start.py`) |
 | The same, by a mount or where the files' clock is behind | A plugin of each engine's (`_plugins.py`) looks before the loading, in every process that loads, on any host. It notes a hub's commit, or the files and the folders and links on the way to them, for a draft model and SGLang's adapters too. It hashes the files, since their times may be made up, and has inotify tell of this host's writes to them. Unknown if any of that has changed by the connector's start, or if the plugin did not run |
@@ -41,7 +48,9 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 
 The first two leave the files, their times and the table of mounts as they were, so no look at those can show them.
 In a hub's cache the engine itself writes as it starts, and each host holds only the files that it has needed, so the rules for folders would keep equal engines apart. Give such a model by its folder's path, and they apply.
-A file that is removed with its blob leaves what a host has that never needed it, and one that is put back leaves what a download does. Nothing was built for those. Lost blobs are only counted, so that a file in its link's place is known as edited, and so an added file can hide a removed one.
+What is left there comes in pairs of runs that look alike. A host from which `head/extra.pt` was removed with its blob has the very cache of one whose engine never needed it, and only the model's loader knows which.
+Hashing every file that a host holds would tell them apart, and would also part a host that holds all of a commit from one that holds what it needs. A file that is put back just after the engine missed it makes the events of a download, in the same order: inotify does not tell of a search that fails.
+The times of higher folders would show a swap, but a container's first write under them sets the same ones, and an engine writes in its cache.
 
 | Tried | Result |
 |---|---|
@@ -62,6 +71,9 @@ No fix of the last is possible from within the process. Even if every tensor wer
 ## Test
 
 `scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow` in `crates/python/tests/test_weights.py` is expected to fail. Its changes stand for another host's.
+Three in `test_weights_from_a_hub.py` are expected to fail too, one for each of the cases in a hub's cache.
+`python crates/python/engines/check_hub.py` has the real `huggingface_hub` and a stand-in for a hub. With 2.9.0, engines agreed whether they held all of a commit, downloaded as they started (also three at once) or had a `download_dir`: with links, without, and with the store of shared blobs.
+So they did with links under 0.36.0, which keeps no lists. In `scripts/check-vllm hub` a real decoder, whose link was turned, took the other weights' KV before the fix.
 `scripts/check-vllm weights mounts` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes and its loader of plugins, but no running engine.
 Without the plugin, the real decoder of `mounts` gave wrong tokens.
 
@@ -71,10 +83,12 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 
 vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and each that loads them does so twice, before and after. One file went at 1.5 GB/s, so 140 GB cost such a process about 180 s of one core's time, spread over up to eight files at once.
 A hub's model, which was not read at all, is read once. Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
-In a hub's cache with neither links nor that list, only hosts that hold the same files share, and not the engine that downloads them. A snapshot that was deleted by hand leaves a model unknown until its blobs are deleted too.
+In a hub's cache with neither links nor that list, only hosts that hold the same files share, and not the engine that downloads them. A process on a host that holds none of the weights no longer agrees with those that do, and neither do hosts that differ in a file which `_loaders.py` names but their engines did not need.
+A snapshot that was deleted by hand leaves a model unknown until its blobs are deleted too.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
-Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter.
+Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter. One from a hub has a thread of its own for that time, which wakes five times a second.
+With no inotify to spare, weights under FUSE or on another unlisted file system are unknown.
 Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. That takes about 30 ms. vLLM also imports its workers' base class earlier than it would have. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
 
 Without a tag, engines with unknown weights share nothing, so a decoder recomputes every prompt. That includes `--load-format dummy`, weights that the engine's own process has written,
@@ -123,9 +137,19 @@ It found these, each mended with a test that failed before.
 - The thread followed files for ever if they were found unknown before they were compared.
 
 An independent review of those changes had `huggingface_hub` 2.9.0 fill caches from a stand-in for a hub: whole, in part, read-only, without links, and with its store of shared blobs.
-It found these, each mended with a test that failed before. Nobody else has reviewed those changes. With them, `scripts/check-vllm weights mounts` and `scripts/check-sglang` passed, and real engines shared a model and an adapter from a cache with that store.
+It found these, each mended with a test that failed before. With them, `scripts/check-vllm weights mounts` and `scripts/check-sglang` passed, and real engines shared a model and an adapter from a cache with that store.
 
 - A blob in that store, where Xet's files go, is named by another hash, and so passed for edited. The engine that downloaded it shared nothing, and the next did not share with hosts that lack the store. The same held for Git's SHA-256 names.
 - These passed for the commit: edits in a cache without links, edits of every file, a removed file, a link to another blob, an edit that was undone during the loading, an edited adapter of vLLM's, and a model from ModelScope whose name was also in the cache.
   `test_a_copy_of_a_hubs_cache_without_links_is_known_by_its_commit` demanded the first, and was replaced.
 - The test of inotify could fail on a host that was short of instances or watches. It is now skipped there.
+
+An independent review of those last changes (2cbf6896 and c320caf5) found these, each mended with a test that fails without its fix. Nobody else has yet reviewed those mends, `_loaders.py` or `_downloads.py`.
+
+- These passed for the commit: a link under a name that the commit lacks, a loaded file's blob that was removed from under its link, any edit in a `download_dir` that begins with `~`, and a model's code that had been edited when Transformers copied it.
+- So did these, during the loading: a link to the shared store that was turned and put back, a file that was added and removed, a folder that was swapped and put back, an edited snapshot that was deleted, and a blob that was edited and put back where times do not follow.
+- An edit in the `download_dir` passed for the same edit in the default cache, from which no weights were loaded.
+- An adapter that was edited between its download and its first request was known by the edit.
+- Without links, an engine with a `download_dir` shared nothing if it had downloaded its configuration, since the default cache had no list.
+
+Three tests demanded that an unedited model's identity be the bare commit, which cannot show a turned link. They now demand the commit, a digest of files, and no edits.
