@@ -360,6 +360,7 @@ def test_an_adapter_that_is_edited_between_its_download_and_its_first_request_is
     running, adapter = Changes(None), Unset(lora_name="a", lora_path="someone/model", lora_int_id=1)
     assert running.of_adapter(adapter) is None
     weights = download(tmp_path, "adapter_model.safetensors")
+    wait_for_a_tick(tmp_path)
     if is_edited:
         edit(weights)
     assert [running.of_adapter(adapter) is None for _ in "ab"] == [is_edited] * 2
