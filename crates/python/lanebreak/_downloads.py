@@ -71,15 +71,15 @@ class Downloads:
         told = select.poll()
         if self._instance >= 0:
             told.register(self._instance, select.POLLIN)
-        had_changed = True
+        before = None
         while not self._is_stopped.wait(_REST_SECONDS):
             is_told = told.poll(_POLL_SECONDS * 1_000)
             self._read_events()
             has_changed = any(_modified_ns(folder) != listed for folder, listed in self._listed.items())
-            # An entry that comes in the same tick as the last leaves its folder's time as it was.
-            if is_told or has_changed or had_changed:
+            # Until two listings agree: an entry that comes in the same tick as the last leaves its folder's time alone.
+            if is_told or has_changed or self._listed != before:
+                before = self._listed
                 self._list()
-            had_changed = has_changed
 
     def _list(self) -> None:
         """Each folder is watched before it is listed, so that no entry is missed."""

@@ -15,6 +15,7 @@ from test_vllm_connector import Unset
 from test_weights import NEW, OLD, download, identify_in, is_unedited, turn
 
 from lanebreak import _downloads, _inotify
+from lanebreak._files import files_under
 from lanebreak._weights import BEFORE_LOADING, identify
 from lanebreak.vllm._changes import Changes
 from lanebreak.vllm._layout import weights_of
@@ -30,6 +31,13 @@ def inotify(tmp_path):
         os.close(instance)
     if instance < 0 or not has_watches:
         pytest.skip("it needs an inotify instance and watches")
+
+
+@pytest.fixture
+def from_another_host(monkeypatch):
+    """The kernel tells nothing of what that does."""
+    monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
+    monkeypatch.setattr(_inotify, "_has_true_times", lambda _: True)
 
 
 def fill(cache, names, layout="lfs", contents=None):
@@ -173,6 +181,10 @@ def is_unknown(cache):
     return identify_in(cache).startswith("unidentified")
 
 
+def is_followed(file):
+    return file in BEFORE_LOADING._downloads["someone/model", OLD]._first_seen
+
+
 def put_in_its_place(file):
     """Returns how to undo it, as do the next."""
     file.rename(aside := file.parent.with_name("aside"))
@@ -249,22 +261,42 @@ def test_a_hubs_model_that_is_changed_and_put_back_as_it_is_loaded_equals_none(
 @pytest.mark.parametrize("change", [None, "a link is replaced", "a link is turned", "a file is edited"])
 @pytest.mark.parametrize("is_told", [True, False])
 def test_a_download_to_a_new_cache_is_told_from_a_change_that_follows_it(
-    engines_start, tmp_path, monkeypatch, is_told, change
+    engines_start, tmp_path, request, is_told, change
 ):
-    """The kernel tells nothing of what another host does."""
     if not is_told:
-        monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
-        monkeypatch.setattr(_inotify, "_has_true_times", lambda _: True)
+        request.getfixturevalue("from_another_host")
     layout, make_change = UNDONE.get(change, ("xet", None))
     engines_start.now()
     look_at(cache := tmp_path / "home/cache")
     tmp_path.joinpath("home").mkdir()
     file = arrive(cache, layout)
-    eventually(lambda: file in BEFORE_LOADING._downloads["someone/model", OLD]._first_seen)
+    eventually(lambda: is_followed(file))
     wait_for_a_tick(tmp_path)
     if make_change:
         make_change(file)()
     assert is_unknown(cache) == bool(change)
+
+
+def test_a_file_that_comes_just_after_a_listing_and_in_the_same_tick_is_followed(
+    engines_start, from_another_host, tmp_path, monkeypatch
+):
+    def list_and_download(folder, entering):
+        found = list(files_under(folder, entering))
+        if snapshot / "config.json" in found and weights not in found:
+            download(tmp_path)
+        return found
+
+    snapshot = fill(tmp_path, ["modeling.py"])
+    weights = snapshot / "model.safetensors"
+    # The folder's time moves for the configuration, and not again for the weights.
+    monkeypatch.setattr(_downloads, "_modified_ns", lambda folder: (folder / "config.json").exists())
+    monkeypatch.setattr(_downloads, "files_under", list_and_download)
+    look_at(tmp_path)
+    download(tmp_path, "config.json")
+    eventually(lambda: is_followed(weights))
+    wait_for_a_tick(tmp_path)
+    link_elsewhere(weights)()
+    assert is_unknown(tmp_path)
 
 
 def wait_for_a_tick(folder):
@@ -452,10 +484,8 @@ def test_a_file_that_is_put_back_just_after_the_engine_missed_it_is_not_taken_fo
     ],
 )
 def test_a_folder_that_another_host_swaps_and_puts_back_equals_none(
-    engines_start, tmp_path, monkeypatch, change
+    engines_start, from_another_host, tmp_path, change
 ):
-    monkeypatch.setattr(_inotify, "open_instance", lambda: -1)
-    monkeypatch.setattr(_inotify, "_has_true_times", lambda _: True)
     file = download(cache := tmp_path / "cache")
     look_at(cache)
     wait_for_a_tick(tmp_path)
