@@ -491,3 +491,16 @@ def test_a_folder_that_another_host_swaps_and_puts_back_equals_none(
     wait_for_a_tick(tmp_path)
     UNDONE[change][1](file)()
     assert is_unknown(cache)
+
+
+@pytest.mark.xfail(
+    reason="bug-engines-share-kv-across-a-small-change-of-weights", strict=False, raises=AssertionError
+)
+def test_a_file_that_another_host_changes_and_puts_back_just_after_its_download_equals_none(
+    engines_start, from_another_host, tmp_path
+):
+    """It passes if the thread happens to list the folder in between."""
+    engines_start.now()
+    look_at(tmp_path)
+    link_elsewhere(download(tmp_path))()
+    assert is_unknown(tmp_path)
