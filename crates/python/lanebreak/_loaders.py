@@ -40,7 +40,7 @@ def files_loaded(held: Mapping[Path, Collection[Path]], load_format: str, in_vll
     elif any(file.stem == "adapter_model" for file in weights):
         names = ["adapter_config.json"]
     else:
-        names = ["config.json", "sparse_attention_config.json"]
+        names = ["config.json"]
         if not any(file.name == "config.json" and _IS_QUANTIZED.search(file.read_bytes()) for file in on_top):
             names += _OF_QUANTIZATION
     return weights + [file for file in on_top if file.name in names]

@@ -115,7 +115,8 @@ def test_a_link_that_is_turned_to_another_blob_is_seen_without_a_list(engines_st
     assert identify_in(tmp_path / "a") != identify_in(tmp_path / "b")
 
 
-UNNEEDED = ["tokenizer.json", "original/params.json", "original/consolidated.00.pth", "convert.py"]
+UNNEEDED = """tokenizer.json original/params.json original/consolidated.00.pth convert.py
+sparse_attention_config.json""".split()
 QUANTIZED = {"config.json": '{"quantization_config": {"bits": 4}}'}
 
 
