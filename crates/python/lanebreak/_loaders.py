@@ -46,6 +46,11 @@ def files_loaded(held: Mapping[Path, Collection[Path]], load_format: str, in_vll
     return weights + [file for file in on_top if file.name in names]
 
 
+def is_needless(file: Path) -> bool:
+    """An index of one shard. It is read if it is there, but vLLM and Transformers may not have fetched it."""
+    return file.name in _INDEXES.values() and len(_shards_of(file)) == 1
+
+
 def _weights_among(held: Mapping[Path, Collection[Path]], patterns: list[str]) -> tuple[str, list[Path]]:
     for (snapshot, files), pattern in itertools.product(held.items(), patterns):
         if weights := [file for file in files if file.parent == snapshot and fnmatchcase(file.name, pattern)]:

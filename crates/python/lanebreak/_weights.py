@@ -24,7 +24,7 @@ from typing import IO, Any, TypeAlias
 from . import _inotify
 from ._downloads import Downloads
 from ._files import WEIGHTS, Step, files_under, steps_to, was_put_there
-from ._loaders import files_loaded
+from ._loaders import files_loaded, is_needless
 from ._log import log
 
 Stamp: TypeAlias = tuple[tuple[str, int, int, int], ...]
@@ -305,6 +305,7 @@ def _digest_of_loaded(blobs: dict[Path, dict[Path, str]], loaded: list[Path]) ->
         (str(file.relative_to(snapshot)), files[file])
         for snapshot, files in blobs.items()
         for file in files.keys() & loaded
+        if not is_needless(file)
     }
     return f" files {hashlib.sha256(repr(sorted(named)).encode()).hexdigest()[:16]}" if named else ""
 

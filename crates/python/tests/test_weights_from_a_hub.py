@@ -163,6 +163,18 @@ def test_a_vllm_worker_on_a_host_that_has_only_the_weights_agrees_with_the_other
     assert seen_on("a") == seen_on("b") != seen_on("c")
 
 
+@pytest.mark.parametrize(("load_format", "stem"), [("auto", "model"), ("mistral", "consolidated")])
+def test_hosts_share_a_model_of_one_shard_whether_or_not_they_have_its_index(
+    engines_start, tmp_path, load_format, stem
+):
+    shard, index = f"{stem}.safetensors", f"{stem}.safetensors.index.json"
+    fill(tmp_path / "a", [shard])
+    fill(tmp_path / "b", [shard, index], contents={index: json.dumps({"weight_map": {"a": shard}})})
+    how = {"revision": OLD, "load_format": load_format}
+    one, other = (identify("someone/model", None, download_dir=str(tmp_path / host), **how) for host in "ab")
+    assert one == other
+
+
 def test_a_model_is_the_same_whether_or_not_its_weights_have_a_cache_of_their_own(
     engines_start, tmp_path, monkeypatch
 ):
