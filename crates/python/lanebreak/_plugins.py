@@ -54,5 +54,5 @@ def _as_an_sglang_scheduler_starts(*_: object, **__: object) -> None:
         BEFORE_LOADING.look_at(model.model_path, model.revision, model.download_dir)
         adapters = [adapter.lora_path for adapter in settings("lora").lora_paths or []]
         for path in filter(None, [*adapters, *(getattr(model, name) for name in SGLANGS_OTHER_FILES)]):
-            BEFORE_LOADING.look_at(path)
+            BEFORE_LOADING.look_at(path, None, model.download_dir)
         BEFORE_LOADING.is_seen = True

@@ -177,5 +177,5 @@ def _settings_digest(tag: str | None) -> str:
     # SGLang knows these adapters by name and path, and gives any that it loads later a random id.
     adapters = [adapter.lora_path for adapter in get_context().config_bag("lora").lora_paths or []]
     others = [getattr(model, name) for name in SGLANGS_OTHER_FILES]
-    facts += [identify(path, tag) for path in [*adapters, *others] if path]
+    facts += [identify(path, tag, download_dir=model.download_dir) for path in [*adapters, *others] if path]
     return hashlib.sha256(repr(facts).encode()).hexdigest()[:16]

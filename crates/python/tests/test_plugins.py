@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from test_vllm_connector import Unset
+from test_weights import download
 
 from lanebreak import _weights
 from lanebreak._weights import BEFORE_LOADING, identify
@@ -102,6 +103,26 @@ def test_each_sglang_scheduler_sees_the_files_before_it_loads_them(
         assert identify(path, None) == identify(path, None)
         folder_of(tmp_path / name, "newer")
         assert (identify(path, None) != identify(path, None)) == is_ours
+
+
+def test_an_sglang_scheduler_follows_an_adapter_in_its_download_dir(engines_start, tmp_path, monkeypatch):
+    class Scheduler:
+        pass
+
+    settings = {
+        "model": Unset(model_path="someone/base", download_dir=str(tmp_path)),
+        "lora": Unset(lora_paths=[Unset(lora_path="someone/model")]),
+        "memory": Unset(hicache_storage_backend="dynamic", hicache_storage_backend_extra_config="lanebreak"),
+    }
+    context = Unset(get_context=lambda: Unset(config_bag=settings.get))
+    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", context)
+    monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", Unset(Scheduler=Scheduler))
+    (weights := download(tmp_path, "adapter_model.safetensors")).rename(aside := tmp_path / "aside")
+    weights.write_text("what the engine loads")
+    run_plugin("sglang.srt.plugins")
+    Scheduler()
+    aside.replace(weights)
+    assert identify("someone/model", None, download_dir=str(tmp_path)).startswith("unidentified")
 
 
 def test_an_sglang_that_has_no_scheduler_yet_is_left_alone(engines_start, monkeypatch):

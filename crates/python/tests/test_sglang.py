@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import numpy
 import pytest
+from test_weights import download
 
 import lanebreak
 from lanebreak import errors
@@ -162,6 +163,23 @@ def test_engines_with_another_configuration_or_adapter_at_one_path_share_no_page
         assert storage(pool, model=model).exists("a")
         (tmp_path / changed).write_bytes(b"new")
         assert not storage(pool, model=model).exists("a")
+
+
+def test_an_adapter_from_a_hub_is_known_by_its_weights_in_the_download_dir(storage, tmp_path, monkeypatch):
+    def engine(host, weights_in):
+        """Its configuration always goes to the default cache."""
+        default, chosen = tmp_path / host / "default", tmp_path / host / weights_in
+        monkeypatch.setitem(sys.modules, "huggingface_hub.constants", SimpleNamespace(HF_HUB_CACHE=default))
+        download(default, "adapter_config.json")
+        weights = download(chosen, "adapter_model.safetensors")
+        if host == "edited":
+            weights.write_text("new")
+        return storage(Pool(1), model={"model_path": "someone/base", "download_dir": chosen})
+
+    monkeypatch.setattr(Context.lora, "lora_paths", [SimpleNamespace(lora_path="someone/model")])
+    assert engine("a", "chosen").batch_set_v1(["a"], tokens(0)) == [True]
+    assert engine("b", "default").exists("a")
+    assert not engine("edited", "chosen").exists("a")
 
 
 @pytest.mark.parametrize("why", ["a branch", "a daemon", "a late backend"])
