@@ -363,6 +363,9 @@ def test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits(
         assert is_known("someone/model", **how)
         seen.append(identify("someone/model", None, **how))
     assert is_unedited(seen[0]) and len(set(seen)) == 3
+    download(tmp_path / "other", "config.json", "git", content="old")
+    download(tmp_path / "other", content="old")
+    assert seen[0] == identify_in(tmp_path / "other")
 
 
 def download(cache, name="model.safetensors", layout="lfs", commit=OLD, content=None):
@@ -392,7 +395,8 @@ def test_a_model_that_an_engine_downloads_as_it_starts_is_known_by_its_commit(
 ):
     download(tmp_path, commit=NEW)
     download(tmp_path / "earlier", "config.json", "git")
-    download(tmp_path / "earlier", layout=layout)
+    # The hub chooses the kind of hash, but each host whether it has the shared store.
+    download(tmp_path / "earlier", layout="lfs" if layout == "xet" else layout)
     engines_start.now()
     download(tmp_path, "config.json", "git")
     BEFORE_LOADING.look_at("someone/model", OLD, str(tmp_path))
@@ -446,7 +450,8 @@ def test_the_list_of_a_commits_files_says_which_are_the_hubs(engines_start, tmp_
     entry = {"blob_id": NEW, "lfs_sha256": hashlib.sha256(weights.read_bytes()).hexdigest()}
     (lists := weights.parents[2] / "trees").mkdir()
     (lists / f"{OLD}.json").write_text(json.dumps({"files": {weights.name: entry}}))
-    assert is_unedited(identify_in(tmp_path))
+    download(tmp_path / "other")
+    assert is_unedited(found := identify_in(tmp_path)) and found == identify_in(tmp_path / "other")
     weights.rename(other.with_name("kept.safetensors"))
     weights.symlink_to(other.readlink())
     assert identify_in(tmp_path).startswith(f"{OLD} edited")
