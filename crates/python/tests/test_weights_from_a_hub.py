@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 from support import eventually
@@ -115,6 +116,24 @@ def test_a_link_that_is_turned_to_another_blob_is_seen_without_a_list(engines_st
     assert identify_in(tmp_path / "a") != identify_in(tmp_path / "b")
 
 
+@pytest.mark.parametrize(
+    ("load_format", "kept", "removed"),
+    [
+        ("auto", "adapter_model.safetensors", "adapter_config.json"),
+        ("mistral", "consolidated.safetensors", "params.json"),
+        ("auto", "text/model.safetensors", "audio/model.safetensors"),
+    ],
+)
+def test_other_kinds_of_model_are_known_by_their_own_files(
+    engines_start, tmp_path, load_format, kept, removed
+):
+    fill(tmp_path / "a", [kept, removed])
+    fill(tmp_path / "b", [kept])
+    how = {"revision": OLD, "load_format": load_format}
+    one, other = (identify("someone/model", None, download_dir=str(tmp_path / host), **how) for host in "ab")
+    assert is_unedited(one) and one != other
+
+
 UNNEEDED = """tokenizer.json original/params.json original/consolidated.00.pth convert.py
 sparse_attention_config.json""".split()
 QUANTIZED = {"config.json": '{"quantization_config": {"bits": 4}}'}
@@ -192,6 +211,14 @@ def look_at(cache):
 
 def is_unknown(cache):
     return identify_in(cache).startswith("unidentified")
+
+
+def look_and_wait_for_the_thread(cache, monkeypatch):
+    """It lists the folders a second time unasked."""
+    listings, original = [], _downloads.Downloads._list
+    monkeypatch.setattr(_downloads.Downloads, "_list", lambda self: listings.append(original(self)))
+    look_at(cache)
+    eventually(lambda: len(listings) >= 2)
 
 
 def is_followed(file):
@@ -304,12 +331,90 @@ def test_a_file_that_comes_just_after_a_listing_and_in_the_same_tick_is_followed
     # The folder's time moves for the configuration, and not again for the weights.
     monkeypatch.setattr(_downloads, "_modified_ns", lambda folder: (folder / "config.json").exists())
     monkeypatch.setattr(_downloads, "files_under", list_and_download)
-    look_at(tmp_path)
+    look_and_wait_for_the_thread(tmp_path, monkeypatch)
     download(tmp_path, "config.json")
     eventually(lambda: is_followed(weights))
     wait_for_a_tick(tmp_path)
     link_elsewhere(weights)()
     assert is_unknown(tmp_path)
+
+
+def test_this_hosts_download_to_a_new_cache_is_followed_though_no_folders_time_moves(
+    engines_start, inotify, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(_downloads, "_modified_ns", lambda folder: 0)
+    look_and_wait_for_the_thread(cache := tmp_path / "cache", monkeypatch)
+    file = download(cache)
+    eventually(lambda: is_followed(file))
+
+
+@pytest.fixture
+def no_thread(monkeypatch):
+    """It has no turn until the loading is over, as when other code holds Python's lock."""
+    monkeypatch.setattr(_downloads.Downloads, "_follow", lambda self: None)
+
+
+@pytest.mark.parametrize("change", ["the blobs are swapped", "the cache is swapped", "a file comes twice"])
+def test_a_change_to_a_new_file_is_seen_though_the_thread_has_had_no_turn(
+    engines_start, inotify, no_thread, tmp_path, change
+):
+    snapshot = fill(cache := tmp_path / "cache", ["README.md"])
+    look_at(cache)
+    file = download(cache)
+    if change == "a file comes twice":
+        (staged := tmp_path / "staged").symlink_to(file.readlink())
+        staged.replace(snapshot / file.name)
+    else:
+        UNDONE[change][1](file)()
+    assert is_unknown(cache)
+
+
+def test_a_swap_of_the_shared_store_is_seen(engines_start, inotify, tmp_path):
+    file = download(tmp_path, layout="xet")
+    look_at(tmp_path)
+    move_aside(file.resolve().parent)()
+    assert is_unknown(tmp_path)
+
+
+def test_a_model_is_unknown_if_inotify_has_dropped_events(engines_start, inotify, no_thread, tmp_path):
+    if (limit := int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())) > 100_000:
+        pytest.skip("this host's queue is too long to fill")
+    snapshot = fill(tmp_path, SHARDS)
+    look_at(tmp_path)
+    # Only an event that repeats the last is merged with it.
+    for count in range(limit + 1):
+        os.close(os.open(snapshot / SHARDS[count % 2], os.O_RDONLY))
+    assert is_unknown(tmp_path)
+
+
+@pytest.mark.parametrize("load_format", ["auto", "dummy"])
+def test_no_thread_or_descriptor_follows_a_hubs_cache_once_the_weights_are_loaded(
+    engines_start, inotify, tmp_path, load_format
+):
+    download(tmp_path)
+    look_at(tmp_path)
+    downloads = BEFORE_LOADING._downloads["someone/model", OLD]
+    instance = Path(f"/proc/self/fd/{downloads._instance}")
+    assert "inotify" in os.path.realpath(instance)
+    identify("someone/model", None, revision=OLD, download_dir=str(tmp_path), load_format=load_format)
+    assert not downloads._thread.is_alive() and "inotify" not in os.path.realpath(instance)
+
+
+def test_a_downloads_temporary_file_does_no_harm(engines_start, tmp_path):
+    """Without links, the library makes one beside each file."""
+    file = download(tmp_path)
+    look_at(tmp_path)
+    (temporary := file.with_name("tokenizer.json.0f.tmp")).write_text("{}")
+    temporary.unlink()
+    assert not is_unknown(tmp_path)
+
+
+def test_weights_of_another_folder_may_be_read_during_a_download(engines_start, tmp_path):
+    others = download(tmp_path, "original/consolidated.00.pth")
+    look_at(tmp_path)
+    others.read_bytes()
+    download(tmp_path)
+    assert not is_unknown(tmp_path)
 
 
 def wait_for_a_tick(folder):
@@ -337,6 +442,16 @@ def test_what_happens_to_another_commit_as_a_model_is_loaded_does_no_harm(engine
     other.parent.rmdir()
     download(tmp_path, "config.json", commit=NEW)
     assert not is_unknown(tmp_path)
+
+
+def test_another_commit_may_be_deleted_while_the_branch_is_yet_to_be_downloaded(engines_start, tmp_path):
+    other = download(tmp_path, commit=NEW)
+    (tmp_path / "models--someone--model/refs/main").unlink()
+    BEFORE_LOADING.look_at("someone/model", None, str(tmp_path))
+    remove_with_its_blob(other)
+    other.parent.rmdir()
+    download(tmp_path)
+    assert is_unedited(identify("someone/model", None, download_dir=str(tmp_path)))
 
 
 def test_a_snapshot_that_is_deleted_once_it_is_loaded_does_not_pass_for_the_commit(engines_start, tmp_path):
