@@ -15,7 +15,8 @@ adapters of one name and path in prefill and decode, and weights that were repla
 - In a hub's cache:
   - A file that is loaded but that `_loaders.py` does not name, such as one that only a model's own loader reads, if it is removed and leaves no blob, or if its link is turned where the library has kept no list of the commit's files.
   - A file that is missing when the engine looks for it, and is put back before the engine opens its weights.
-  - Where inotify says nothing, as of another host: a swap of a folder above the snapshot that is undone, or a change that is undone within 0.2 s of the file's arrival. With inotify, that is the milliseconds until a new folder is watched.
+  - Where inotify says nothing, as of another host: a swap of a folder above the snapshot that is undone, or a change that is undone before the thread has listed the new file.
+    That takes 0.2 s, and longer if the file system caches or rounds a folder's time, as NFS does. With inotify it takes the milliseconds until a new folder is watched, or as long as other code holds Python's lock.
 - Tensors that other code in the engine's process writes, by none of the engine's calls. Under LMCache a reset of the caches covers that.
 
 ## Cause
@@ -33,7 +34,7 @@ Weights that cannot be identified equal no others, unless the user gives a `weig
 | Object stores, daemons, other engines, `dummy` | Unknown |
 | A hub's branch | The commit, from the hub's cache on this host. Unknown if the branch has moved there since the process began |
 | An edit in a hub's cache | Each file is compared with the hash that names its blob. Those that differ are hashed into the identity, or make it unknown if they have changed since the process began. The hash comes from the library's list of the commit's files, or else from the link. With neither, or if the list lacks it, the file counts as edited. Also unknown if its blob has changed since both its link and the process began, if a blob has lost its link, or if Transformers' copy of the model's code differs. An adapter of vLLM's is hashed as a folder |
-| A file removed from it, or a link turned | The names and hashes of the files that the engine loads are part of the identity (`_loaders.py`): the first kind of weights that its `load_format` finds, or their index and its shards, and for SGLang the files of configuration. vLLM's is compared as it was built |
+| A file removed from it, or a link turned | The names and hashes of the files that the engine loads are part of the identity (`_loaders.py`): the first kind of weights that its `load_format` finds, or the shards that their index names, with the index if it names several, and for SGLang the files of configuration. vLLM's is compared as it was built |
 | An edit there that is undone during the loading | From the plugin's look, inotify and a thread follow the snapshot (`_downloads.py`). A download puts each file in its place once. Unknown after anything else, if a file's times differ from those that it first had, if a folder on the way was moved, or if a file that is loaded came after weights had been opened |
 | An edit there that is undone before the look | No wrong answer: the weights are loaded afterwards, and so by its source is SGLang's configuration. The exception was a model's own code, which Transformers copies once and for all |
 | No inotify instance or watch to spare | Unknown, unless the file system is of a kind that keeps true times (`_inotify.py`). That goes by a list, since a trial would have to write among the weights |
@@ -71,7 +72,7 @@ No fix of the last is possible from within the process. Even if every tensor wer
 ## Test
 
 `scripts/test-python -k "weights or adapter or sglang or lmcache or plugin"`. `test_files_that_are_changed_and_put_back_equal_none_though_their_times_do_not_follow` in `crates/python/tests/test_weights.py` is expected to fail. Its changes stand for another host's.
-Three in `test_weights_from_a_hub.py` are expected to fail too, one for each of the cases in a hub's cache.
+Four in `test_weights_from_a_hub.py` are expected to fail too, for the cases in a hub's cache. That of a change just after a file's arrival depends on timing, and so cannot fail the run.
 `python crates/python/engines/check_hub.py` has the real `huggingface_hub` and a stand-in for a hub. With 2.9.0, engines agreed whether they held all of a commit, downloaded as they started (also three at once) or had a `download_dir`: with links, without, and with the store of shared blobs.
 So they did with links under 0.36.0, which keeps no lists. In `scripts/check-vllm hub` a real decoder, whose link was turned, took the other weights' KV before the fix.
 `scripts/check-vllm weights mounts` and `scripts/check-vllm-lmcache` have real engines on CPU, and `scripts/check-sglang` has SGLang's real classes and its loader of plugins, but no running engine.
@@ -83,11 +84,13 @@ The earlier expected failure, of a clock that is behind, gave `identify` no look
 
 vLLM's `kv_connector_extra_config` gains an entry, with the list's hash. Each process of an engine reads all the weights once more as it starts, now with any subfolder such as `original/`, and each that loads them does so twice, before and after. One file went at 1.5 GB/s, so 140 GB cost such a process about 180 s of one core's time, spread over up to eight files at once.
 A hub's model, which was not read at all, is read once. Every rank of a host pays that, and the first read is made even with a `weights_tag` or a `load_format` that reads no files. An engine's limit on its start, such as `VLLM_ENGINE_READY_TIMEOUT_S`, may need raising.
-In a hub's cache with neither links nor that list, only hosts that hold the same files share, and not the engine that downloads them. A process on a host that holds none of the weights no longer agrees with those that do, and neither do hosts that differ in a file which `_loaders.py` names but their engines did not need.
+In a hub's cache with neither links nor that list, only hosts that hold the same files share, and not the engine that downloads them. Hosts that differ in a file which `_loaders.py` names, but which their engines did not need, do not share. That is any subfolder of a model with no weights at the top, for one.
+A process on a host that holds none of the weights no longer agrees with those that do. LMCache's scheduler takes its first worker's identity, so by the source that matters only where a `MultiConnector` hands it another connector's.
+An engine that downloads its model is unknown if any process on its host opens weights in the same folder before the download is over. So is one for which inotify drops events, of which 16,384 can wait by default. A restart cures both.
 A snapshot that was deleted by hand leaves a model unknown until its blobs are deleted too.
 A scheduler stands still while it reads a new adapter, and lists that adapter's folder for each request. The keys and offers have changed.
 
-Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter. One from a hub has a thread of its own for that time, which wakes five times a second.
+Each process that loads weights for a connector has one more thread, which sleeps, and while it loads, an inotify instance for each model or adapter. One from a hub has a thread of its own for that time, which wakes five times a second. They stay for good in a process that the plugin looks for, but that starts no connector of ours.
 With no inotify to spare, weights under FUSE or on another unlisted file system are unknown.
 Every vLLM and SGLang beside which Lanebreak is installed imports it, and has one constructor wrapped. That takes about 30 ms. vLLM also imports its workers' base class earlier than it would have. The plugin reads nothing unless the engine's settings name Lanebreak, or SGLang's `dynamic` backend has its settings in a file.
 
@@ -144,7 +147,7 @@ It found these, each mended with a test that failed before. With them, `scripts/
   `test_a_copy_of_a_hubs_cache_without_links_is_known_by_its_commit` demanded the first, and was replaced.
 - The test of inotify could fail on a host that was short of instances or watches. It is now skipped there.
 
-An independent review of those last changes (2cbf6896 and c320caf5) found these, each mended with a test that fails without its fix. Nobody else has yet reviewed those mends, `_loaders.py` or `_downloads.py`.
+An independent review of those last changes (2cbf6896 and c320caf5) found these, each mended with a test that fails without its fix.
 
 - These passed for the commit: a link under a name that the commit lacks, a loaded file's blob that was removed from under its link, any edit in a `download_dir` that begins with `~`, and a model's code that had been edited when Transformers copied it.
 - So did these, during the loading: a link to the shared store that was turned and put back, a file that was added and removed, a folder that was swapped and put back, an edited snapshot that was deleted, and a blob that was edited and put back where times do not follow.
@@ -152,4 +155,15 @@ An independent review of those last changes (2cbf6896 and c320caf5) found these,
 - An adapter that was edited between its download and its first request was known by the edit.
 - Without links, an engine with a `download_dir` shared nothing if it had downloaded its configuration, since the default cache had no list.
 
-Three tests demanded that an unedited model's identity be the bare commit, which cannot show a turned link. They now demand the commit, a digest of files, and no edits.
+Three tests demanded that an unedited model's identity be the bare commit, which cannot show a turned link. They [now demand](tests-that-were-replaced.md#a-hubs-bare-commit) the commit, no edits, and the digest of files that a plain download has.
+
+Another independent review attacked those mends, `_loaders.py` and `_downloads.py`. It undid 42 rules one at a time. No test failed for 15, and each of those now has one.
+It ran the code with which vLLM 0.32.0 and SGLang 1.0.1 fetch and choose their weights, with `huggingface_hub` 2.9.0 and the stand-in for a hub, in all three layouts. The models had shards beside a `.bin`, only `.bin` files, or Mistral's files beside the usual ones.
+Engines held all of the commit, resumed a download, had a `download_dir`, or downloaded four at once or beside a download of everything. None was unknown, or kept a thread or an inotify instance for the cache. SGLang's own loader twice refused a snapshot that was half downloaded.
+Neither 20 forks nor 8,000 opens of 200 shards beside a busy main thread did any harm. It found three new misses between equal engines, each mended with a test that fails without its fix:
+
+- SGLang on a host that held `sparse_attention_config.json`, which it never fetches, against one that did not.
+- vLLM on a host that held the index of a single shard, against one that did not.
+- By SGLang's source, it loads an adapter from its `download_dir`, where nothing looked. So engines with and without one differed, and an edit there passed for the commit, as it had before.
+
+With those, `scripts/check-vllm hub`, `scripts/check-vllm-lmcache` and `scripts/check-sglang` passed. A cache on NFS or under FUSE was not tried, nor GGUF, nor a running SGLang.

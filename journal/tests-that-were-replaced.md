@@ -68,6 +68,21 @@ A last one, by someone who wrote none of them, read every changed line of the te
 
 One guide had lost a figure: that a waiting message tries a path each 47 ms. It has it again, with a link to the open bug.
 
+## A hub's bare commit
+
+Three tests in `test_weights.py` demanded that an unedited model's identity be its commit and nothing more. An independent review found that they were wrong.
+Without a list of the commit's files, a host whose link [was turned to another blob](bug-engines-share-kv-across-a-small-change-of-weights.md) looks unedited, so it would have that identity too. And a host with a list must agree with one without.
+
+Their first replacements took any digest of files after the commit. That was weaker, since one fixed identity had also meant that all these hosts agree. Each demands that again:
+
+| Test | Its unedited model must have the identity of |
+|---|---|
+| `test_a_file_that_is_edited_in_a_hubs_cache_is_not_its_commits` | A plain download of the same files |
+| `test_a_model_that_an_engine_downloads_as_it_starts_is_known_by_its_commit` | An earlier download, without the shared store. The kind of a blob's hash is the hub's choice, and so the same on all hosts |
+| `test_the_list_of_a_commits_files_says_which_are_the_hubs` | A plain download, with links and no list |
+
+With a digest that depended on where a blob lies, each of these failed, and the first replacements all passed. What they demand of an edit is unchanged.
+
 ## The guides
 
 | Was added | Now |
