@@ -6,39 +6,52 @@ Status: open
 
 ## How it showed
 
-One caller makes 4,000 calls a second, with requests of 6 KB, on idle links with a round trip of 10 ms. From the start, 3% of its packets are lost each way. Nine calls in ten end *not executed*, as they do at 416700f. All figures are simulated.
+One caller makes 4,000 calls a second, with requests of 6 KB, on idle links with a round trip of 10 ms. From the start, 3% of its packets are lost each way. Nine calls in ten ended *not executed*, as they do at 416700f. All figures are simulated.
+
+**That is mended, for short calls of any size and up to 5% of loss.** It is open that [7 to 10% can still do it](#what-remains).
 
 ## Cause
 
 A session trusts its least round trip only while four in five of its answers show no loss (rule R6). But a head of five packets is hit five times as often as one, and each loss shows twice: in the MISSING, and in the repair.
-So the trust never comes, the path is taken to be 2 ms long, every loss seems to have queued, and the window shuts.
+So the trust never came, the path was taken to be 2 ms long, every loss seemed to have queued, and the window shut.
 
 ## What was tried
 
+Kept: a head that arrives with no repair earns a credit for each of its packets, be it the request's or the response's. A loss costs what it did, and nothing changes for heads of one packet.
+
 Calls that fail, of 96,000 on eight seeds:
 
-| | As it is | Always trusted | A loss counts once | Its cost is divided by the head's packets |
-|---|---|---|---|---|
-| As above | 88,282 | 0 | 0, with stalls of 1.3 s | 0 |
-| 2% of loss | 10,888 | 0 | 0 | 0 |
-| 5% | 91,787 | 0 | 91,635 | 11,507, all on one seed |
-| A round trip of 4 ms | 76,195 | 0 | 0 | 0 |
-| The responses have 6 KB instead | 72,562 | 0 | not built for them | 0 |
-
-None fails with 1% of loss, a round trip of 1 ms, requests of 2 or 9 KB, or loss that begins after a second.
+| | Before | Always trusted | A loss counts once | Its cost is divided by the head's packets | Now |
+|---|---|---|---|---|---|
+| As above | 88,282 | 0 | 0, with stalls of 1.3 s | 0 | 0 |
+| 2% of loss | 10,888 | 0 | 0 | 0 | 0 |
+| 5% | 91,787 | 0 | 91,635 | 11,507, all on one seed | 0 |
+| A round trip of 4 ms | 76,195 | 0 | 0 | 0 | 0 |
+| The responses have 6 KB instead | 72,562 | 0 | not built for them | 0 | 0 |
 
 Always trusting only proves the cause: callers that join an overload then leave 67,237 calls unknown, for 20,746.
 
-**The last column is a cure for most of it, and no harm from it was found.** `Baseline` takes `ceil(4 / packets)` off the session's credit, for the longer of the request's head and the response's that is arriving.
-The tests of the protocol and the simulator pass with it, and eleven overloads change by 2% or less in the calls that fail. It is not in the code only because it has had no independent review, and no run on real processes.
-Earlier changes to this rule broke loads that only a review found.
+Dividing the cost, to `ceil(4 / packets)`, cannot go below 1, and earns the trust no sooner. With 5% of loss, on 24 new seeds, of 288,000:
+
+| Request and response | Before | Divided | Now |
+|---|---|---|---|
+| 2 KB and 100 B | 112,040 | 0 | 0 |
+| 8 KB and 100 B | 276,724 | 152,602 | 0 |
+| 100 B and 8 KB | 276,483 | 22,111 | 0 |
+| 3 KB and 3 KB | 276,136 | 273,653 | 0 |
+| 8 KB and 8 KB | 280,894 | 280,578 | 0 |
+
+## What remains
+
+With 10% of loss each way, most sizes from 1 KB on still lose most of their calls on some seeds or on all. With 7%, requests of 1 KB did on one seed of eight, as before. Calls of 100 B do not.
+At 10% one round trip in five is lost, which is what the rule takes for a full buffer.
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/fitting.rs`.
+In `lab/sim/tests/sim/fitting.rs`. The first two fail without the fix, and the third is an expected failure.
 
-    cargo test -p lanebreak-sim --test sim a_little_loss_sheds_no_call_of_several_packets
+    cargo test -p lanebreak-sim --test sim -- a_little_loss_sheds five_percent_of_loss ten_percent_of_loss
 
 ## Cost
 
-None yet.
+The table of scenarios is unchanged.

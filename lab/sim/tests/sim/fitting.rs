@@ -635,10 +635,34 @@ fn a_little_loss_keeps_no_call_waiting_in_sessions_that_begin_under_it_at_any_di
 /// Rule R6. About one call in six loses one of its packets.
 #[test]
 fn a_little_loss_sheds_no_call_of_several_packets_in_sessions_that_begin_under_it() {
+    let steps = Steps { request_bytes: 6_000, ..Steps::new(0..3_000, 4_000, 0..1, 1..4) };
+    let load = Load::new("loss-of-6-kb", distant(4, 10), steps);
+    assert_no_errors(&[load.with(Action::Loss, 0..1, 0..9_000, 3.0)]);
+}
+
+/// A caller on idle links of 10 ms loses so many packets each way, from its first call on.
+fn loss_from_the_start(name: &'static str, request_bytes: u32, response_bytes: u32, percent: f64) -> Load {
+    let steps = Steps { request_bytes, response_bytes, ..Steps::new(0..3_000, 4_000, 0..1, 1..4) };
+    Load::new(name, distant(4, 10), steps).with(Action::Loss, 0..1, 0..9_000, percent)
+}
+
+/// Rule R6. Up to half of the calls lose a packet.
+#[test]
+fn five_percent_of_loss_sheds_no_call_whether_its_request_or_its_response_has_several_packets() {
+    assert_no_errors(&[
+        loss_from_the_start("requests-of-8-kb", 8_000, 100, 5.0),
+        loss_from_the_start("responses-of-8-kb", 100, 8_000, 5.0),
+        loss_from_the_start("both-of-8-kb", 8_000, 8_000, 5.0),
+    ]);
+}
+
+#[test]
+fn ten_percent_of_loss_sheds_no_call_in_sessions_that_begin_under_it() {
     expect_failure("bug-a-little-loss-sheds-calls-of-several-packets", "calls failed", || {
-        let steps = Steps { request_bytes: 6_000, ..Steps::new(0..3_000, 4_000, 0..1, 1..4) };
-        let load = Load::new("loss-of-6-kb", distant(4, 10), steps);
-        assert_no_errors(&[load.with(Action::Loss, 0..1, 0..9_000, 3.0)]);
+        assert_no_errors(&[
+            loss_from_the_start("requests-of-1-kb", 1_000, 100, 10.0),
+            loss_from_the_start("requests-of-3-kb", 3_000, 100, 10.0),
+        ]);
     });
 }
 

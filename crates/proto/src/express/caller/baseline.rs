@@ -4,6 +4,9 @@
 //! queue, and every loss with it. But a full buffer drops much of what it is offered. So a session earns that trust while
 //! four in five of its answers show no loss, and forfeits it while fewer do. One that has long lost little has seen its path, and
 //! no later loss changes that.
+//!
+//! The same loss hits a head of several packets that many times as often. So such a head counts once for each of its
+//! packets, if they all arrive at the first try.
 
 /// What a loss takes off the credit. Any other answer adds one.
 const LOSS_COST: u32 = 4;
@@ -31,6 +34,11 @@ impl Baseline {
             true => self.credit.saturating_sub(LOSS_COST),
             false => (self.credit + 1).min(MAX_CREDIT),
         };
+    }
+
+    /// Takes a head none of whose `packets` was lost. Its answer stands for one of them.
+    pub fn on_whole_head(&mut self, packets: u32) {
+        self.credit = (self.credit + packets.saturating_sub(1)).min(MAX_CREDIT);
     }
 }
 

@@ -19,7 +19,7 @@ use crate::ranges::Ranges;
 use crate::rtt::drift_over;
 use crate::timers::Timers;
 use crate::units::{Seq, Span, Time};
-use crate::wire::frame::{Echo, Says};
+use crate::wire::frame::{Echo, Says, head_bytes_in};
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
@@ -136,6 +136,11 @@ impl Session {
         self.channel.on_round_trip(whole + drift_over(echo.held));
         self.rtt = whole.saturating_sub(echo.waited + waited.min(paused + Echo::MAX_WAITED));
         whole.saturating_sub(waited)
+    }
+
+    /// A head of so many `bytes` has crossed the path, either way, and needed no repair.
+    pub fn on_whole_head(&mut self, bytes: usize) {
+        self.baseline.on_whole_head(bytes.div_ceil(head_bytes_in(self.channel.packet_bytes())) as u32);
     }
 
     /// What the latest answer tells the window.

@@ -58,6 +58,12 @@ impl Flight {
             self.ceiling = Rto::ceiling(rtt);
             rto.sample(rtt);
         }
+        if let (Reply::Silence, Says::Working(_) | Says::Response { piece: Piece { again: false, .. }, .. }) =
+            (&self.reply, says)
+            && self.repaired_at.is_none()
+        {
+            session.on_whole_head(self.request.bytes());
+        }
         if let (Says::Response { .. }, Some(Earning::FirstTry)) = (says, earning) {
             session.response_time = (now - waited - self.started_at).into();
             session.has_slow_handlers = matches!(self.reply, Reply::Working);
@@ -76,7 +82,7 @@ impl Flight {
         now: Time,
         says: Says,
         data: &[u8],
-        session: &Session,
+        session: &mut Session,
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
         // A server may echo any stamp, but gets only one repair for each probe.
@@ -139,7 +145,7 @@ impl Flight {
     fn add_response<T>(
         &mut self,
         (piece, data, failed): (Piece, &[u8], bool),
-        session: &Session,
+        session: &mut Session,
         shared: &mut Shared<T>,
     ) -> Result<Option<CallResult>, Dropped> {
         if !self.response_has_begun() {
@@ -147,6 +153,9 @@ impl Flight {
         }
         let Reply::Arriving(incoming) = &mut self.reply else { return Ok(None) };
         let Some(head) = incoming.add(piece, data, &mut shared.pool)? else { return Ok(None) };
+        if !piece.again {
+            session.on_whole_head(head.len());
+        }
         Ok(self.take_head(head, (piece.length, failed), session, shared))
     }
 
