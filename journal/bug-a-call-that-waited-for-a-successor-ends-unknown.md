@@ -16,14 +16,25 @@ Its request had 36 KB. It had waited 1.82 s for its server's successor, and so l
 A call stays at its caller only if under 1/32 of its time is left. A request that is still being sent is cancelled with 1/128 left, which is 15 ms (rule D1), and ends "not executed" only if the server's verdict comes by then.
 In that run the margin was only about 0.6 ms, by [a bug that is now mended](bug-a-call-that-waited-was-withdrawn-too-late.md). What remains is a verdict that takes over 15 ms.
 
-On the virtual network, with the same times, the call ends "not executed" if its grants or its chunks are 100 ms late. If the verdict is late too it ends unknown, even though none of its chunks has left.
+On the virtual network, with the same times, the call ends "not executed" if its grants or its chunks are 100 ms late. If the verdict was late too it ended unknown, even though none of its chunks had left.
 
 ## What was tried
 
-The margin is now that of any other call. A larger one would only move the limit, and fail calls that now succeed. A caller that has not sent every chunk could say "not executed" by itself, if it were sure that its bulk thread sends no more. That would mend the test, but not a call whose chunks have all left, and was not built.
+The margin is now that of any other call. A larger one would only move the limit, and fail calls that now succeed.
+
+Kept: when the bulk lane stops a request whose last chunk has never left, it says so. It has then dropped the message, so no server can ever have all of it. If the deadline comes before a verdict, the call ends "not executed" (rule O4).
+The caller goes by that report alone, and not by its own order to stop, so a bulk thread that is late leaves the call unknown. The refusal is `Unreachable` and not `Expired`, since names and the cache's client must still take the peer for gone.
+
+**It is open that a call whose chunks have all left still ends unknown.** Its caller has then seen just what it would have if the call had run, so it may say nothing else. That is also so for any short call that leaves late.
+Which of the two the black box met is not known.
 
 ## Test
 
-An expected failure in `crates/proto/src/tests/restarts.rs`: `a_long_request_that_waited_for_a_successor_and_got_no_grant_is_not_executed`.
+In `crates/proto/src/tests/restarts.rs`. The case of no grant fails without the fix, and that of late chunks is an expected failure.
+Another test stops 2,000 long requests at random points while their server is never heard. It fails if the bulk lane also reports those whose last chunk has left.
 
-    cargo test -p lanebreak-proto --lib waited_for_a_successor
+    cargo test -p lanebreak-proto --lib -- waited_for_a_successor no_long_request
+
+## Cost
+
+One report between the lanes for each long request that is stopped unfinished. Such a request to a dead or cut-off peer now ends "not executed" at its deadline, where it ended "unknown".

@@ -74,7 +74,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
-| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended in part. The rest was **not attempted**: a larger margin would only move the limit, and a caller's own verdict would mend only a part |
+| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended for a request whose last chunk has not left. Once it has, only the server can say, and a larger margin would only move the limit |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Mended for one lost packet. With all lost it cannot be told from a crash |
 | [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | Quicker probes were built, and break the bound on packets to dead peers |
 | [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | Mended in part. Of three more attempts two gained little or nothing, and one harmed another load |

@@ -63,7 +63,7 @@ pub struct ToExpress {
 impl ToExpress {
     /// The caller sends requests and receives responses. The other two cases are the server's.
     pub fn destination(&self) -> Destination {
-        let we_sent_it = matches!(self.report, Report::Sent | Report::Withdrawn { .. });
+        let we_sent_it = matches!(self.report, Report::Sent | Report::Withdrawn { .. } | Report::CutShort);
         let side = if we_sent_it == (self.id.leg == Leg::Request) {
             Destination::Caller
         } else {
@@ -123,6 +123,8 @@ pub(crate) enum Report {
     Withdrawn {
         retry_after: Duration,
     },
+    /// This sender was told to stop a request whose last chunk had never left. So no server will ever have all of it.
+    CutShort,
     /// This receiver could never hold it.
     TooLarge,
 }

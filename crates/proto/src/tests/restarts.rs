@@ -206,27 +206,78 @@ fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
     });
 }
 
-/// Rule D1. The successor welcomes the caller with about 80 ms left, and all else that it says is 100 ms late.
+/// A long request has waited until about 80 ms are left. Its successor's frames are then 100 ms late, and so are all packets of
+/// the kind `late`. Returns how the call ends.
+fn wait_for_a_slow_successor(network: &mut Network, late: u8) -> Outcome {
+    network.echo(0, 1, 10);
+    close(network);
+    network.run(100 * MS);
+    network.restart(1);
+    network.hosts[1].frozen = true;
+    let call = network.call(0, 1, ECHO, payload(35_000));
+    network.run(1_800 * MS);
+    network.hosts[1].frozen = false;
+    network.script = Box::new(move |packet| match packet.bytes[0] {
+        it if it == kind::FROM_SERVER || it == late => vec![100 * MS],
+        _ => on_time(),
+    });
+    network.finish(call).unwrap_err().outcome()
+}
+
+/// Rules D1 and O4.
 #[test]
 fn a_long_request_that_waited_for_a_successor_and_got_no_grant_is_not_executed() {
+    let mut network = Network::new(2);
+    let outcome = wait_for_a_slow_successor(&mut network, kind::GRANT);
+    assert!(network.sent.iter().all(|packet| packet.bytes[0] != kind::DATA), "a chunk has left");
+    assert_eq!(outcome, Outcome::NotExecuted);
+}
+
+/// Its caller cannot tell this from a call that ran.
+#[test]
+fn a_long_request_that_waited_for_a_successor_and_whose_chunks_are_late_is_not_executed() {
     expect_failure("bug-a-call-that-waited-for-a-successor-ends-unknown", "Unknown", || {
-        let mut network = Network::new(2);
-        network.echo(0, 1, 10);
-        close(&mut network);
-        network.run(100 * MS);
-        network.restart(1);
-        network.hosts[1].frozen = true;
-        let call = network.call(0, 1, ECHO, payload(35_000));
-        network.run(1_800 * MS);
-        network.hosts[1].frozen = false;
-        network.script = Box::new(|packet| match packet.bytes[0] {
-            kind::FROM_SERVER | kind::GRANT => vec![100 * MS],
-            _ => on_time(),
-        });
-        let outcome = network.finish(call).unwrap_err().outcome();
-        assert!(network.sent.iter().all(|packet| packet.bytes[0] != kind::DATA), "a chunk has left");
-        assert_eq!(outcome, Outcome::NotExecuted);
+        assert_eq!(wait_for_a_slow_successor(&mut Network::new(2), kind::DATA), Outcome::NotExecuted);
     });
+}
+
+/// Rule O4. No frame of the server's arrives, so only the caller can say it. The calls are cancelled or run out of time at any
+/// point of their requests, whose packets are lost, repeated and reordered.
+#[test]
+fn no_long_request_that_its_caller_calls_not_executed_has_run() {
+    let (mut cut_short, mut ran) = (0, 0);
+    for seed in 0..200 {
+        let (mut network, mut random) = (Network::new(2), fastrand::Rng::with_seed(seed));
+        network.echo(0, 1, 1);
+        let mut fates = random.fork();
+        network.script = Box::new(move |packet| match packet.bytes[0] {
+            kind::FROM_SERVER | kind::DONE => vec![],
+            _ => (0..[0, 1, 1, 1, 1, 1, 1, 2][fates.usize(..8)]).map(|_| fates.u32(..1_000) * US).collect(),
+        });
+        let mut calls = Vec::new();
+        for nth in 0..10 {
+            // Its length tells it from the others.
+            let length = [9_000, 30_000, 200_000][random.usize(..3)] + nth;
+            let timeout = [random.u32(1..20) * MS, MAX_TIMEOUT][random.usize(..2)];
+            let (call, id) =
+                network.start(0, NewCall { timeout, ..network.new_call(1, ECHO, payload(length)) });
+            network.run(random.u32(..5_000) * US);
+            if timeout == MAX_TIMEOUT {
+                network.hosts[0].express.cancel(network.now, id);
+            }
+            calls.push((call, length));
+        }
+        network.run(2_000 * MS);
+        for (call, length) in calls {
+            let runs = network.executed.iter().filter(|(_, request)| request.body.len() == length).count();
+            let failure = network.finish(call).unwrap_err();
+            let is_denied = failure.outcome() == Outcome::NotExecuted;
+            assert!(runs <= usize::from(!is_denied), "seed {seed}: {length} bytes ran {runs} times");
+            cut_short += usize::from(failure == Failure::NotExecuted(Refusal::Unreachable));
+            ran += runs;
+        }
+    }
+    assert!(cut_short > 100 && ran > 100, "CONTROL: {cut_short} were cut short, and {ran} ran");
 }
 
 /// Rules S3 and O5. Calls of every kind are lost, repeated and reordered around a close.

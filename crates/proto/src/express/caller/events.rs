@@ -9,7 +9,7 @@ use super::peers::Overdue;
 use super::window::Signal;
 use super::{CallHandle, Caller, Stage, Timer};
 use crate::express::Shared;
-use crate::failure::{Doubt, Failure, Refusal};
+use crate::failure::{Failure, Refusal};
 use crate::handoff::{PeersMessage, Report};
 use crate::path::Path;
 use crate::units::{SessionId, Time};
@@ -171,7 +171,10 @@ impl<T> Caller<T> {
         call.due = Time::NEVER;
         let flight = match &mut call.stage {
             Stage::Sent(flight) if now < call.deadline => flight,
-            Stage::Sent(_) => return self.end(handle, Err(Failure::Unknown(Doubt::TimedOut)), shared),
+            Stage::Sent(flight) => {
+                let failure = flight.timed_out();
+                return self.end(handle, Err(failure), shared);
+            }
             Stage::Unsent(unsent) if now < unsent.expires_at(call.deadline) => {
                 self.fail_fast(now, handle, shared);
                 return self.set_timer(handle);

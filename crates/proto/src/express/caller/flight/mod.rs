@@ -16,7 +16,7 @@ use super::window::Slot;
 use super::{CallHandle, CallResult};
 use crate::express::head::{Incoming, Outgoing};
 use crate::express::{NewCall, Shared, outbox};
-use crate::failure::{Failure, Fault, Refusal};
+use crate::failure::{Doubt, Failure, Fault, Refusal};
 use crate::handoff::{Leg, Order};
 use crate::memory::Buffer;
 use crate::units::{Method, Seq, SessionId, Time};
@@ -43,6 +43,8 @@ pub(super) struct Flight {
     request: Outgoing,
     /// The bulk lane has the rest of the request.
     sending: bool,
+    /// The call was cancelled, and the bulk lane has let go of the request without ever sending its last chunk.
+    is_cut_short: bool,
     reply: Reply,
     /// The caller's own buffer for the response.
     into: Option<Box<dyn Buffer>>,
@@ -106,6 +108,7 @@ impl Flight {
             first_start_by: session.clock.at(deadline),
             started_at: now,
             sending: request.is_long(),
+            is_cut_short: false,
             request,
             reply: Reply::Silence,
             into: call.into,
@@ -162,6 +165,14 @@ impl Flight {
     pub fn let_go<T>(&mut self, session: &Session, shared: &mut Shared<T>) {
         self.stop_sending(session, shared);
         self.into_withdrawn |= self.into.take().is_some();
+    }
+
+    /// How the call ends if its deadline comes before its server's word (rule O4).
+    pub fn timed_out(&self) -> Failure {
+        match self.is_cut_short {
+            true => Failure::NotExecuted(Refusal::Unreachable),
+            false => Failure::Unknown(Doubt::TimedOut),
+        }
     }
 
     /// How long ago the call left.

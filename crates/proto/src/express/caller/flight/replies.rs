@@ -129,6 +129,10 @@ impl Flight {
                 self.sending = false;
                 None
             }
+            Report::CutShort => {
+                self.is_cut_short = self.cancelled.is_some();
+                None
+            }
             Report::Received(response) => {
                 Some(conclude(response, matches!(self.reply, Reply::InBulk { failed: true })))
             }
