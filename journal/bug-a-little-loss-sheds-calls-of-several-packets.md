@@ -6,7 +6,7 @@ Status: open
 
 ## How it showed
 
-One caller makes 4,000 calls a second, with requests of 6 KB, on idle links with a round trip of 10 ms. From the start, 3% of its packets are lost each way. Nine calls in ten ended *not executed*, as they do at 416700f. All figures are simulated.
+One caller makes 4,000 calls a second, with requests of 6 KB, on idle links with a round trip of 10 ms. From the start, 3% of its packets are lost each way. Nine calls in ten ended *not executed*, as they do at 416700f. Figures are simulated, unless said.
 
 **That is mended, for short calls of any size and up to 5% of loss.** It is open that [7 to 10% can still do it](#what-remains).
 
@@ -46,12 +46,25 @@ Dividing the cost, to `ceil(4 / packets)`, cannot go below 1, and earns the trus
 With 10% of loss each way, most sizes from 1 KB on still lose most of their calls on some seeds or on all. With 7%, requests of 1 KB did on one seed of eight, as before. Calls of 100 B do not.
 At 10% one round trip in five is lost, which is what the rule takes for a full buffer.
 
+Counting a loss only once as well, in its MISSING or ANSWERED, was built. At 10% it leaves failures in two of twelve loads, for ten: requests of 1 KB, and 8 KB both ways. It was not kept, since it is no cure, and eases the trust for heads of one packet too.
+
 ## Test
 
 In `lab/sim/tests/sim/fitting.rs`. The first two fail without the fix, and the third is an expected failure.
 
     cargo test -p lanebreak-sim --test sim -- a_little_loss_sheds five_percent_of_loss ten_percent_of_loss
 
+On real processes (`lanebreak lab --warm`), one run each of the first load, and of 8 KB both ways with 5%, failed none of its 12,000 calls.
+
 ## Cost
 
-The table of scenarios is unchanged.
+None was found. The table of scenarios is unchanged. So are the errors and the longest stall of each of 420 generated loads.
+
+The risk is that a session behind a full buffer earns trust sooner. So 115 overloads ran on three seeds, with heads of 1 to 8 KB, buffers of 4 to 160 ms, and callers that join late. Of 8,842,644 calls:
+
+| | Failed before | Now | Unknown before | Now |
+|---|---|---|---|---|
+| With priorities | 4,938,542 | 4,932,015 | 1,568,109 | 1,580,592 |
+| Without, where [larger calls are shed too](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | 4,678,331 | 4,678,433 | 128,032 | 140,890 |
+
+Nearly all of that rise is one load, in which responses of 2 KB overflow a port of 160 ms. It leaves thousands unknown on a few seeds either way: on 120 more, 86,563 before and 86,173 now, with over 1,000 on seven seeds and on nine.
