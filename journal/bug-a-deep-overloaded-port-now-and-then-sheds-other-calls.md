@@ -64,3 +64,8 @@ What is left is probably an answer that jitter has made slower than a quarter of
 An independent review found that this let an overload through. Where two callers overload an uplink of 640 ms with calls to a hundred peers, those lose nothing, and answer quickly once a cut has emptied the queue.
 On eight new seeds 85,002 of 332,000 calls ended unknown, for none. So a busy caller now sends such a peer only one call at a time. That leaves none unknown there, and seven like loads about as many as before either change.
 The test is `quick_answers_from_behind_a_deep_uplink_do_not_let_its_overload_pass_unshed`. It costs a part of the gain, so the table's last column no longer holds. On eight seeds its rows now fail 137, 884 and 106 calls, where at first they failed 3,779, 5,139 and 916.
+
+A second independent review saw that test fail with the wider rule, which leaves 8,592, 4,459 and 5,512 calls unknown on its three seeds. It then tried to break the narrow rule, and could not.
+It ran 79 overloads of a shared uplink on two to six seeds each: 1 to 20 callers, 1 to 1,000 peers, buffers of 16 ms to 1.3 s, steps of up to 500 calls, jitter, and slow handlers.
+Each leaves about as many calls unknown as it does if no busy caller may send a late call. The largest rise is 176 calls, of 326,000. With the wider rule it is 43,065, of 166,000.
+The rule is checked for a whole step before any of it leaves, so a step with several calls to one peer sends them all. That did no harm in those loads.

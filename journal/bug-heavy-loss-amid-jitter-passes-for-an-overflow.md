@@ -74,3 +74,5 @@ Calls that end *unknown* on sixteen new seeds, where a port of 4 ms is offered a
 | The same with 15% | 9,007 | 444,759 |
 
 That is worse than this bug: it needs less loss or none, and its calls cannot safely be made again. So the rule was undone, and `loss_both_ways_does_not_hide_an_overflowing_port` fails with it.
+A second independent review put the rule back and saw that: 24,116 to 28,080 calls end unknown on each of the test's three seeds, where it allows 10,000.
+It also found that requests of two packets show this bug at less loss. With 2 KB, 15% of loss each way, 3 ms of jitter and 8,000 calls a second, 37% of the calls fail, and none of 100 B.
