@@ -50,4 +50,21 @@ A second independent review checked that change (3f8a63d5) on forty new seeds, a
 But what remains is worse than the table says: of 51 seeds, three leave over 1,000 calls unknown at 2 ms, and one at 3 ms. Seed 7 leaves 10,566 and 3,184.
 
 A later review found two loads in which it still shows on each of sixteen seeds, amid 3 ms of jitter. Where nine servers overflow their caller's port with responses of 4 KB, 85% of the calls end unknown; with one such server none does.
-Where requests overflow a port whose link also loses 25% each way, 66% do. Neither was traced. The first is an expected failure, `jitter_does_not_hide_a_port_that_responses_overflow`. It is probably [the bug of calls of over 2 KB](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), since a cure for that mends it too.
+Where requests overflow a port whose link also loses 25% each way, 66% do. The first was not traced, and is an expected failure, `jitter_does_not_hide_a_port_that_responses_overflow`. It is probably [the bug of calls of over 2 KB](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md), since a cure for that mends it too.
+
+## A link that loses a quarter of its packets
+
+This is an expected failure too, `heavy_loss_both_ways_does_not_hide_an_overflowing_port`. One caller was traced. Its window does bind, within half a second. But more calls are overdue than there are tokens, and the earliest deadline goes first (rule R5).
+So about 1.9 s later each retry goes to a call that ends before the answer comes. Such an answer earns no token and shows the window no loss. The window then hears only clean answers, and opens again.
+
+Two changes were built. Calls that end unknown, of 336,000 on eight new seeds:
+
+| Jitter | As it is | A call that was held for 250 ms gets no retry with under two round trips left | Amid heavy loss, silent peers that wait for a token count as starved (R6) | Both |
+|---|---|---|---|---|
+| none | 12,247 | 9,419 | 10,769 | 6,532 |
+| 1 ms | 141,731 | 30,377 | 45,089 | 25,160 |
+| 3 ms | 230,190 | 132,645 | 137,234 | 66,350 |
+| 6 ms | 187,319 | 141,669 | 137,785 | 91,727 |
+
+A margin of four or eight round trips does no better than two. **Neither was kept.** Together they still leave a fifth of the calls unknown at 3 ms, and harm idle links that are merely lossy. There they fail 3,484 of 36,000 calls with 30% of loss and 3 ms of jitter,
+and 1,209 with 20% and 10 ms, where none fails now. The first alone spares those, and changes 115 overloads by under 1% in all. But it leaves two fifths unknown, and it was not tried after outages, where a round trip that is long out of date could withhold retries that would succeed.

@@ -62,7 +62,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | Caused by the fix for pages. Turns every 47 ms were built, and failed three quarters of a burst at a busy host |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | Several rules were built, and none met the aims |
 | [An overload of short calls of over 2 KB is not shed](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Two cures were built. One breaks the test that a large head gets through, and the other queues small calls behind larger ones |
-| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. What is left was not traced. A cure for calls of over 2 KB, which was not kept, also mends the case of responses. The case of a link that loses a quarter of its packets was **not attempted** |
+| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. A cure for calls of over 2 KB, which was not kept, also mends the case of responses. For a link that loses a quarter of its packets two changes were built. Neither cured it, and together they shed calls on lossy links. The rest was not traced |
 | [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | Caused in part by other fixes. Several rules were built, and each gained little or harmed another load |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | Mended in part. Further rules helped some seeds and harmed others, or looked like chance |
 | [The short calls of `incast` miss Fast on plain hosts, and without priority queues](bug-an-incast-misses-fast.md) | Traced to late wakings in the simulator, and no worse than at 416700f. Polling, built only there, made it worse. The case of tuned hosts without priorities was **not attempted** |

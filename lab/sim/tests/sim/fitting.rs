@@ -493,6 +493,15 @@ fn loss_both_ways_does_not_hide_an_overflowing_port() {
     });
 }
 
+/// The same with 25%.
+#[test]
+fn heavy_loss_both_ways_does_not_hide_an_overflowing_port() {
+    expect_failure("bug-jitter-hides-an-overflowing-port", "ended unknown", || {
+        let load = overflow_amid_jitter(3_000.0).with(Action::Loss, 0..1, 0..9_000, 25.0);
+        assert_few_end_unknown(1..3, load);
+    });
+}
+
 /// Responses of three packets, from nine servers, are nearly three times what their caller's port carries.
 #[test]
 fn jitter_does_not_hide_a_port_that_responses_overflow() {
