@@ -23,7 +23,8 @@ On the virtual network, with the same times, the call ends "not executed" if its
 The margin is now that of any other call. A larger one would only move the limit, and fail calls that now succeed.
 
 Kept: when the bulk lane stops a request whose last chunk has never left, it says so. It has then dropped the message, so no server can ever have all of it. If the deadline comes before a verdict, the call ends "not executed" (rule O4).
-The caller goes by that report alone, and not by its own order to stop, so a bulk thread that is late leaves the call unknown. The refusal is `Unreachable` and not `Expired`, since names and the cache's client must still take the peer for gone.
+The caller goes by that report alone, and not by its own order to stop, so a bulk thread that is late leaves the call unknown. If the server has answered anything sent since the call left and in its last 250 ms, the refusal is what its verdict would have been: `Expired`, or `Cancelled`.
+Otherwise it is `Unreachable`, since names and the cache's client must still take the peer for gone.
 
 **It is open that a call whose chunks have all left still ends unknown.** Its caller has then seen just what it would have if the call had run, so it may say nothing else. That is also so for any short call that leaves late.
 Which of the two the black box met is not known.
@@ -33,8 +34,16 @@ Which of the two the black box met is not known.
 In `crates/proto/src/tests/restarts.rs`. The case of no grant fails without the fix, and that of late chunks is an expected failure.
 Another test stops 2,000 long requests at random points while their server is never heard. It fails if the bulk lane also reports those whose last chunk has left.
 
-    cargo test -p lanebreak-proto --lib -- waited_for_a_successor no_long_request
+    cargo test -p lanebreak-proto --lib -- waited_for_a_successor no_long_request blames_its_server
 
 ## Cost
 
-One report between the lanes for each long request that is stopped unfinished. Such a request to a dead or cut-off peer now ends "not executed" at its deadline, where it ended "unknown".
+One report between the lanes for each long request that is stopped unfinished. Such a request to a dead or cut-off peer now ends "not executed" at its deadline, where it ended "unknown". In Python that is `Unreachable`, which is no `TimeoutError`.
+If the peer died in the call's last 250 ms, it takes one more call for a name or the cache's client to give it up.
+
+## Review
+
+An independent review found no false "not executed", by reading and with 5,000 new seeds of the swarm. A request is handed to the bulk lane once and never changes its session. A chunk counts as sent when it is sealed, whatever it answers, and the head never holds the last one.
+A stale report would need a later session with the same address and the same 55 random bits. A hedged call says "not executed" only if both legs do. The tests fail without the report, and if it is given for whole requests too.
+
+It found one fault, which is mended. The refusal was always `Unreachable`, so a live server was said not to answer whenever the round trip was over 1/128 of the timeout, and Python's `except TimeoutError` missed the call.

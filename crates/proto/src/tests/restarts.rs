@@ -241,6 +241,29 @@ fn a_long_request_that_waited_for_a_successor_and_whose_chunks_are_late_is_not_e
     });
 }
 
+/// Rule O4. It gets no grant, and a round trip of 20 ms brings the verdict too late. Returns how the call ends, if its
+/// server stands still from `alive_ms` on.
+fn run_out_of_time_in_a_long_request(timeout_ms: u32, alive_ms: u32) -> Failure {
+    let mut network = Network::new(2);
+    network.script = Box::new(|packet| if packet.bytes[0] == kind::GRANT { vec![] } else { vec![10 * MS] });
+    (0..10).for_each(|_| network.echo(0, 1, 10));
+    let call = NewCall { timeout: timeout_ms * MS, ..network.new_call(1, ECHO, payload(100_000)) };
+    let (call, _) = network.start(0, call);
+    network.run(alive_ms * MS);
+    network.hosts[1].frozen = true;
+    network.finish(call).unwrap_err()
+}
+
+#[test]
+fn a_long_request_that_runs_out_of_time_blames_its_server_only_if_that_is_silent() {
+    for timeout_ms in (500..1_000).step_by(30) {
+        let end = |alive_ms| run_out_of_time_in_a_long_request(timeout_ms, alive_ms);
+        assert_eq!(end(timeout_ms), Failure::NotExecuted(Refusal::Expired), "of {timeout_ms} ms");
+        assert_eq!(end(0), Failure::NotExecuted(Refusal::Unreachable), "of {timeout_ms} ms");
+        assert_eq!(end(timeout_ms - 300), Failure::NotExecuted(Refusal::Unreachable), "of {timeout_ms} ms");
+    }
+}
+
 /// Rule O4. No frame of the server's arrives, so only the caller can say it. The calls are cancelled or run out of time at any
 /// point of their requests, whose packets are lost, repeated and reordered.
 #[test]

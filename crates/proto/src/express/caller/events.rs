@@ -172,7 +172,7 @@ impl<T> Caller<T> {
         let flight = match &mut call.stage {
             Stage::Sent(flight) if now < call.deadline => flight,
             Stage::Sent(flight) => {
-                let failure = flight.timed_out();
+                let failure = flight.timed_out(&self.sessions[&flight.session]);
                 return self.end(handle, Err(failure), shared);
             }
             Stage::Unsent(unsent) if now < unsent.expires_at(call.deadline) => {

@@ -11,6 +11,7 @@ mod replies;
 
 use std::time::Duration;
 
+use super::rto::MAX_RTO;
 use super::session::Session;
 use super::window::Slot;
 use super::{CallHandle, CallResult};
@@ -167,11 +168,14 @@ impl Flight {
         self.into_withdrawn |= self.into.take().is_some();
     }
 
-    /// How the call ends if its deadline comes before its server's word (rule O4).
-    pub fn timed_out(&self) -> Failure {
-        match self.is_cut_short {
-            true => Failure::NotExecuted(Refusal::Unreachable),
-            false => Failure::Unknown(Doubt::TimedOut),
+    /// How the call ends if its deadline comes before its server's word (rule O4). A server that still answers would have
+    /// given the same reason a round trip later.
+    pub fn timed_out(&self, session: &Session) -> Failure {
+        let is_answering = session.proven_at >= Some(self.started_at.max(self.deadline - MAX_RTO));
+        match self.cancelled.clone().filter(|_| self.is_cut_short) {
+            Some(why) if is_answering => Failure::NotExecuted(why),
+            Some(_) => Failure::NotExecuted(Refusal::Unreachable),
+            None => Failure::Unknown(Doubt::TimedOut),
         }
     }
 
