@@ -9,6 +9,8 @@ Status: open
 Twenty callers offer a port of 50 Mbit/s and 100 KB twice what it carries, for 4 s, with no fault. With requests of 2,048 bytes the excess ends *not executed*. With 2,049 bytes or more it ends *unknown*, which is over half of all calls, and 15 to 21% fewer succeed.
 416700f does the same. Responses of 6 KB show it too. All figures are simulated.
 
+Sessions that began with the overload were sometimes spared, since they trusted no round trip. [A later fix](bug-a-little-loss-sheds-calls-of-several-packets.md#review) has ended that for some of them.
+
 ## Cause
 
 Such a head has the second priority, but its probes and copies have the first once it is 40 ms old (rule M3). They then pass the queue, so probably the answers that show a loss show no queue, and the window does not bind (rule R6).

@@ -31,7 +31,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages are written back. Refusing mapped files was built and undone, and the entry shows that no fix is possible on tmpfs. Sandboxes, volatile overlays and other hosts' writes had no attempt of their own |
 | [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Some edits in a hub's cache were **not attempted** |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
-| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss. At 10% a link loses as much as the rule takes for a full buffer |
+| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |

@@ -665,6 +665,15 @@ fn five_percent_of_loss_sheds_no_call_whether_its_request_or_its_response_has_se
     ]);
 }
 
+/// Calls of 100 bytes all succeed on this link.
+#[test]
+fn five_percent_of_loss_amid_jitter_sheds_no_call_of_several_packets() {
+    expect_failure("bug-a-little-loss-sheds-calls-of-several-packets", "calls failed", || {
+        let load = loss_from_the_start("requests-of-6-kb-amid-jitter", 6_000, 100, 5.0);
+        assert_no_errors(&[load.with(Action::Jitter, 0..1, 0..9_000, 3_000.0)]);
+    });
+}
+
 #[test]
 fn ten_percent_of_loss_sheds_no_call_in_sessions_that_begin_under_it() {
     expect_failure("bug-a-little-loss-sheds-calls-of-several-packets", "calls failed", || {
