@@ -50,7 +50,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
-| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Found last, and not traced. Nothing was tried |
+| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |

@@ -244,14 +244,25 @@ fn long_messages_get_through_beside_a_neighbour_from_a_sender_with_jitter() {
     );
 }
 
-/// Every port has 24 ms of jitter. The calls that fail are mostly short ones, of the host that has the neighbour.
+/// Rule R6. Every port has 24 ms of jitter, and the neighbour's start overflows one of them.
 #[test]
 fn calls_get_through_beside_a_neighbour_amid_jitter() {
+    assert_generated_load_has_no_errors(30_020_244);
+}
+
+/// The same load with other draws. Most of them stall a message, and two shed hundreds of calls.
+#[test]
+fn calls_get_through_beside_a_neighbour_amid_jitter_on_any_draw() {
     lanebreak_test_support::expect_failure(
         "bug-jitter-beside-a-neighbour-sheds-calls",
         "calls failed",
         || {
-            assert_generated_load_has_no_errors(30_020_244);
+            let workload = scenarios::generate(30_020_244);
+            let breaches = |seed| {
+                let history = simulate(&workload, Options { seed, ..crate::loads::COLD }, |_| ()).unwrap();
+                [crate::loads::errors(&workload, &history, |_| true), crate::loads::stall(&history)]
+            };
+            crate::loads::assert_none((1..25).into_par_iter().flat_map_iter(breaches).flatten().collect());
         },
     );
 }
