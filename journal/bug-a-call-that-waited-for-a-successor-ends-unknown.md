@@ -44,6 +44,7 @@ If the peer died in the call's last 250 ms, it takes one more call for a name or
 ## Review
 
 An independent review found no false "not executed", by reading and with 5,000 new seeds of the swarm. A request is handed to the bulk lane once and never changes its session. A chunk counts as sent when it is sealed, whatever it answers, and the head never holds the last one.
+On real threads, 6,638 long calls and one-way messages had timeouts of 3 to 33 ms. None of the 1,820 that ended "not executed" had run, and 75 of those verdicts were the caller's own.
 A stale report would need a later session with the same address and the same 55 random bits. A hedged call says "not executed" only if both legs do. The tests fail without the report, and if it is given for whole requests too.
 
 It found one fault, which is mended. The refusal was always `Unreachable`, so a live server was said not to answer whenever the round trip was over 1/128 of the timeout, and Python's `except TimeoutError` missed the call.
