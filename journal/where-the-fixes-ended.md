@@ -32,7 +32,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A file on tmpfs that goes back and forth through a memory map can be delivered as a mix](bug-bytes-changed-back-through-a-map-go-unnoticed.md) | Mended where pages can be written back, also in sandboxes and on volatile overlays. Refusing mapped files was built and undone. The entry shows that no fix is possible on tmpfs, for a map on a network file system's server, or in a sandbox that hides all. Network file systems were tried only by FUSE |
 | [Engines share KV across a change of weights that leaves no trace](bug-engines-share-kv-across-a-small-change-of-weights.md) | Mended in part. Distrusting every mount, and a digest of the tensors, were tried and not kept. The entry says what is impossible. Edits in a hub's cache are now seen, but for three narrow kinds: the entry says why each looks like ordinary use |
 | [The built-in `starve` collapses on real processes](bug-steady-pushes-collapse-a-busy-receiver.md) | Mended in part. Ignoring marks was built and undone, since it failed loads that had passed |
-| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Three changes were built. **One cures nearly all of it in the simulator**, but is not in the code: it has had no independent review, and no run on real processes |
+| [A little loss sheds calls of several packets, in sessions that begin under it](bug-a-little-loss-sheds-calls-of-several-packets.md) | Mended up to 5% of loss without jitter, at a cost in some overloads. At 10% a link loses as much as the rule takes for a full buffer |
 | [A backlog of small long messages feeds itself, until thousands fail](bug-a-backlog-of-pages-feeds-itself.md) | Mended in part. A message costs less behind a backlog, but not little enough |
 | [Streams end when their thread cannot make all their calls in time](bug-streams-end-on-a-saturated-thread.md) | Mended in part. Holding pulls, limiting opens and pacing them each failed, or slowed healthy calls |
 | [An overloaded receiver that does not know its link's rate finishes less than fits](bug-an-overloaded-receiver-finishes-less-than-fits.md) | Several rules were built. One halved it and failed five other tests. A better one did not cure it either, and would break the promise of a packet every 50 ms |
@@ -51,7 +51,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A burst at a busy host amid heavy jitter can stall for over 500 ms, or fail calls](bug-a-pressed-host-amid-jitter-stalls-or-fails-calls.md) | Mended in part. Of three more changes two were no better, and one failed calls in real runs |
 | [A pressed host yields its link to a neighbour's queue, and long messages fail](bug-a-pressed-host-yields-to-a-neighbours-queue.md) | Five cures were built, and each mends the load. One trips a test, and the other four harm receivers that share a slow uplink |
 | [A neighbour's marks starve a sender with jitter](bug-a-neighbours-marks-starve-a-sender-with-jitter.md) | A floor for the window cured most of it, and broke two tests of slow uplinks. Allowing for each flow's own jitter cured most of it too, and harmed as many other loads as it helped |
-| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Found last, and not traced. Nothing was tried |
+| [Jitter beside a neighbour's queue sheds a host's short calls](bug-jitter-beside-a-neighbour-sheds-calls.md) | Mended in part. Learning the jitter sooner stops the shedding, but leaves half again as many calls unknown in overloads |
 | [When a partition heals, a busy caller's calls end after 2 s](bug-calls-end-late-when-a-partition-heals.md) | Mended in part. An earlier guard gained nothing, and a shorter grace left more calls unknown |
 | [A handler was told of more time than it had](bug-a-handler-was-told-of-more-time-than-it-had.md) | Two fixes were built, and each broke another promise |
 | [A transfer cannot tell a long load from a dead end](bug-a-transfer-cannot-tell-long-load-from-a-dead-end.md) | Mended in part. In the rest two promises contradict each other |
@@ -65,7 +65,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | Caused by the fix for pages. Turns every 47 ms were built, and failed three quarters of a burst at a busy host |
 | [On two crowded links, stalls and drops are over what their tests aim at](bug-crowded-links-miss-their-aims.md) | Several rules were built, and none met the aims |
 | [An overload of short calls of over 2 KB is not shed](bug-an-overload-of-calls-of-over-2-kb-is-not-shed.md) | Two cures were built. One breaks the test that a large head gets through, and the other queues small calls behind larger ones |
-| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. What is left was not traced. A cure for calls of over 2 KB, which was not kept, also mends the case of responses. The case of a link that loses a quarter of its packets was **not attempted** |
+| [Jitter hides an overflowing port, and its calls end unknown](bug-jitter-hides-an-overflowing-port.md) | Mended in part. A cure for calls of over 2 KB, which was not kept, also mends the case of responses. For a link that loses a quarter of its packets two changes were built. Neither cured it, and together they shed calls on lossy links. The rest was not traced |
 | [An overload leaves more calls unknown than it once did](bug-an-overload-leaves-more-calls-unknown.md) | Caused in part by other fixes. Several rules were built, and each gained little or harmed another load |
 | [Jitter at every port stalls messages for up to a second](bug-jitter-at-every-port-stalls-messages.md) | Mended in part. Further rules helped some seeds and harmed others, or looked like chance |
 | [The short calls of `incast` miss Fast on plain hosts, and without priority queues](bug-an-incast-misses-fast.md) | Traced to late wakings in the simulator, and no worse than at 416700f. Polling, built only there, made it worse. The case of tuned hosts without priorities was **not attempted** |
@@ -77,7 +77,7 @@ Worst first, as in [the README](../README.md#known-issues), which says what a us
 | [A panic hook that is set just as a Tokio runtime is first used can be lost](bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md) | A probe with no panic knew only some runtimes. The cure is not stable in Rust |
 | [An outsider that outruns a caller's hellos and first frame can have responses sent to a third party](bug-an-outsider-passes-for-a-router.md) | Mended in part. In the rest it sends what a NAT would. Three more ways were weighed, and not built |
 | [A session's first call ends "unknown" if its server closes just after the handshake](bug-a-first-call-that-crosses-a-goodbye-ends-unknown.md) | Three cures were tried. They trip the shrunk relapse, break rule K7 or need a server that lingers |
-| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended in part. The rest was **not attempted**: a larger margin would only move the limit, and a caller's own verdict would mend only a part |
+| [A call that has waited nearly all of its time for a successor can end "unknown"](bug-a-call-that-waited-for-a-successor-ends-unknown.md) | Mended for a request whose last chunk has not left. Once it has, only the server can say, and a larger margin would only move the limit |
 | [If a whole goodbye is lost, its caller's next call ends "unknown"](bug-a-goodbye-that-is-all-lost-costs-the-next-call.md) | Mended for one lost packet. With all lost it cannot be told from a crash |
 | [One of dozens of suspects is refused for over a second after its return, behind two dead paths](bug-one-of-many-suspects-returns-late.md) | Quicker probes were built, and break the bound on packets to dead peers |
 | [A caller with 7% of loss, one of whose peers is behind a neighbour's queue, can have a call to another host shed](bug-a-lossy-caller-beside-a-neighbour-sheds-a-call.md) | Mended in part. Of three more attempts two gained little or nothing, and one harmed another load |
