@@ -2,7 +2,7 @@
 //!
 //! A source says "no more" only if it has given everything. A wait that fails or is given up may lose an item, so it
 //! closes the source, which raises `CutShort` from then on. A generator could not do that: one that has raised looks
-//! complete.
+//! complete. A wait lasts until Python has its item, so no second reader can pass one that is then lost.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
@@ -29,6 +29,8 @@ struct State {
     /// `None` once it has been closed.
     open: Option<Open>,
     is_complete: bool,
+    /// A wait has ended without giving an item. Its caller may not have closed the source yet.
+    is_cut: bool,
     /// There is one for as long as there is a [`Reading`].
     reader: Option<Waker>,
 }
@@ -51,7 +53,8 @@ impl Source {
             Box::new(move |py: Python<'_>| convert(py, item)) as Outcome
         });
         let open = Open { items: items.boxed(), loans: Operation::new(loans, async {}, nothing) };
-        Self(ThisProcess::new(Arc::new(State { open: Some(open), is_complete: false, reader: None }.into())))
+        let state = State { open: Some(open), is_complete: false, is_cut: false, reader: None };
+        Self(ThisProcess::new(Arc::new(state.into())))
     }
 }
 
@@ -60,8 +63,10 @@ impl Source {
     /// Its result is an item, or `None` after the last. Unless the caller gets an item, it must close the source.
     fn next(&self) -> PyResult<Operation> {
         let reading = Reading::begin(self.0.get()?)?;
-        let next = poll_fn(move |context| reading.poll(context));
-        Ok(Operation::new(Loans::default(), next, |py, outcome| outcome(py)))
+        let next = async move { (poll_fn(|context| reading.poll(context)).await, reading) };
+        Ok(Operation::new(Loans::default(), next, |py, (outcome, mut reading)| {
+            outcome(py).inspect(|_| reading.has_given = true)
+        }))
     }
 
     /// Cancels whatever is left, and waits for the lanes to let go of its buffers.
@@ -103,7 +108,10 @@ impl Source {
 }
 
 /// The one wait that a source may have at a time.
-struct Reading(Arc<Mutex<State>>);
+struct Reading {
+    state: Arc<Mutex<State>>,
+    has_given: bool,
+}
 
 impl Reading {
     fn begin(shared: &Arc<Mutex<State>>) -> PyResult<Self> {
@@ -114,13 +122,13 @@ impl Reading {
             ));
         }
         state.reader = Some(Waker::noop().clone());
-        Ok(Self(shared.clone()))
+        Ok(Self { state: shared.clone(), has_given: false })
     }
 
     fn poll(&self, context: &mut Context<'_>) -> Poll<Outcome> {
-        let mut state = lock(&self.0);
+        let mut state = lock(&self.state);
         state.reader = Some(context.waker().clone());
-        if let Some(open) = &mut state.open {
+        if let State { open: Some(open), is_cut: false, .. } = &mut *state {
             match ready!(open.items.poll_next_unpin(context)) {
                 Some(item) => return Poll::Ready(item),
                 None => state.is_complete = true,
@@ -136,6 +144,8 @@ impl Reading {
 
 impl Drop for Reading {
     fn drop(&mut self) {
-        lock(&self.0).reader = None;
+        let mut state = lock(&self.state);
+        state.reader = None;
+        state.is_cut |= !self.has_given;
     }
 }

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -230,6 +231,38 @@ def test_what_is_awaited_one_by_one_never_looks_complete_after_a_wait_was_cut(pe
                     await anext(items)
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("lost", ["an item", "an error"])
+def test_a_reader_that_overtakes_a_wait_never_finds_a_stream_complete_without_its_result(client, lost):
+    def generate(_):
+        asked.wait()
+        if lost == "an error":
+            raise lanebreak.Status(1)
+        yield from [b"first", b"second"]
+
+    async def overtake_after(turns):
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as endpoint:
+            items = endpoint.stream(client.address, "generate")
+            waiting = asyncio.ensure_future(anext(items))
+            await asyncio.sleep(0)
+            asked.set()
+            # All arrives while the loop is blocked. Some turns later the wait is over, but its task has not run.
+            time.sleep(0.1)
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            if lost == "an item":
+                waiting.cancel()
+            with contextlib.suppress(RuntimeError, errors.CutShort):
+                rest = [item async for item in items]
+                assert waiting.done() and [waiting.result(), *rest] == [b"first", b"second"]
+            await asyncio.gather(waiting, return_exceptions=True)
+
+    asked = threading.Event()
+    client.handle("generate", generate)
+    for turns in range(5):
+        asked.clear()
+        asyncio.run(overtake_after(turns))
 
 
 @pytest.mark.parametrize(
