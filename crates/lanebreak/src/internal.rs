@@ -4,6 +4,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 pub use lanebreak_proto::{Path, Tally, Tuning};
@@ -81,6 +83,10 @@ pub trait HandlerExt {
     /// Also takes for a heartbeat each call that begins with `tag`, and has at most [`TAGGED_HEARTBEAT_BYTES`].
     #[must_use]
     fn with_heartbeat_tag(self, tag: u8) -> Self;
+
+    /// Sets `retired` before calls stop reaching the handler: as its endpoint drains or closes, or another takes its method.
+    #[must_use]
+    fn with_retirement_flag(self, retired: Arc<AtomicBool>) -> Self;
 }
 
 impl HandlerExt for Handler {
@@ -99,6 +105,11 @@ impl HandlerExt for Handler {
 
     fn with_heartbeat_tag(mut self, tag: u8) -> Self {
         self.heartbeat_tag = Some(tag);
+        self
+    }
+
+    fn with_retirement_flag(mut self, retired: Arc<AtomicBool>) -> Self {
+        self.retired = Some(retired);
         self
     }
 }

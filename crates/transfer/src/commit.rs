@@ -5,7 +5,9 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::{Draft, Version, lock, try_lock};
 
@@ -13,7 +15,11 @@ thread_local!(static COMMITTING: RefCell<Option<Arc<Decision>>> = const { RefCel
 
 /// Whether a draft is published or withdrawn. The first to come decides.
 #[derive(Default)]
-pub(crate) struct Decision(Mutex<Verdict>);
+pub(crate) struct Decision {
+    verdict: Mutex<Verdict>,
+    /// Set once no withdrawal could reach it any more. That counts as one, since the pusher may have tried.
+    unreachable: Arc<AtomicBool>,
+}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Verdict {
@@ -33,18 +39,30 @@ impl Verdict {
 }
 
 impl Decision {
+    pub fn open_until(unreachable: Arc<AtomicBool>) -> Self {
+        Self { verdict: Mutex::default(), unreachable }
+    }
+
+    fn verdict(&self) -> MutexGuard<'_, Verdict> {
+        let mut verdict = lock(&self.verdict);
+        if self.unreachable.load(SeqCst) {
+            verdict.withdraw();
+        }
+        verdict
+    }
+
     /// Returns whether that was in time. It waits for a rename at most, and never for a sync.
     pub fn withdraw(&self) -> bool {
-        lock(&self.0).withdraw()
+        self.verdict().withdraw()
     }
 
     /// The same, but `None` instead of a wait.
     pub fn try_withdraw(&self) -> Option<bool> {
-        try_lock(&self.0).map(|mut verdict| verdict.withdraw())
+        try_lock(&self.verdict).map(|mut verdict| verdict.withdraw())
     }
 
     pub fn published(&self) -> Option<Version> {
-        match *lock(&self.0) {
+        match *self.verdict() {
             Verdict::Published(version) => Some(version),
             _ => None,
         }
@@ -58,7 +76,7 @@ impl Decision {
                 COMMITTING.set(None);
             }
         }
-        if *lock(&self.0) == Verdict::Withdrawn {
+        if *self.verdict() == Verdict::Withdrawn {
             return Err(start_again());
         }
         let _leave = Leave;
@@ -75,7 +93,7 @@ impl Decision {
 pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
     // Taken, so that a step which commits a draft within it does not wait for its own lock.
     let Some(decision) = COMMITTING.take() else { return step().map(drop) };
-    let mut verdict = lock(&decision.0);
+    let mut verdict = decision.verdict();
     if *verdict == Verdict::Withdrawn {
         return Err(start_again());
     }
@@ -85,7 +103,7 @@ pub fn publish(step: impl FnOnce() -> io::Result<Version>) -> io::Result<()> {
 
 /// Whether [`publish`] is already sure to refuse.
 pub(crate) fn is_withdrawn() -> bool {
-    COMMITTING.with_borrow(|decision| decision.as_ref().is_some_and(|it| *lock(&it.0) == Verdict::Withdrawn))
+    COMMITTING.with_borrow(|decision| decision.as_ref().is_some_and(|it| *it.verdict() == Verdict::Withdrawn))
 }
 
 /// The error of a draft that can go no further, though a new one may. Nothing has been replaced.

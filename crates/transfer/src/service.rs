@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -39,15 +40,17 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
         requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
         workload: Workload::default(),
+        retired: Arc::default(),
     });
     let observed = service.clone();
     let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
     let told = service.clone();
     let withdraw = move |request: Request| Ok(told.withdraw(&request).map_err(Status::from)?);
+    let withdraw = Handler::inline(withdraw.clone()).with_heartbeats(withdraw).with_retirement_flag(service.retired.clone());
     [
         (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
         (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
-        (WITHDRAW_METHOD, Handler::inline(withdraw.clone()).with_heartbeats(withdraw)),
+        (WITHDRAW_METHOD, withdraw),
     ]
 }
 
@@ -59,6 +62,8 @@ struct Service {
     drafts: Quota,
     requests: Quota,
     workload: Workload,
+    /// Withdrawals no longer come here: the endpoint drains, has closed, or serves another store.
+    retired: Arc<AtomicBool>,
 }
 
 impl Service {
@@ -145,7 +150,7 @@ impl Service {
             }
         };
         (upload.admission, upload.ticket) = (Some(admission), Ticket::random());
-        *lock(&entry.decision) = (upload.ticket, Arc::default());
+        *lock(&entry.decision) = (upload.ticket, Decision::open_until(self.retired.clone()).into());
         Ok([
             &admission.claim.encode()[..],
             &Offer { ticket: upload.ticket, bytes: held, may_change_unseen: false }.encode(),

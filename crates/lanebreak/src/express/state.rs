@@ -100,6 +100,7 @@ impl State {
             Command::Suspect(peer) => self.express.adopt_suspect(now, peer),
             Command::RepeatSuspects => self.express.repeat_suspects(),
             Command::Drain(ending) => {
+                self.dispatcher.routes.retire();
                 self.express.drain();
                 self.drain.add_waiter(now, ending);
             }
@@ -172,6 +173,7 @@ impl State {
 
     /// Ends every call of ours, and says goodbye to our callers. Turns must follow until all of that has been sent.
     pub fn close(&mut self, now: Time) {
+        self.dispatcher.routes.retire();
         self.express.close(now);
     }
 

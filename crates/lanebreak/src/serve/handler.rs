@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 
@@ -22,6 +24,7 @@ pub struct Handler {
     /// It is given the shortest of those calls instead, however full the endpoint is.
     pub(crate) heartbeats: Option<Kind>,
     pub(crate) heartbeat_tag: Option<u8>,
+    pub(crate) retired: Option<Arc<AtomicBool>>,
 }
 
 #[derive(Clone)]
@@ -86,7 +89,12 @@ impl Handler {
     }
 
     fn of(kind: Kind) -> Self {
-        Self { kind, serves_streams: false, heartbeats: None, heartbeat_tag: None }
+        Self { kind, serves_streams: false, heartbeats: None, heartbeat_tag: None, retired: None }
+    }
+
+    /// Tells it that calls no longer reach it.
+    pub(crate) fn retire(&self) {
+        self.retired.as_ref().inspect(|retired| retired.store(true, SeqCst));
     }
 
     #[cfg(feature = "tokio")]

@@ -6,6 +6,7 @@ use std::process::Command;
 use lanebreak_test_support::{in_own_network, skip};
 use lanebreak_transfer::Transfer;
 
+use crate::address::own_address;
 use crate::hosts::name_with_two_addresses;
 use crate::*;
 
@@ -23,6 +24,59 @@ fn pushes_whose_commits_take_all_of_their_peers_requests_can_still_be_cancelled(
     gate.open();
     gate.wait_for_commits_under_way(0);
     assert_eq!(names.iter().filter(|name| store.get(name).is_some()).count(), 0, "they were made afterwards");
+}
+
+/// `retire` makes the server deaf to a withdrawal while the gate holds its commit.
+fn cancel_a_commit_after<T>(retire: impl FnOnce(&Endpoint, &MemoryStore) -> T) {
+    let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+    let server = builder().serve(gate.before(store.clone())).bind(own_address()).unwrap();
+    store.insert("a", "old");
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    let _kept = retire(&server, &store);
+    push.cancel();
+    assert!(push.wait().is_err());
+    gate.open();
+    gate.wait_for_commits_under_way(0);
+    assert_eq!(store.get("a").unwrap(), "old", "it was replaced afterwards");
+}
+
+#[test]
+fn a_push_that_is_cancelled_while_its_server_drains_replaces_nothing() {
+    cancel_a_commit_after(|server, _| {
+        let (drain, other) = (server.drain(), bind(builder()));
+        eventually("the server drains", || other.ping(server.address(), "").wait().is_err());
+        drain
+    });
+}
+
+#[test]
+fn a_push_that_is_cancelled_after_its_server_has_closed_replaces_nothing() {
+    cancel_a_commit_after(|server, _| server.close());
+}
+
+#[test]
+fn a_push_that_is_cancelled_after_its_store_has_been_served_anew_replaces_nothing() {
+    cancel_a_commit_after(|server, store| {
+        // If the push begins again, it gets no further than this.
+        server.serve(Gate::shut().before(store.clone()));
+        bind(builder()).ping(server.address(), "").wait().unwrap();
+    });
+}
+
+#[test]
+fn a_push_whose_commit_a_drain_stops_goes_on_at_the_next_server() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
+    let server = builder().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    let drain = server.drain();
+    gate.open();
+    drain.wait().into_iter().for_each(Result::unwrap);
+    server.close();
+    let _server = builder().serve(folder(&there)).bind(server.address()).unwrap();
+    push.wait().unwrap();
+    assert!(there.path().join("a").exists());
 }
 
 fn nft(rules: &str) -> bool {
