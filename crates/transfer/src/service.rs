@@ -4,8 +4,8 @@
 //! Each peer has a share of the threads and of the drafts. Beyond its share it is told "busy", and asks again.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
     let service = Arc::new(Service {
         store: Box::new(store),
         buffers: Buffers::default(),
-        fence: Fence::new(),
+        fence: LazyLock::new(Fence::new),
         uploads: Uploads::new(Instant::now()),
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
         requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
@@ -46,7 +46,9 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
     let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
     let told = service.clone();
     let withdraw = move |request: Request| Ok(told.withdraw(&request).map_err(Status::from)?);
-    let withdraw = Handler::inline(withdraw.clone()).with_heartbeats(withdraw).with_retirement_flag(service.retired.clone());
+    let withdraw = Handler::inline(withdraw.clone())
+        .with_heartbeats(withdraw)
+        .with_retirement_flag(service.retired.clone());
     [
         (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
         (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
@@ -57,7 +59,8 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
 struct Service {
     store: Box<dyn Store>,
     buffers: Buffers,
-    fence: Fence,
+    /// Made by the first push, since a builder may be bound in several children of `fork`, each a run of its own.
+    fence: LazyLock<Fence>,
     uploads: Uploads,
     drafts: Quota,
     requests: Quota,

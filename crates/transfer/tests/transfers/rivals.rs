@@ -336,3 +336,58 @@ fn a_push_does_not_replace_what_the_servers_own_host_wrote_after_the_fence_had_l
     let (gate, path) = (Gate::shut(), there.path().join("a"));
     push_past(serve(gate.before(folder(&there))), gate, &|| std::fs::write(&path, "the host's").unwrap());
 }
+
+/// A process that serves until this is dropped.
+struct Child(libc::pid_t);
+
+#[allow(unsafe_code)]
+impl Child {
+    /// Only the child takes the builder.
+    fn serve(builder: &mut Option<Builder>, address: SocketAddr, prepare: impl FnOnce()) -> Self {
+        // SAFETY: the child uses nothing that another thread does, and never returns.
+        let child = unsafe { libc::fork() };
+        assert!(child >= 0);
+        if child == 0 {
+            prepare();
+            let _server = builder.take().map(|builder| builder.bind(address));
+            std::thread::sleep(Duration::from_secs(60));
+            std::process::abort();
+        }
+        Self(child)
+    }
+}
+
+#[allow(unsafe_code)]
+impl Drop for Child {
+    fn drop(&mut self) {
+        // SAFETY: the process is our child, and has not been waited for.
+        unsafe {
+            libc::kill(self.0, libc::SIGKILL);
+            libc::waitpid(self.0, std::ptr::null_mut(), 0);
+        }
+    }
+}
+
+#[test]
+fn a_push_does_not_replace_a_later_one_at_a_server_that_was_forked_anew_from_one_builder() {
+    lanebreak_test_support::in_own_process(|| {
+        let (there, gate, address) = (TempDir::new().unwrap(), Gate::shut(), own_address());
+        let mut prepared = Some(builder().serve(gate.before(folder(&there))));
+        let first_run = Child::serve(&mut prepared, address, || ());
+        let client = bind(builder());
+        eventually("the server is up", || client.ping(address, "").wait().is_ok());
+        let mut earlier = client.push(address, "a", "earlier");
+        eventually("the push has its claim", || earlier.progress().total_bytes.is_some());
+        earlier.cancel();
+        earlier.wait().unwrap_err();
+        drop(first_run);
+
+        let _second_run = Child::serve(&mut prepared, address, || gate.open());
+        eventually("the server is back", || client.ping(address, "").wait().is_ok());
+        client.push(address, "a", "later").wait().unwrap();
+        earlier.resume();
+        let result = earlier.wait();
+        assert_eq!(std::fs::read_to_string(there.path().join("a")).unwrap(), "later");
+        assert!(matches!(result, Err(TransferError::Superseded)));
+    });
+}
