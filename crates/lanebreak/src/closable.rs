@@ -40,3 +40,7 @@ impl Closable<Socket> {
         self.close();
     }
 }
+
+#[cfg(test)]
+#[path = "closable_tests.rs"]
+mod tests;
