@@ -256,6 +256,31 @@ async fn a_value_that_comes_late_undoes_no_store_delete_or_clear_that_began_afte
     assert_eq!(client.load(["a", "b"]).await, [Ok(None), old]);
 }
 
+#[test]
+fn a_ticket_names_nothing_at_a_server_that_was_forked_anew() {
+    use std::io::{Read, Write};
+
+    use lanebreak_test_support::{forked_child_finishes, in_own_process};
+    in_own_process(|| {
+        let (cache, (mut reader, mut writer)) = (Server::new(MB), std::io::pipe().unwrap());
+        let start_and_offer = |list| {
+            let server = cache.serve(builder(), Some(1)).bind("127.0.0.1:0").unwrap();
+            let ticket = server.call(server.address(), "cache.offer", list).wait().unwrap();
+            (server, ticket)
+        };
+        assert!(forked_child_finishes(|| writer.write_all(&start_and_offer("\0\x01a").1).unwrap()));
+        let mut of_a = [0; 8];
+        reader.read_exact(&mut of_a).unwrap();
+        assert!(forked_child_finishes(|| {
+            let (server, _) = start_and_offer("\0\x01b");
+            let stored =
+                server.call(server.address(), lanebreak::Method(u64::from_be_bytes(of_a)), "of a").wait();
+            assert_eq!(server.call(server.address(), "cache.get", "b").wait().unwrap(), "");
+            assert!(stored.is_err());
+        }));
+    });
+}
+
 #[tokio::test]
 async fn of_a_key_that_a_batch_stores_twice_the_last_value_stays() {
     let server = server("127.0.0.1:0", 100 * MB);

@@ -44,6 +44,7 @@ impl Server {
     ///
     /// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
     pub fn serve(&self, builder: Builder, lane_threads: Option<usize>) -> Builder {
+        lock(&self.0.tickets).renew_if_forked();
         let serve = |method: fn(&Cache, Request) -> Reply| {
             let cache = self.0.clone();
             move |request| method(&cache, request)

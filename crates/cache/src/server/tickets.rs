@@ -11,6 +11,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use lanebreak::Method;
+use lanebreak::internal::Process;
 
 /// Beyond this the oldest tickets are void.
 pub(super) const MAX_BYTES: usize = 32 << 20;
@@ -20,6 +21,8 @@ pub(super) const MAX_BYTES_A_PEER: usize = MAX_BYTES / 2;
 pub(super) const OVERHEAD_BYTES: usize = 240;
 
 pub(super) struct Tickets {
+    /// The one that drew the start.
+    process: Process,
     start: u64,
     issued: u64,
     /// By the order of issue, with the peer that offered each.
@@ -36,6 +39,7 @@ pub(super) struct Tickets {
 impl Default for Tickets {
     fn default() -> Self {
         Self {
+            process: Process::current(),
             // Not from a generator of the process: the program may seed that, and a fork repeats it.
             start: getrandom::u64().expect("the operating system has randomness"),
             issued: 0,
@@ -50,6 +54,13 @@ impl Default for Tickets {
 }
 
 impl Tickets {
+    /// Each child of `fork` is a run of its own, and must not issue the tickets that another did.
+    pub fn renew_if_forked(&mut self) {
+        if self.process != Process::current() {
+            *self = Self::default();
+        }
+    }
+
     pub fn issue(&mut self, peer: SocketAddr, key: &[u8]) -> Method {
         self.issued += 1;
         self.keys.insert(self.issued, (peer, key.into()));
