@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use lanebreak::{CallError, Status};
+use lanebreak::{CallError, Doubt, Failure, Refusal, Status};
 
 use crate::descriptors::is_shortage;
 
@@ -35,12 +35,29 @@ pub enum TransferError {
     Unsynced { reason: String },
     #[error("the transfer was cancelled")]
     Cancelled,
-    /// A wrong key or address, a peer that goes on shutting down, or an endpoint that is closed.
+    /// A wrong key or address, a peer that goes on shutting down, or an endpoint that is closed. It is "not executed" only
+    /// if no commit had been asked for.
     #[error(transparent)]
     Call(CallError),
     /// This end's file or buffer failed.
     #[error(transparent)]
     Local(#[from] io::Error),
+}
+
+impl TransferError {
+    /// For a push that has asked to commit. That its last call was not executed says nothing of the commit.
+    pub(crate) fn after_a_commit(mut self) -> Self {
+        if let Self::Call(CallError { failure, .. }) = &mut self
+            && let Failure::NotExecuted(refusal) = failure
+        {
+            *failure = Failure::Unknown(if *refusal == Refusal::Closed {
+                Doubt::Closed
+            } else {
+                Doubt::SessionLost
+            });
+        }
+        self
+    }
 }
 
 /// Why a server did not do what a call asked. It travels as a [`Status`], with HTTP's codes.

@@ -209,7 +209,9 @@ impl<T: Send + 'static> Job<T> {
         if matches!(result, Err(TransferError::Silent { .. })) {
             self.controls.silences.fetch_add(1, SeqCst);
         }
-        *self.result() = Some(result);
+        let has_asked_to_commit = self.controls.has_asked_to_commit.load(SeqCst);
+        *self.result() =
+            Some(if has_asked_to_commit { result.map_err(TransferError::after_a_commit) } else { result });
         self.waiter.wake();
     }
 }

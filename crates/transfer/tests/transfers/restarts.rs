@@ -1,5 +1,7 @@
 use std::fs;
 
+use lanebreak::Failure;
+
 use crate::address::own_address;
 use crate::*;
 
@@ -78,6 +80,26 @@ fn a_commit_that_outlasts_its_call_is_waited_for() {
     gate.open();
     push.wait().unwrap();
     assert!(store.get("a").unwrap().is_empty());
+}
+
+#[test]
+fn a_push_that_has_asked_to_commit_never_ends_as_not_executed() {
+    let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+    let server = serve(gate.before(store.clone()));
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_until_reached();
+    // By then the commit has outlasted its call, and the push mostly waits to ask again.
+    std::thread::sleep(Duration::from_millis(2_500));
+    client.close();
+    let assert_unknown = |result| match result {
+        Err(TransferError::Call(error)) => assert!(matches!(error.failure, Failure::Unknown(_)), "{error}"),
+        other => panic!("{other:?}"),
+    };
+    assert_unknown(push.wait());
+    push.resume();
+    assert_unknown(push.wait());
+    gate.open();
+    eventually("the commit goes on", || store.get("a").is_some());
 }
 
 /// The first version is cut off. Then a new client brings each of these, which shares that much with it.
