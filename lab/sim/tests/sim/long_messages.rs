@@ -108,6 +108,19 @@ fn a_long_request_is_let_in_soon_enough_for_its_handler() {
     });
 }
 
+/// Requests of 250 KB keep a link of 400 Mbit/s full. At some lengths, a plan finds the long one with a little more than that left.
+#[test]
+fn the_tail_of_a_long_request_is_let_in_soon_enough_for_its_handler() {
+    judge(&Vec::from_iter((8_250_000..8_300_000).step_by(2_500)), |&bytes| {
+        let mut workload = Workload::new(Topology::new(1, 3, 0.4, 10.0));
+        let shorter = (0..400_u64).map(|nth| call(nth.saturating_sub(12) * 5_300 * US, 1, 250_000, false));
+        workload.trace.extend(shorter.chain([Row { service_ns: SECOND, ..call(200 * MS, 2, bytes, false) }]));
+        workload.trace.sort_by_key(|row| row.start_ns);
+        let failed = errors(&run(&workload, 1));
+        (failed > 0).then(|| format!("{bytes} B: {failed} failed"))
+    });
+}
+
 /// So many senders in another rack keep an uplink of `gbps` full with messages of `bytes`. Their backlog of 0.4 s does
 /// not grow. The `long` one is from the receiver's own rack, and needs under 0.2 s of its link.
 fn beside_a_slow_uplink(gbps: f64, senders: u32, bytes: u32, long: u32, is_pull: bool) -> Workload {
