@@ -1,8 +1,41 @@
 # The last audit
 
 An independent review, by someone who wrote none of the library, ran [the audit](../lab/audit/README.md) and the black box against [the promises](the-promises.md). These are all of its runs, with a section for each commit.
-**[The section on 0806b97](#on-0806b97) is of the final code.** The one [on 8abcd68](#on-8abcd68) is of an earlier commit, and has the tests and the probes by hand, which were not repeated.
+**[The section on ba20095](#on-ba20095) is the latest.** The one [on 0806b97](#on-0806b97) has the last run of the black box. The one [on 8abcd68](#on-8abcd68) has the tests and the probes by hand, which were not repeated.
 No failure was run again to make it pass. [The verdict on each promise](the-verdict-on-each-promise.md) rests on both.
+
+## On ba20095
+
+That is "Record the floods of pages on the final code". Each part ran once, on ten cores, and the machine's other cores were busy.
+
+**No data was lost and no answer was wrong. Both parts failed, each in one scene: one by a known weakness, and one by a new bug, which is mended.**
+
+| Command | Verdict |
+|---|---|
+| `lab/audit/run --seed 121` | 70 promises held, **P5 and P21 were broken**, and 58 were not judged |
+| `lab/audit/programs/run --seed 51` | 57 held, and **P22 was broken** |
+
+The first was run from the review's own copy. It had 1,579,844 calls, 2,914 streams, 2,929 gRPC calls, 1,760 transfers and 42,139 cache requests, through 33 kills, 33 pauses and 40 cuts. Every rule of both parts caught a doctored record.
+The short calls' P99 in `incast` was 4.5 and 4.1 times their unloaded median. In `overload` 26 shards finished each time, where 23 to 25 fitted.
+
+- **In `behind`, 103 short requests of 26,305 waited 0.5 to 0.82 s** while TCP's took under 0.1. None failed. After its first pause the server was neither idle nor held up, but ran only 2,070 to 2,280 calls a second, of 1,880 offered.
+  So its backlog took 4.8 s to go, and TCP's about 3. Meanwhile some requests waited up to 0.7 s longer than the median. That fits [a lost call's wait for its retry](bug-lost-call-waits-for-its-retry.md), but the record counts no drops, so it is not proved.
+  The second pause took 3.7 s, and drew no complaint. This is W7, which [remains](the-verdict-on-each-promise.md). No fix was tried.
+- **In `slow`, one long call ended "unknown"**: [the tail of its request was held back](bug-the-tail-of-a-long-request-was-held-back.md).
+
+### A search beside it
+
+The review then read the cache, `cp`, `serve`, transfers, and Python's calls, buffers and streams. It found five bugs, each shown by a test and mended:
+
+- [A draining server committed a push that had been cancelled](bug-a-draining-server-committed-a-cancelled-push.md).
+- [A push that went on to replace its object was called "not executed"](bug-a-push-that-committed-was-called-not-executed.md).
+- [A second reader of a Python stream passed an item that was then lost](bug-a-second-reader-passed-a-lost-item.md).
+- Children of one `fork`ing supervisor passed for one run, [of a transfer's server](bug-servers-forked-from-one-builder-passed-for-one-run.md) and [of a cache](bug-a-cache-that-was-forked-anew-stored-a-value-under-anothers-key.md).
+
+It also had `strace` fail one system call of a pulling `cp`, or of `serve` during a push, or kill the process there: 13 kinds of call, at each of their first uses, with a wrong draft left over in a third or more.
+In 502 such copies no file was torn, and each success was true. Each error that no kill caused left the old file or said that the new one was in place, and a second copy always succeeded. The script was not kept.
+
+With all six fixes, these held: `lab/audit/run --seed 122 transfers pulls starve incast overload`, on a machine too noisy to judge Fast, and `lab/audit/programs/run --seed 52 copies folder syncs movers generators slow`.
 
 ## On 0806b97
 
