@@ -192,7 +192,7 @@ impl Service {
         let failed = |error: io::Error| match error.kind() {
             _ if decision.published().is_some() => ServerError::Unsynced(error.to_string()),
             _ if is_shortage(&error) => ServerError::Stale,
-            io::ErrorKind::StaleNetworkFileHandle => ServerError::Stale,
+            io::ErrorKind::StaleNetworkFileHandle | io::ErrorKind::WouldBlock => ServerError::Stale,
             _ => ServerError::Other(error.to_string()),
         };
         if !admission.claim.may_replace(patiently(|| self.store.version(name)).map_err(failed)?) {

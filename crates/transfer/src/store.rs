@@ -46,6 +46,8 @@ pub trait Draft: Send {
 
     /// Makes the object visible, all at once. That step belongs in [`publish`](crate::publish). Without it a push that
     /// is waiting for this one cannot tell whose object it finds, and fails as superseded.
+    ///
+    /// After `WouldBlock` the push begins again, with a new draft.
     fn commit(self: Box<Self>) -> io::Result<()>;
 }
 

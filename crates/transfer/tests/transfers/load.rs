@@ -1,3 +1,9 @@
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use lanebreak_transfer::Draft;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::*;
@@ -139,4 +145,64 @@ fn more_pulls_to_relative_paths_than_there_are_file_descriptors_all_finish() {
         last.wait().unwrap();
         assert!(here.path().join("200").exists());
     });
+}
+
+/// Answers one of its calls, and of its drafts' calls, with `WouldBlock`.
+struct BusyOnce<T> {
+    calls_before: Arc<AtomicIsize>,
+    inner: T,
+}
+
+impl<T> BusyOnce<T> {
+    fn admit(&self) -> io::Result<()> {
+        if self.calls_before.fetch_sub(1, SeqCst) == 0 {
+            Err(io::ErrorKind::WouldBlock.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Store for BusyOnce<MemoryStore> {
+    fn source(&self, name: &str) -> io::Result<Source> {
+        self.admit().and_then(|()| self.inner.source(name))
+    }
+
+    fn draft(&self, name: &str, length: u64) -> io::Result<Box<dyn Draft>> {
+        let inner = self.admit().and_then(|()| self.inner.draft(name, length))?;
+        Ok(Box::new(BusyOnce { calls_before: self.calls_before.clone(), inner }))
+    }
+}
+
+impl Draft for BusyOnce<Box<dyn Draft>> {
+    fn held(&self) -> u64 {
+        self.inner.held()
+    }
+
+    fn read_at(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.admit().and_then(|()| self.inner.read_at(offset, into))
+    }
+
+    fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        self.admit().and_then(|()| self.inner.write_at(offset, piece))
+    }
+
+    fn commit(self: Box<Self>) -> io::Result<()> {
+        self.admit().and_then(|()| self.inner.commit())
+    }
+}
+
+#[test]
+fn a_push_waits_for_a_store_that_is_busy_at_any_one_of_its_steps() {
+    let client = bind(builder());
+    for step in 0.. {
+        let (store, calls_before) = (store(), Arc::new(AtomicIsize::new(step)));
+        let server = serve(BusyOnce { calls_before: calls_before.clone(), inner: store.clone() });
+        let result = client.push(server.address(), "a", "new").wait();
+        assert!(result.is_ok(), "at step {step}: {result:?}");
+        assert_eq!(store.get("a").unwrap(), "new");
+        if calls_before.load(SeqCst) >= 0 {
+            break;
+        }
+    }
 }
