@@ -414,6 +414,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A cache that was forked anew stored a value under another's key](bug-a-cache-that-was-forked-anew-stored-a-value-under-anothers-key.md) | an independent review |
 | [A push that went on to replace its object was called "not executed"](bug-a-push-that-committed-was-called-not-executed.md) | an independent review |
 | [A store that was busy at a push's commit failed the push](bug-a-busy-store-failed-a-push-at-its-commit.md) | an independent review |
+| [A push whose cancellation was lost said nothing when it was dropped](bug-a-push-whose-cancellation-was-lost-said-nothing-when-dropped.md) | an independent review |
 | [The tail of a long request was held back until its handler had no time](bug-the-tail-of-a-long-request-was-held-back.md) | an independent review |
 | [The upload of a tonic call that had been dropped could look whole](bug-a-dropped-calls-upload-looked-whole.md) | an independent review |
 | [A handler could end its responses cleanly while its stream was being broken off](bug-a-handler-could-end-broken-responses-cleanly.md) | an independent review |

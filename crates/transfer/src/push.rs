@@ -52,7 +52,7 @@ impl Push {
             (Err(TransferError::Cancelled), Some(commit)) => {
                 // It may have moved on from a dead address to another server, or to the same one.
                 if commit.peer != link.peer {
-                    commit.clone().withdraw_in_the_background(link.endpoint.clone());
+                    commit.clone().withdraw_in_the_background(link.endpoint.clone(), drop);
                 }
                 AskedCommit { peer: link.peer, ..commit }.withdraw(&link.endpoint, link.name)
             }

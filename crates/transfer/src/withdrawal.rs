@@ -42,8 +42,16 @@ impl AskedCommit {
     }
 
     /// For a push that may have no thread any more. The new one keeps the endpoint for as long as it tries.
-    pub fn withdraw_in_the_background(self, endpoint: Endpoint) {
-        let _ = thread::Builder::new().name("lb-withdraw".into()).spawn(move || drop(self.forbid(&endpoint)));
+    pub fn withdraw_in_the_background(
+        self,
+        endpoint: Endpoint,
+        if_unheard: impl FnOnce(Self) + Send + 'static,
+    ) {
+        let _ = thread::Builder::new().name("lb-withdraw".into()).spawn(move || {
+            if self.forbid(&endpoint).is_none() {
+                if_unheard(self);
+            }
+        });
     }
 
     fn forbid(&self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {

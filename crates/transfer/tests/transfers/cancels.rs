@@ -180,3 +180,28 @@ fn a_push_that_is_dropped_while_one_address_of_its_server_is_dead_withdraws_its_
         assert_eq!(store.get("a"), None, "it was made afterwards");
     });
 }
+
+#[test]
+fn a_push_whose_cancellation_was_not_heard_withdraws_its_commit_when_it_is_dropped() {
+    in_own_network(|| {
+        let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+        let server = serve(gate.before(store.clone()));
+        let mut push = client.push(server.address(), "a", "");
+        gate.wait_for_commits_under_way(1);
+        if !cut("", &gate) {
+            return;
+        }
+        push.cancel();
+        assert!(push.wait().is_err());
+        // Until every try at telling the server is over.
+        std::thread::sleep(Duration::from_millis(1_500));
+        assert!(nft("delete table ip cut"));
+        eventually("the server is heard again", || client.ping(server.address(), "").wait().is_ok());
+        let address = client.address();
+        drop((push, client));
+        eventually("the push has let go of its endpoint", || UdpSocket::bind(address).is_ok());
+        gate.open();
+        gate.wait_for_commits_under_way(0);
+        assert_eq!(store.get("a"), None, "it was made afterwards");
+    });
+}
