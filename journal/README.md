@@ -411,6 +411,14 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A stream's handler was given a deadline that ignored the time already spent](bug-a-streams-handler-believed-in-time-already-spent.md) | an independent review |
 | [A member that announced and cancelled long requests stalled the bulk lane](bug-announced-messages-stalled-the-bulk-lane.md) | the test of a member with any habits, after other fixes |
 | [A store that was given up undid a later one in the cache](bug-a-late-value-undid-a-later-store.md) | an independent review |
+| [In Python, a second reader could pass an item that was then lost, and find the stream complete](bug-a-second-reader-passed-a-lost-item.md) | an independent review |
+| [A draining server committed a push that had been cancelled](bug-a-draining-server-committed-a-cancelled-push.md) | an independent review |
+| [Servers that were forked from one builder passed for one run, and a stalled push replaced a later one](bug-servers-forked-from-one-builder-passed-for-one-run.md) | an independent review |
+| [A cache that was forked anew stored a value under another's key](bug-a-cache-that-was-forked-anew-stored-a-value-under-anothers-key.md) | an independent review |
+| [A push that went on to replace its object was called "not executed"](bug-a-push-that-committed-was-called-not-executed.md) | an independent review |
+| [A store that was busy at a push's commit failed the push](bug-a-busy-store-failed-a-push-at-its-commit.md) | an independent review |
+| [A push whose cancellation was lost said nothing when it was dropped](bug-a-push-whose-cancellation-was-lost-said-nothing-when-dropped.md) | an independent review |
+| [The tail of a long request was held back until its handler had no time](bug-the-tail-of-a-long-request-was-held-back.md) | an independent review |
 | [The upload of a tonic call that had been dropped could look whole](bug-a-dropped-calls-upload-looked-whole.md) | an independent review |
 | [A handler could end its responses cleanly while its stream was being broken off](bug-a-handler-could-end-broken-responses-cleanly.md) | an independent review |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |

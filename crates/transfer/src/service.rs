@@ -4,7 +4,8 @@
 //! Each peer has a share of the threads and of the drafts. Beyond its share it is told "busy", and asks again.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -34,31 +35,38 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
     let service = Arc::new(Service {
         store: Box::new(store),
         buffers: Buffers::default(),
-        fence: Fence::new(),
+        fence: LazyLock::new(Fence::new),
         uploads: Uploads::new(Instant::now()),
         drafts: Quota::new(MAX_DRAFTS / 2, MAX_DRAFTS),
         requests: Quota::new(MAX_REQUESTS_A_PEER, MAX_REQUESTS),
         workload: Workload::default(),
+        retired: Arc::default(),
     });
     let observed = service.clone();
     let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
     let told = service.clone();
     let withdraw = move |request: Request| Ok(told.withdraw(&request).map_err(Status::from)?);
+    let withdraw = Handler::inline(withdraw.clone())
+        .with_heartbeats(withdraw)
+        .with_retirement_flag(service.retired.clone());
     [
         (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
         (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
-        (WITHDRAW_METHOD, Handler::inline(withdraw.clone()).with_heartbeats(withdraw)),
+        (WITHDRAW_METHOD, withdraw),
     ]
 }
 
 struct Service {
     store: Box<dyn Store>,
     buffers: Buffers,
-    fence: Fence,
+    /// Made by the first push, since a builder may be bound in several children of `fork`, each a run of its own.
+    fence: LazyLock<Fence>,
     uploads: Uploads,
     drafts: Quota,
     requests: Quota,
     workload: Workload,
+    /// Withdrawals no longer come here: the endpoint drains, has closed, or serves another store.
+    retired: Arc<AtomicBool>,
 }
 
 impl Service {
@@ -145,7 +153,7 @@ impl Service {
             }
         };
         (upload.admission, upload.ticket) = (Some(admission), Ticket::random());
-        *lock(&entry.decision) = (upload.ticket, Arc::default());
+        *lock(&entry.decision) = (upload.ticket, Decision::open_until(self.retired.clone()).into());
         Ok([
             &admission.claim.encode()[..],
             &Offer { ticket: upload.ticket, bytes: held, may_change_unseen: false }.encode(),
@@ -184,7 +192,7 @@ impl Service {
         let failed = |error: io::Error| match error.kind() {
             _ if decision.published().is_some() => ServerError::Unsynced(error.to_string()),
             _ if is_shortage(&error) => ServerError::Stale,
-            io::ErrorKind::StaleNetworkFileHandle => ServerError::Stale,
+            io::ErrorKind::StaleNetworkFileHandle | io::ErrorKind::WouldBlock => ServerError::Stale,
             _ => ServerError::Other(error.to_string()),
         };
         if !admission.claim.may_replace(patiently(|| self.store.version(name)).map_err(failed)?) {
