@@ -5,7 +5,7 @@ import contextlib
 import inspect
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
-from functools import wraps
+from functools import cache, wraps
 from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 
 from . import _calls, _native, _streams
@@ -158,11 +158,16 @@ class _Each(AsyncGenerator[T, None]):
         self._source.close()
 
 
+def _is_coroutine_function(handler: AsyncHandler) -> bool:
+    return inspect.iscoroutinefunction(handler) or inspect.iscoroutinefunction(type(handler).__call__)
+
+
 class _Server:
     """Takes requests from the inbox to their handlers, on the running loop."""
 
     def __init__(self, inbox: _native.Inbox, handlers: dict[int, tuple[Method, AsyncHandler]]) -> None:
         self._inbox, self._handlers = inbox, handlers
+        self._is_coroutine = cache(lambda number: _is_coroutine_function(handlers[number][1]))
         self._reactor = Reactor.running()
         self._token = self._reactor.token()
         self._reactor.listen(self._token, self._take_requests)
@@ -173,24 +178,44 @@ class _Server:
 
     def _take_requests(self) -> None:
         for _ in range(_REQUESTS_PER_TURN):
-            if not (started := self._inbox.poll(self._reactor.bell, self._token)):
+            if not (polled := self._inbox.poll(self._reactor.bell, self._token)):
                 return
-            number, request, responder = started
+            number, taken = polled
             method, handler = self._handlers[number]
-            try:
-                response: Any = handler(request)
-                if isinstance(responder, _native.Outlet):
-                    _streams.start_task(method, response, responder)
-                elif inspect.isawaitable(response):
-                    self._answer_later(method, asyncio.ensure_future(response), responder)
-                else:
-                    responder.respond(response)
-            except BaseException as error:
-                report(method, error, responder)
-                # As in any callback, these stop the loop. If it runs again, the reactor calls this again.
-                if isinstance(error, INTERRUPTS):
-                    raise
+            # A task may begin long after it was made, or never. So it starts its request itself.
+            if taken.is_stream:
+                _streams.start_task(method, handler, taken)
+            elif self._is_coroutine(number):
+                asyncio.create_task(self._run_in_task(method, handler, taken))
+            else:
+                self._run_now(method, handler, taken)
         self._reactor.bell.ring(self._token)
+
+    def _run_now(self, method: Method, handler: Callable[[Request], Any], taken: _native.Taken) -> None:
+        if not (started := taken.start()):
+            return
+        request, responder = started
+        try:
+            response = handler(request)
+            if inspect.isawaitable(response):
+                self._answer_later(method, asyncio.ensure_future(response), responder)
+            else:
+                responder.respond(response)
+        except BaseException as error:
+            report(method, error, responder)
+            # As in any callback, these stop the loop. If it runs again, the reactor takes requests again.
+            if isinstance(error, INTERRUPTS):
+                raise
+
+    async def _run_in_task(
+        self, method: Method, handler: Callable[[Request], Any], taken: _native.Taken
+    ) -> Any:
+        if not (started := taken.start()):
+            return None
+        (request, responder), task = started, asyncio.current_task()
+        assert task
+        self._answer_later(method, task, responder)
+        return await handler(request)
 
     def _answer_later(
         self, method: Method, task: "asyncio.Future[Message | None]", responder: _native.Responder

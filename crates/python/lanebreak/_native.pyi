@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Sequence
-from typing import Generic, SupportsIndex, TypeAlias, TypeVar, final
+from typing import Any, Generic, SupportsIndex, TypeAlias, TypeVar, final
 
 from ._buffers import Buffer, Buffers, Message
 from ._typing import Self
@@ -23,6 +23,7 @@ __all__ = [
     "Responder",
     "Settings",
     "Source",
+    "Taken",
     "Transfers",
     "__version__",
     "collect_warnings",
@@ -152,7 +153,14 @@ class Outlet:
 @final
 class Inbox:
     def take(self) -> _Started | None: ...
-    def poll(self, bell: Bell, token: int) -> _Started | None: ...
+    def poll(self, bell: Bell, token: int) -> tuple[int, Taken] | None: ...
+
+@final
+class Taken:
+    @property
+    def is_stream(self) -> bool: ...
+    # With an `Outlet` if it is a stream, and otherwise a `Responder`.
+    def start(self) -> tuple[Request, Any] | None: ...
 
 @final
 class Settings:

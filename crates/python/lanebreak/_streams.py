@@ -13,7 +13,7 @@ from typing import Any, TypeAlias, overload
 
 from ._buffers import Message
 from ._common import Method, report
-from ._native import Outlet, Request
+from ._native import Outlet, Request, Taken
 from ._reactor import finish, wait
 
 Items: TypeAlias = "Generator[Message | None, None, None]"
@@ -58,13 +58,16 @@ def _pour(method: Method, items: Items, outlet: Outlet) -> None:
         report(method, error, outlet)
 
 
-def start_task(method: Method, items: "Items | AsyncItems", outlet: Outlet) -> None:
-    task = asyncio.create_task(_pour_in_task(method, items, outlet))
+def start_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
+    task = asyncio.create_task(_pour_in_task(method, handler, taken))
     _tasks.add(task)
     task.add_done_callback(_tasks.discard)
 
 
-async def _pour_in_task(method: Method, items: "Items | AsyncItems", outlet: Outlet) -> None:
+async def _pour_in_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
+    if not (started := taken.start()):
+        return
+    request, outlet = started
     this_task, count = asyncio.current_task(), 0
     assert this_task
     stopped: asyncio.Future[bool] = asyncio.Future()
@@ -77,6 +80,7 @@ async def _pour_in_task(method: Method, items: "Items | AsyncItems", outlet: Out
     watching, sentinel = asyncio.create_task(cancel_when_stopped()), _failing_once_closed(outlet)
     try:
         await anext(sentinel)
+        items: Items | AsyncItems = handler(request)
         async with contextlib.aclosing(
             items if isinstance(items, AsyncGenerator) else _on_loop(items)
         ) as each:

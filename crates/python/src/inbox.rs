@@ -1,6 +1,6 @@
 //! Requests that wait for Python. Threads or an event loop take them out, and mostly have read them too.
 //!
-//! A request starts only when it is taken. Until then it is "not executed", and counts against `handler_queue`.
+//! A request starts only as its handler begins. Until then it is "not executed", and counts against `handler_queue`.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -46,6 +46,24 @@ impl Waiting {
                 stream.start(py)?.map(|(request, outlet)| (request, Duty::Stream(outlet)))
             }
         })
+    }
+}
+
+/// A request that an event loop has taken, and not yet started. If this is dropped, it is "not executed".
+#[pyclass(frozen, module = "lanebreak._native")]
+pub struct Taken(ThisProcess<Mutex<Option<Waiting>>>);
+
+#[pymethods]
+impl Taken {
+    #[getter]
+    fn is_stream(&self) -> PyResult<bool> {
+        Ok(matches!(*lock(self.0.get()?), Some(Waiting::Stream(_))))
+    }
+
+    /// `None` if it is too late to.
+    fn start(&self, py: Python<'_>) -> PyResult<Option<(Request, Duty)>> {
+        let waiting = lock(self.0.get()?).take();
+        waiting.and_then(|waiting| waiting.start(py)).transpose()
     }
 }
 
@@ -132,14 +150,11 @@ impl Inbox {
         start_first(py, || py.detach(|| queue.wait()))
     }
 
-    /// A request if there is one. If not, `bell` will be rung with `token` when there is.
-    fn poll(&self, py: Python<'_>, bell: &Bell, token: u64) -> PyResult<Option<Started>> {
-        let queue = self.0.get()?;
-        start_first(py, || {
-            let mut state = lock(&queue.state);
-            state.waker = state.jobs.is_empty().then(|| bell.waker(token));
-            state.jobs.pop_front()
-        })
+    /// A request and its handler's number, if there is one. If not, `bell` will be rung with `token` when there is.
+    fn poll(&self, bell: &Bell, token: u64) -> PyResult<Option<(usize, Taken)>> {
+        let mut state = lock(&self.0.get()?.state);
+        state.waker = state.jobs.is_empty().then(|| bell.waker(token));
+        Ok(state.jobs.pop_front().map(|(number, job)| (number, Taken(ThisProcess::new(Some(job).into())))))
     }
 }
 

@@ -37,7 +37,7 @@ mod native {
         endpoint::Endpoint,
         exit::prepare_for_exit,
         fork::this_process,
-        inbox::Inbox,
+        inbox::{Inbox, Taken},
         loan::release_returned_buffer,
         operation::Operation,
         pages::{Lent, Pages},

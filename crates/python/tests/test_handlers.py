@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from support import run_python
@@ -105,6 +108,69 @@ def test_ctrl_c_in_a_plain_handler_stops_the_loop_which_serves_again_when_it_run
     finally:
         endpoint.close()
         loop.close()
+
+
+def begun_after_one_that(does, ask, shape=lambda handler: handler):
+    """Five requests wait for a blocked loop. Gives the time left as each coroutine began, and what each caller got."""
+    begun, asked = [], []
+
+    async def handler(request):
+        begun.append(request.time_left)
+        if len(begun) == 1:
+            does(server, request)
+
+    def result():
+        try:
+            return ask(server.address)
+        except errors.CallError as error:
+            return error
+
+    async def main():
+        nonlocal server
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": shape(handler)}) as server:
+            asked.extend(pool.submit(result) for _ in range(5))
+            time.sleep(0.2)
+            await asyncio.wait(map(asyncio.wrap_future, asked))
+
+    server = None
+    with ThreadPoolExecutor(5) as pool:
+        asyncio.run(main())
+    return begun, [each.result() for each in asked]
+
+
+def as_an_object(handler):
+    class Service:
+        async def __call__(self, request):
+            await handler(request)
+
+    return Service()
+
+
+@pytest.mark.parametrize("shape", [lambda handler: handler, partial, as_an_object, lanebreak.long_running])
+def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the_loop(client, shape):
+    def compute(_, request):
+        time.sleep(request.time_left + 0.3)
+
+    call = client.long_call if shape is lanebreak.long_running else client.call
+    begun, _ = begun_after_one_that(compute, lambda peer: call(peer, "work", timeout=1), shape)
+    assert min(begun) > 0
+
+
+@pytest.mark.parametrize("how", ["send", "call"])
+def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
+    def stop(*_):
+        # As a program does that shuts down in its own way.
+        for task in asyncio.all_tasks():
+            if task.get_coro().__name__ != "main":
+                task.cancel()
+
+    begun, results = begun_after_one_that(stop, lambda peer: getattr(client, how)(peer, "work", b""))
+    assert sum(not isinstance(it, errors.NotExecuted | errors.OutcomeUnknown) for it in results) == len(begun)
+
+
+def test_a_coroutine_does_not_begin_once_its_endpoint_has_closed(client):
+    begun, _ = begun_after_one_that(lambda server, _: server.close(), lambda peer: client.call(peer, "work"))
+    assert len(begun) == 1
 
 
 def test_an_endpoint_serves_though_its_first_handler_was_refused(client):
