@@ -27,18 +27,14 @@ pub struct Source(ThisProcess<Arc<Mutex<State>>>);
 
 struct State {
     /// `None` once it has been closed.
-    open: Option<Open>,
+    items: Option<BoxStream<'static, Outcome>>,
+    /// Dropping this waits for the buffers, so it comes after the calls that have them.
+    loans: Arc<Operation>,
     is_complete: bool,
     /// A wait has ended without giving an item. Its caller may not have closed the source yet.
     is_cut: bool,
     /// There is one for as long as there is a [`Reading`].
     reader: Option<Waker>,
-}
-
-struct Open {
-    items: BoxStream<'static, Outcome>,
-    /// Dropping this waits for the buffers, so it comes after the calls that have them.
-    loans: Operation,
 }
 
 impl Source {
@@ -52,8 +48,9 @@ impl Source {
             let convert = convert.clone();
             Box::new(move |py: Python<'_>| convert(py, item)) as Outcome
         });
-        let open = Open { items: items.boxed(), loans: Operation::new(loans, async {}, nothing) };
-        let state = State { open: Some(open), is_complete: false, is_cut: false, reader: None };
+        let loans = Arc::new(Operation::new(loans, async {}, nothing));
+        let state =
+            State { items: Some(items.boxed()), loans, is_complete: false, is_cut: false, reader: None };
         Self(ThisProcess::new(Arc::new(state.into())))
     }
 }
@@ -69,15 +66,14 @@ impl Source {
         }))
     }
 
-    /// Cancels whatever is left, and waits for the lanes to let go of its buffers.
+    /// Cancels whatever is left, and waits for the lanes to let go of its buffers, even if another thread came first.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let mut state = lock(self.0.get()?);
-        let (open, reader) = (state.open.take(), state.reader.clone());
+        let (items, loans, reader) = (state.items.take(), state.loans.clone(), state.reader.clone());
         drop(state);
         reader.into_iter().for_each(Waker::wake);
-        let Some(Open { items, loans }) = open else { return Ok(()) };
         drop(items);
-        loans.abandon(py)
+        loans.outwait(py)
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {
@@ -116,7 +112,7 @@ struct Reading {
 impl Reading {
     fn begin(shared: &Arc<Mutex<State>>) -> PyResult<Self> {
         let mut state = lock(shared);
-        if state.reader.is_some() && state.open.is_some() {
+        if state.reader.is_some() && state.items.is_some() {
             return Err(PyRuntimeError::new_err(
                 "another thread or task is already waiting for the next item",
             ));
@@ -128,8 +124,8 @@ impl Reading {
     fn poll(&self, context: &mut Context<'_>) -> Poll<Outcome> {
         let mut state = lock(&self.state);
         state.reader = Some(context.waker().clone());
-        if let State { open: Some(open), is_cut: false, .. } = &mut *state {
-            match ready!(open.items.poll_next_unpin(context)) {
+        if let State { items: Some(items), is_cut: false, .. } = &mut *state {
+            match ready!(items.poll_next_unpin(context)) {
                 Some(item) => return Poll::Ready(item),
                 None => state.is_complete = true,
             }

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import inspect
+import threading
 from collections.abc import AsyncGenerator
 
 import pytest
-from support import counted, eventually, pattern
+from support import can_resize, counted, eventually, pattern
 
 import lanebreak
 from lanebreak import errors
@@ -87,6 +88,18 @@ def test_results_come_as_they_arrive_and_closing_cancels_the_rest(caller, run, c
     run(close())
     held.clear()
     eventually(lambda: counted(client, peer, "released") == 1)
+
+
+def test_arrivals_that_another_thread_closes_end_only_when_their_requests_are_free(client, dead):
+    for _ in range(50):
+        request = bytearray(100_000)
+        arrivals = client.arrivals([(dead, "echo", request)] * 200)
+        closing = threading.Timer(0.002, arrivals.close)
+        closing.start()
+        with pytest.raises(errors.CutShort):
+            next(arrivals)
+        assert can_resize(request)
+        closing.join()
 
 
 def test_arrivals_end_after_the_last(caller, run, peer):
