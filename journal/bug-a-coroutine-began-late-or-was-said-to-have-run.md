@@ -20,6 +20,8 @@ The loop started up to 64 requests, and made a task for each. Starting is where 
 
 The task of a coroutine function or a generator starts its request itself, just before the handler's first line. A plain function still runs at once, and has then begun, even if it returns an awaitable.
 
+If the task is cancelled before that, a call is *not executed*. A stream is already open and cannot be refused, so it goes back to the queue, like one that has just arrived.
+
 ## Test
 
 In `crates/python/tests/test_handlers.py`:

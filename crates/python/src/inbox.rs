@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::Waker;
 
 use lanebreak::internal::Reader;
@@ -49,20 +49,34 @@ impl Waiting {
     }
 }
 
-/// A request that an event loop has taken, and not yet started. If this is dropped, it is "not executed".
+/// A request that an event loop has taken, and not yet started. If this is dropped, a call is "not executed".
 #[pyclass(frozen, module = "lanebreak._native")]
-pub struct Taken(ThisProcess<Mutex<Option<Waiting>>>);
+pub struct Taken {
+    waiting: ThisProcess<Mutex<Option<Waiting>>>,
+    queue: Weak<Queue>,
+    number: usize,
+}
+
+impl Drop for Taken {
+    /// An open stream cannot be refused, and to fail it would say that its generator had run. So it waits again.
+    fn drop(&mut self) {
+        let waiting = self.waiting.get().ok().and_then(|waiting| lock(waiting).take());
+        if let (Some(stream @ Waiting::Stream(_)), Some(queue)) = (waiting, self.queue.upgrade()) {
+            queue.put(self.number, stream);
+        }
+    }
+}
 
 #[pymethods]
 impl Taken {
     #[getter]
     fn is_stream(&self) -> PyResult<bool> {
-        Ok(matches!(*lock(self.0.get()?), Some(Waiting::Stream(_))))
+        Ok(matches!(*lock(self.waiting.get()?), Some(Waiting::Stream(_))))
     }
 
     /// `None` if it is too late to.
     fn start(&self, py: Python<'_>) -> PyResult<Option<(Request, Duty)>> {
-        let waiting = lock(self.0.get()?).take();
+        let waiting = lock(self.waiting.get()?).take();
         waiting.and_then(|waiting| waiting.start(py)).transpose()
     }
 }
@@ -152,9 +166,13 @@ impl Inbox {
 
     /// A request and its handler's number, if there is one. If not, `bell` will be rung with `token` when there is.
     fn poll(&self, bell: &Bell, token: u64) -> PyResult<Option<(usize, Taken)>> {
-        let mut state = lock(&self.0.get()?.state);
+        let queue = self.0.get()?;
+        let mut state = lock(&queue.state);
         state.waker = state.jobs.is_empty().then(|| bell.waker(token));
-        Ok(state.jobs.pop_front().map(|(number, job)| (number, Taken(ThisProcess::new(Some(job).into())))))
+        Ok(state.jobs.pop_front().map(|(number, job)| {
+            let waiting = ThisProcess::new(Some(job).into());
+            (number, Taken { waiting, queue: Arc::downgrade(queue), number })
+        }))
     }
 }
 

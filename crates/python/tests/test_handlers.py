@@ -156,7 +156,7 @@ def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the
     assert min(begun) > 0
 
 
-@pytest.mark.parametrize("how", ["send", "call"])
+@pytest.mark.parametrize("how", ["send", "call", "long_call"])
 def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
     def stop(*_):
         # As a program does that shuts down in its own way.
@@ -164,7 +164,8 @@ def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
             if task.get_coro().__name__ != "main":
                 task.cancel()
 
-    begun, results = begun_after_one_that(stop, lambda peer: getattr(client, how)(peer, "work", b""))
+    shape = lanebreak.long_running if how == "long_call" else partial
+    begun, results = begun_after_one_that(stop, lambda peer: getattr(client, how)(peer, "work", b""), shape)
     assert sum(not isinstance(it, errors.NotExecuted | errors.OutcomeUnknown) for it in results) == len(begun)
 
 
