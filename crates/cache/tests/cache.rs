@@ -3,8 +3,14 @@
 #[path = "../../lanebreak/tests/common/address.rs"]
 mod address;
 
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::maybe_done;
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
 use lanebreak_cache::{Client, Error, Options, Server};
 
@@ -59,6 +65,34 @@ async fn batches_of_any_shape_are_stored_found_loaded_and_deleted() {
         assert_eq!(load(&client, &keys, length).await, vec![Ok(true); count]);
         assert_eq!(client.delete(&keys).await, vec![Ok(true); count]);
         assert_eq!(client.delete(&keys).await, vec![Ok(false); count]);
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_has_arrived_is_not_written_to_its_buffer_once_the_client_has_closed() {
+    struct Watched([u8; 100], Arc<AtomicUsize>);
+
+    impl AsMut<[u8]> for Watched {
+        fn as_mut(&mut self) -> &mut [u8] {
+            self.1.fetch_add(1, SeqCst);
+            &mut self.0
+        }
+    }
+
+    let (server, keys) = (server("127.0.0.1:0", MB), keys(3));
+    for polls in [1, 2, 3].repeat(3) {
+        let (client, uses) = (client(&[&server]), Arc::<AtomicUsize>::default());
+        store(&client, &keys, 100).await;
+        let loading = client.get(keys.iter().map(|key| (key, Watched([0; 100], uses.clone()))));
+        let mut loading = pin!(maybe_done(loading));
+        for _ in 0..polls {
+            loading.as_mut().now_or_never();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        client.close();
+        let uses_by_then = uses.load(SeqCst);
+        loading.await;
+        assert_eq!(uses.load(SeqCst), uses_by_then);
     }
 }
 

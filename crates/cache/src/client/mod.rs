@@ -113,6 +113,7 @@ impl Client {
     }
 
     /// Ends every call under way. When this returns, no buffer is read or written any more.
+    /// So it waits for a [`get`](Self::get) that is being polled, and must not be called from within that poll.
     pub fn close(&self) {
         self.streams.close();
     }

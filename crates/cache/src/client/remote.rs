@@ -70,7 +70,7 @@ impl Remote {
             .into_iter()
             .zip(lengths)
             .map(|((key, buffer), length)| self.fill(Bytes::copy_from_slice(key.as_ref()), buffer, length));
-        Ok(in_window(loads.collect(), largest).await)
+        Ok(self.streams.unless_closed(in_window(loads.collect(), largest)).await?)
     }
 
     pub async fn load<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<Option<Bytes>> {

@@ -1,12 +1,16 @@
 //! The client's endpoints. One pair of endpoints moves bulk on one thread at each end, so a link that is faster than
 //! a thread needs several. They divide the link's rate, and so together grant no more than one endpoint would.
 
+use std::future::poll_fn;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{PoisonError, RwLock};
+use std::task::Poll;
 use std::time::Duration;
 
-use lanebreak::{Builder, Endpoint, MAX_TIMEOUT};
+use lanebreak::{Builder, CallError, Doubt, Endpoint, Failure, MAX_TIMEOUT};
 
 use super::Options;
 use crate::SetupError;
@@ -20,6 +24,8 @@ pub(super) struct Streams {
     pub short_calls: Endpoint,
     endpoints: Vec<Endpoint>,
     turn: AtomicUsize,
+    /// Only `close` writes it.
+    is_closed: RwLock<bool>,
 }
 
 impl Streams {
@@ -44,7 +50,7 @@ impl Streams {
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
         let timeout = options.timeout.min(MAX_TIMEOUT);
         let short_calls = endpoints[0].with_timeout(timeout);
-        Ok(Self { timeout, short_calls, endpoints, turn: AtomicUsize::new(0) })
+        Ok(Self { timeout, short_calls, endpoints, turn: AtomicUsize::new(0), is_closed: false.into() })
     }
 
     /// Each in turn.
@@ -54,6 +60,18 @@ impl Streams {
 
     pub fn close(&self) {
         self.endpoints.iter().for_each(Endpoint::close);
+        *self.is_closed.write().unwrap_or_else(PoisonError::into_inner) = true;
+    }
+
+    /// A short value is copied into its buffer by whoever polls its call. So `close` waits for a poll of `loads`, and
+    /// allows no other.
+    pub async fn unless_closed<T>(&self, loads: impl Future<Output = T>) -> Result<T, CallError> {
+        let mut loads = pin!(loads);
+        poll_fn(|context| match self.is_closed.try_read() {
+            Ok(is_closed) if !*is_closed => loads.as_mut().poll(context).map(Ok),
+            _ => Poll::Ready(Err(CallError { peer: None, failure: Failure::Unknown(Doubt::Closed) })),
+        })
+        .await
     }
 }
 
