@@ -15,16 +15,24 @@ A push [withdraws its commit](bug-a-cancelled-transfer-replaced-its-file-afterwa
 
 ## Fix
 
-A commit that no withdrawal can reach counts as withdrawn. The endpoint sets a flag before calls stop reaching that handler, and the commit looks at it just before its rename.
+For two seconds, as long as a call can last, a drain lets withdrawals through (rule A6). They carry no metadata, which would hide their method.
 
-Letting withdrawals through a drain would change the protocol, and would not mend the other two cases.
+A commit that no withdrawal can reach counts as withdrawn. The endpoint sets a flag before calls stop reaching that handler: after those two seconds, at a close, or when it is given another store. The commit looks at the flag just before its rename.
 
 ## Test
 
-Three in `crates/transfer/tests/transfers/cancels.rs`, and a fourth for the push that is not cancelled:
+In `crates/transfer/tests/transfers/cancels.rs` and `crates/proto/src/tests/calls.rs`:
 
-    cargo test -p lanebreak-transfer --test transfers -- a_push_that_is_cancelled_ a_drain_stops
+    cargo test -p lanebreak-transfer --test transfers -- a_push_that_is_cancelled_ a_drain_lets withdrawals_do_not
+    cargo test -p lanebreak-proto an_exempt_method
 
 ## Cost
 
-A push that is in its last sync as a drain begins used to succeed. Now it fares like one that had a piece left: it goes on if the server is back within about 1.5 s, and otherwise fails and can be resumed. A folder keeps its draft.
+A commit that outlasts a drain or a close used to replace the object, if its process lived on, though its push could not learn that. Now it is stopped. The push goes on if the server is back within about 1.5 s, and otherwise fails and can be resumed.
+Withdrawals can make a drain last its full two seconds.
+
+## Review
+
+The first fix set the flag as the drain began. An independent review found that this broke P29: a commit that had begun, and that nobody had cancelled, was stopped, and its push failed unless a successor came.
+The review added the two seconds, and replaced the test that expected the stop with `a_drain_lets_a_commit_that_has_begun_finish`.
+It undid the flag, the two seconds, their end and the removal of metadata, one at a time, and a test failed each time.

@@ -144,7 +144,7 @@ Not measured: [two atomic operations](bug-a-closed-endpoint-keeps-its-descriptor
 | A crowd of transfers uses less of a slow link | [entry](bug-a-crowd-of-transfers-wastes-a-slow-link.md) |
 | A child of `fork` cannot write to a draft that its parent opened | [entry](bug-an-orphan-keeps-a-draft-locked.md) |
 | Behind source NAT a new session waits 100 to 300 ms | [entry](bug-a-rewritten-address-failed-calls-with-short-timeouts.md) |
-| A push that is in its last sync as a drain begins has to go on at the next server | [entry](bug-a-draining-server-committed-a-cancelled-push.md) |
+| A push whose last sync outlasts its server's drain or close has to go on at the next server | [entry](bug-a-draining-server-committed-a-cancelled-push.md) |
 | A drain can take two seconds longer | [entry](bug-a-drain-did-not-wait-for-one-way-handlers.md) |
 | An endpoint may hold 224 MiB more | [entry](bug-a-burst-of-answers-is-refused.md) |
 

@@ -84,9 +84,10 @@ pub trait HandlerExt {
     #[must_use]
     fn with_heartbeat_tag(self, tag: u8) -> Self;
 
-    /// Sets `retired` before calls stop reaching the handler: as its endpoint drains or closes, or another takes its method.
+    /// For a handler that takes back what another call has begun. Its short calls without metadata pass a drain for as long
+    /// as that call could last. `retired` is set before they stop reaching it: then, at a close, or as another takes its method.
     #[must_use]
-    fn with_retirement_flag(self, retired: Arc<AtomicBool>) -> Self;
+    fn for_withdrawals(self, retired: Arc<AtomicBool>) -> Self;
 }
 
 impl HandlerExt for Handler {
@@ -108,7 +109,7 @@ impl HandlerExt for Handler {
         self
     }
 
-    fn with_retirement_flag(mut self, retired: Arc<AtomicBool>) -> Self {
+    fn for_withdrawals(mut self, retired: Arc<AtomicBool>) -> Self {
         self.retired = Some(retired);
         self
     }

@@ -46,9 +46,8 @@ pub(crate) fn handlers(store: impl Store) -> [(&'static str, Handler); 3] {
     let outlook = move |request: Request| Ok(observed.outlook(&request).map_err(Status::from)?);
     let told = service.clone();
     let withdraw = move |request: Request| Ok(told.withdraw(&request).map_err(Status::from)?);
-    let withdraw = Handler::inline(withdraw.clone())
-        .with_heartbeats(withdraw)
-        .with_retirement_flag(service.retired.clone());
+    let withdraw =
+        Handler::inline(withdraw.clone()).with_heartbeats(withdraw).for_withdrawals(service.retired.clone());
     [
         (METHOD, Handler::blocking(move |request| Ok(service.answer(&request).map_err(Status::from)?))),
         (OUTLOOK_METHOD, Handler::inline(outlook.clone()).with_heartbeats(outlook)),
@@ -65,7 +64,7 @@ struct Service {
     drafts: Quota,
     requests: Quota,
     workload: Workload,
-    /// Withdrawals no longer come here: the endpoint drains, has closed, or serves another store.
+    /// Withdrawals no longer come here: the endpoint has drained for two seconds, has closed, or serves another store.
     retired: Arc<AtomicBool>,
 }
 

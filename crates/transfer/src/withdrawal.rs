@@ -47,6 +47,8 @@ impl AskedCommit {
     }
 
     fn forbid(&self, endpoint: &Endpoint) -> Option<Result<Bytes, ServerError>> {
+        // A peer that is full or draining knows a withdrawal only if it is bare.
+        let endpoint = &endpoint.with_metadata("");
         let (request, urgent) =
             (self.ticket.0.to_le_bytes(), endpoint.urgent().with_timeout(WITHDRAW_WITHIN));
         // They go on while the peer is asked, since the commit does not wait for a dead address to time out.

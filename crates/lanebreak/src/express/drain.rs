@@ -36,6 +36,11 @@ impl Drain {
         if self.patient_until.is_some_and(|until| now < until) { handlers.load(Acquire) } else { 0 }
     }
 
+    /// Whether every call that had begun before the first drain has had its time.
+    pub fn is_out_of_patience(&self, now: Time) -> bool {
+        self.patient_until.is_some_and(|until| now >= until)
+    }
+
     /// When [`Self::check`] must be called at the latest.
     pub fn due(&self) -> Option<Time> {
         (!self.waiters.is_empty()).then_some(self.ends_at)

@@ -100,8 +100,7 @@ impl State {
             Command::Suspect(peer) => self.express.adopt_suspect(now, peer),
             Command::RepeatSuspects => self.express.repeat_suspects(),
             Command::Drain(ending) => {
-                self.dispatcher.routes.retire();
-                self.express.drain();
+                self.express.drain_except(self.dispatcher.routes.of_withdrawals());
                 self.drain.add_waiter(now, ending);
             }
         }
@@ -137,6 +136,11 @@ impl State {
         for _ in 0..REFUSALS_PER_TURN {
             let Some(id) = self.dispatcher.worker_waits.pop_expired(now) else { break };
             self.obey(now, Command::Answer(id, Answer::Verdict(Verdict::Expired)));
+        }
+        if self.drain.is_out_of_patience(now) {
+            // Or withdrawals could keep it from ending.
+            self.dispatcher.routes.retire();
+            self.express.drain();
         }
         let Self { express, dispatcher, meter, drain, .. } = self;
         let Output { ended, cancelled, sends, has_accepted, other_paths_seem_closed } = output;

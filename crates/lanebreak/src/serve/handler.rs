@@ -24,6 +24,7 @@ pub struct Handler {
     /// It is given the shortest of those calls instead, however full the endpoint is.
     pub(crate) heartbeats: Option<Kind>,
     pub(crate) heartbeat_tag: Option<u8>,
+    /// Only a handler for withdrawals has this.
     pub(crate) retired: Option<Arc<AtomicBool>>,
 }
 

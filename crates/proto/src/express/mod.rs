@@ -25,7 +25,6 @@ use self::channel::Side;
 use self::reserve::Loans;
 use self::server::Server;
 use self::shared::Shared;
-use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::Keys;
@@ -33,6 +32,7 @@ use crate::handoff::{ToBulk, ToExpress};
 use crate::route::Destination;
 use crate::units::Time;
 use crate::wire::{Dropped, Transmit, kind};
+use crate::{MAX_BATCH_BYTES, Method};
 
 pub use self::caller::CallHandle;
 pub use self::interface::{Answer, Event, NewCall, Request, RequestId};
@@ -136,6 +136,12 @@ impl<T> Express<T> {
     /// From now on, new requests are refused. Those that have begun go on.
     pub fn drain(&mut self) {
         self.server.drain();
+    }
+
+    /// The same, but until a [`drain`](Self::drain) or a close it takes short requests for `methods`. A server that is
+    /// draining already is left as it is.
+    pub fn drain_except(&mut self, methods: Vec<Method>) {
+        self.server.drain_except(methods);
     }
 
     /// Ends every call of our own at once, and tells our callers that we are going.

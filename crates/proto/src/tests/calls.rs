@@ -168,6 +168,23 @@ fn a_draining_server_finishes_what_it_began_and_refuses_the_rest() {
     assert_eq!(network.hosts[1].express.unfinished_calls(), 0);
 }
 
+/// Rule A6.
+#[test]
+fn a_drain_takes_only_short_requests_for_an_exempt_method_and_only_until_it_is_total() {
+    let (mut network, refused) = (warm(2), Err(Failure::NotExecuted(Refusal::Draining)));
+    let ask = |network: &mut Network, method, bytes| {
+        let call = network.call(0, 1, method, payload(bytes));
+        network.finish(call)
+    };
+    network.hosts[1].express.drain_except(vec![ECHO]);
+    assert!(ask(&mut network, ECHO, 10).is_ok());
+    assert_eq!(ask(&mut network, ECHO, 3_000_000), refused);
+    assert_eq!(ask(&mut network, crate::Method::named("other"), 10), refused);
+    network.hosts[1].express.drain();
+    network.hosts[1].express.drain_except(vec![ECHO]);
+    assert_eq!(ask(&mut network, ECHO, 10), refused);
+}
+
 /// Rule M1.
 #[test]
 fn an_oversized_request_is_refused_before_it_leaves() {

@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 use std::process::Command;
 
+use lanebreak::{Failure, Refusal, Step};
 use lanebreak_test_support::{in_own_network, skip};
 use lanebreak_transfer::Transfer;
 
@@ -26,12 +27,18 @@ fn pushes_whose_commits_take_all_of_their_peers_requests_can_still_be_cancelled(
     assert_eq!(names.iter().filter(|name| store.get(name).is_some()).count(), 0, "they were made afterwards");
 }
 
-/// `retire` makes the server deaf to a withdrawal while the gate holds its commit.
+fn begin_to_drain(server: &Endpoint) -> Step<()> {
+    let (drain, other) = (server.drain(), bind(builder()));
+    eventually("the server drains", || other.ping(server.address(), "").wait().is_err());
+    drain
+}
+
+/// `retire` makes the server take no more pushes while the gate holds its commit.
 fn cancel_a_commit_after<T>(retire: impl FnOnce(&Endpoint, &MemoryStore) -> T) {
     let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
     let server = builder().serve(gate.before(store.clone())).bind(own_address()).unwrap();
     store.insert("a", "old");
-    let mut push = client.push(server.address(), "a", "");
+    let mut push = client.with_metadata("a trace").push(server.address(), "a", "");
     gate.wait_for_commits_under_way(1);
     let _kept = retire(&server, &store);
     push.cancel();
@@ -43,10 +50,18 @@ fn cancel_a_commit_after<T>(retire: impl FnOnce(&Endpoint, &MemoryStore) -> T) {
 
 #[test]
 fn a_push_that_is_cancelled_while_its_server_drains_replaces_nothing() {
+    cancel_a_commit_after(|server, _| begin_to_drain(server));
+}
+
+#[test]
+fn withdrawals_do_not_keep_a_drain_from_ending_and_one_that_comes_after_it_is_not_missed() {
     cancel_a_commit_after(|server, _| {
-        let (drain, other) = (server.drain(), bind(builder()));
-        eventually("the server drains", || other.ping(server.address(), "").wait().is_err());
-        drain
+        let (drain, other) = (begin_to_drain(server), bind(builder()));
+        eventually("withdrawals are refused", || {
+            let result = other.call(server.address(), "lanebreak.transfer.withdraw", vec![0; 8]).wait();
+            result.is_err_and(|error| error.failure == Failure::NotExecuted(Refusal::Draining))
+        });
+        drain.wait().into_iter().for_each(Result::unwrap);
     });
 }
 
@@ -65,18 +80,15 @@ fn a_push_that_is_cancelled_after_its_store_has_been_served_anew_replaces_nothin
 }
 
 #[test]
-fn a_push_whose_commit_a_drain_stops_goes_on_at_the_next_server() {
-    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
-    let server = builder().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+fn a_drain_lets_a_commit_that_has_begun_finish() {
+    let (store, gate, client) = (store(), Gate::shut(), bind(builder()));
+    let server = serve(gate.before(store.clone()));
     let mut push = client.push(server.address(), "a", "");
     gate.wait_for_commits_under_way(1);
-    let drain = server.drain();
+    let _drain = begin_to_drain(&server);
     gate.open();
-    drain.wait().into_iter().for_each(Result::unwrap);
-    server.close();
-    let _server = builder().serve(folder(&there)).bind(server.address()).unwrap();
     push.wait().unwrap();
-    assert!(there.path().join("a").exists());
+    assert!(store.get("a").is_some());
 }
 
 fn nft(rules: &str) -> bool {

@@ -21,7 +21,6 @@ use self::served::Tally;
 use self::session::{Session, Turn};
 use super::channel::Channel;
 use super::{Answer, RequestId, Shared};
-use crate::CALL_LIFETIME;
 use crate::crypto::{Unguessable, expand};
 use crate::handoff::{MessageId, Report};
 use crate::path::Path;
@@ -30,6 +29,7 @@ use crate::units::{Seq, SessionId, Time};
 use crate::wire::frame::{Frame, Says};
 use crate::wire::handshake::Reset;
 use crate::wire::{Dropped, Sealed, SessionHeader};
+use crate::{CALL_LIFETIME, Method};
 
 /// How often a session in use is cleared of calls past their deadline.
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
@@ -46,6 +46,8 @@ const GOODBYE_COPIES: usize = 2;
 struct Common {
     tally: Tally,
     draining: bool,
+    /// The methods whose short requests a drain still takes.
+    exempt: Vec<Method>,
     /// The few sessions in which long requests find no room.
     full: Vec<FullSpell>,
 }
@@ -212,6 +214,13 @@ impl Server {
 
     pub fn drain(&mut self) {
         self.common.draining = true;
+        self.common.exempt.clear();
+    }
+
+    pub fn drain_except(&mut self, methods: Vec<Method>) {
+        if !std::mem::replace(&mut self.common.draining, true) {
+            self.common.exempt = methods;
+        }
     }
 
     /// Tells recent callers which of their calls will never run, and hints that their sessions are gone, so that they trust
