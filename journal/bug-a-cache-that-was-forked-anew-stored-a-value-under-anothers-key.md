@@ -25,3 +25,7 @@ In `crates/cache/tests/cache.rs`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review undid the fix, and the test failed. By its reading, `serve` must itself be called after the fork, since it starts the threads that store. Otherwise the children share their tickets, but store nothing.

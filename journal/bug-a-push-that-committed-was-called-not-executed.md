@@ -25,3 +25,8 @@ In `crates/transfer/tests/transfers/restarts.rs`:
 ## Cost
 
 From then on the error no longer names the refusal, such as a drain or a wrong key, even if the commit had itself been refused. A new push names it.
+
+## Review
+
+An independent review undid the fix, and the test failed. It read the streams' client, which says "not executed" only of its first call.
+A cache's client repeats a call whose session was lost, and gives the second call's error, which may be "not executed". That was left, since [its guide](../docs/cache.md) says of any failed store or delete that it may have happened.

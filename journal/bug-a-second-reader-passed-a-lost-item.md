@@ -24,3 +24,8 @@ A wait lasts until Python has its item. One that ends in any other way marks the
 ## Cost
 
 A second reader is told that another is waiting for one more turn of the loop.
+
+## Review
+
+An independent review undid the fix, and both cases of the test failed. It then had three tasks read each of 2,000 streams, and cancelled one at a random moment in three quarters of them. Three threads read each of 300 more.
+No stream ended cleanly without all its items, and none was cut unless a task had been cancelled. Without the fix the tasks also got items out of order.

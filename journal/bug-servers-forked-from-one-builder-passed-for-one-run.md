@@ -26,3 +26,7 @@ In `crates/transfer/tests/transfers/rivals.rs`:
 ## Cost
 
 None.
+
+## Review
+
+An independent review undid the fix, and the test failed. Of the other random numbers that a server draws, only [the cache's](bug-a-cache-that-was-forked-anew-stored-a-value-under-anothers-key.md) and the versions of objects in memory come before `bind`. Each of those versions names the same bytes in every child.

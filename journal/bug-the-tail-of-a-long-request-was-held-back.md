@@ -29,3 +29,9 @@ Without the fix 2 of its 20 lengths fail. With it none of the 200 is late.
 ## Cost
 
 None known. In the table of simulated scenarios only `chaos` changed, from 734 errors to 731.
+
+## Review
+
+An independent review undid the fix, and the test failed. It simulated both rules on 1,600 random loads of pushes and pulls, at 80 to 150% of links of 0.1 to 1 Gbit/s, with lengths that were equal or up to 100 times apart, and some slow handlers.
+Of 1,870,222 calls 2,857 failed before, and 2,855 now. 18 loads had fewer errors and 13 more, of which one of each was within the link's rate. On average the median latency was the same, and the P99 up to 1% lower. The script was not kept.
+The generated loads of the first 30 seeds from 0, 20,000,000 and 60,000,000 had no error under either rule, and the same latencies of long messages.
