@@ -17,6 +17,7 @@ use super::{Client, Opened, pinger, retry_after};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
+use crate::task::is_shutting_down;
 use crate::timing::{Deadline, HOLD, SILENCE};
 use crate::wire::{self, Ask, Chunk, Wanted};
 
@@ -77,6 +78,9 @@ impl Driver {
                 chunk = requests.take(Outgoing::room_in(pace.part_bytes()));
             }
             let (mut offset, last) = (outgoing.end(), chunk.end.is_some());
+            if last && is_shutting_down() {
+                return Err(Failure::Unknown(Doubt::Closed));
+            }
             outgoing.replace(&{ chunk });
             room = loop {
                 let part = outgoing.part(offset, pace.part_bytes()).expect("it lies within the chunk");

@@ -21,9 +21,9 @@ use tokio::time::Instant;
 use self::driver::Driver;
 use self::pace::STALL_LIMIT;
 use crate::pipe::Pipe;
-use crate::task::Task;
+use crate::task::{Task, is_shutting_down};
 use crate::timing::{Deadline, PING_AFTER};
-use crate::wire::{Ask, Chunk, Malformed, StreamId};
+use crate::wire::{Ask, Chunk, End, Malformed, StreamId};
 use crate::{Receiver, channel};
 
 /// Before a failed call is sent again, unless the peer has said when.
@@ -108,7 +108,8 @@ impl Client {
     /// Only an error from here can be "not executed".
     pub async fn open(&self, mut requests: Receiver) -> Result<Receiver, CallError> {
         let first = requests.rewind().then(|| requests.pipe.take_first());
-        let Some(first) = first.filter(|first| first.end.as_ref().is_none_or(Result::is_ok)) else {
+        let is_whole = |end: &End| end.is_ok() && !is_shutting_down();
+        let Some(first) = first.filter(|first| first.end.as_ref().is_none_or(is_whole)) else {
             return Err(CallError { peer: None, failure: Failure::NotExecuted(Refusal::Cancelled) });
         };
         let (opened_at, unsent) = (Instant::now(), first.end.is_none().then_some(requests));

@@ -13,7 +13,7 @@ use lanebreak::{CallError, Failure, Fault, HandlerError, Status};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::pipe::Pipe;
-use crate::task::Task;
+use crate::task::{Task, is_shutting_down};
 use crate::timing::Deadline;
 use crate::wire::Chunk;
 
@@ -66,6 +66,7 @@ impl Run {
         };
         let failed = |fault| Err(CallError { peer: None, failure: Failure::Executed(fault) });
         let end = match result {
+            Ok(Ok(())) if is_shutting_down() => failed(Fault::Interrupted),
             Ok(Ok(())) => end.unwrap_or(Ok(Bytes::new())),
             Ok(Err(status)) => failed(Fault::Handler(status)),
             Err(_) => failed(Fault::Panicked),

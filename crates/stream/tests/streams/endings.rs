@@ -1,6 +1,9 @@
 //! What was cut short never looks complete.
 
+use std::sync::{Mutex, mpsc};
+
 use futures_util::FutureExt;
+use tokio::runtime::{self, Handle};
 use tokio::sync::Notify;
 
 use crate::*;
@@ -115,4 +118,78 @@ async fn a_direction_that_ends_in_the_middle_of_an_item_ends_with_an_error() {
     let endpoint = builder().handle("talk", broken).bind("127.0.0.1:0").unwrap();
     let mut responses = Client::new(&endpoint, endpoint.address(), "talk").stream("").await.unwrap();
     assert!(responses.recv().await.is_err() && responses.trailer().is_none());
+}
+
+/// A runtime, and a way for one of its tasks to shut it down. That returns once another task has been dropped, as a producer
+/// would be. The rest are dropped later, as when there are many, and until then the task's worker goes on.
+fn doomed_runtime() -> (Handle, impl Fn() + Clone + Send + Sync) {
+    struct Producer(Arc<Mutex<Option<mpsc::Sender<()>>>>);
+
+    impl Drop for Producer {
+        fn drop(&mut self) {
+            if self.0.lock().unwrap().take().is_some() {
+                std::thread::sleep(Duration::from_millis(200));
+            }
+        }
+    }
+
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let (handle, (sender, produced)) = (runtime.handle().clone(), mpsc::channel());
+    let sender = Arc::new(Mutex::new(Some(sender)));
+    // Tokio drops the oldest task of some shard first.
+    for producer in (0..100).map(|_| Producer(sender.clone())) {
+        runtime.spawn(async move { (std::future::pending::<()>().await, producer) });
+    }
+    let parts = Arc::new(Mutex::new(Some((runtime, produced))));
+    (handle, move || {
+        let (runtime, produced) = parts.lock().unwrap().take().unwrap();
+        runtime.shutdown_background();
+        produced.recv().unwrap_err();
+    })
+}
+
+#[tokio::test]
+async fn responses_that_stop_because_their_runtime_shuts_down_do_not_look_complete() {
+    let (runtime, shut_down) = doomed_runtime();
+    let server = Server::new(move |_| {
+        let shut_down = shut_down.clone();
+        async move {
+            sleep(Duration::from_millis(20)).await;
+            shut_down();
+            Ok(())
+        }
+    });
+    let endpoint = builder().handle("talk", server.handler_on(runtime)).bind("127.0.0.1:0").unwrap();
+    let ending = Client::new(&endpoint, endpoint.address(), "talk").call("").await;
+    assert_eq!(ending.map_err(|error| error.outcome()), Err(Outcome::Unknown));
+}
+
+#[tokio::test]
+async fn requests_that_stop_because_their_runtime_shuts_down_do_not_look_complete() {
+    let (ends, mut ended) = tokio::sync::mpsc::unbounded_channel();
+    let (_endpoint, client) = serve(move |mut stream: Exchange| {
+        let ends = ends.clone();
+        // On a task, which outlives the handler.
+        tokio::spawn(async move { ends.send(stream.requests.recv().await) });
+        std::future::pending()
+    });
+    let ((runtime, shut_down), (sender, requests)) = (doomed_runtime(), channel());
+    runtime.spawn(async move {
+        let _responses = client.open(requests).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+        shut_down();
+        sender.finish();
+        std::future::pending::<()>().await
+    });
+    assert!(ended.recv().await.unwrap().is_err(), "the handler read a clean end");
+}
+
+#[tokio::test]
+async fn requests_that_stop_because_their_runtime_shuts_down_open_no_stream() {
+    let ((_endpoint, client), (runtime, shut_down)) = (serve(repeat), doomed_runtime());
+    let opening = runtime.spawn(async move {
+        shut_down();
+        client.stream("all that there was").now_or_never()
+    });
+    assert_eq!(opening.await.unwrap().unwrap().unwrap_err().outcome(), Outcome::NotExecuted);
 }
