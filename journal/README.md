@@ -411,6 +411,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [The upload of a tonic call that had been dropped could look whole](bug-a-dropped-calls-upload-looked-whole.md) | an independent review |
 | [A handler could end its responses cleanly while its stream was being broken off](bug-a-handler-could-end-broken-responses-cleanly.md) | an independent review |
 | [A runtime's shutdown could make a cut stream look complete](bug-a-runtimes-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
+| [The shutdown of an `Upstream`'s runtime could make a cut upload look complete](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md) | an independent review |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |
 | [One client's cancellations used up the ports of `proxy out`, and others' calls were refused](bug-cancelled-calls-used-up-the-ports-of-proxy-out.md) | an independent review |
 | [Engines whose settings gave different KV shared it](bug-engines-shared-kv-across-settings.md) | reading the code |

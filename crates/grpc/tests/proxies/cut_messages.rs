@@ -4,11 +4,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use http::Response;
 use http_body::Frame;
-use lanebreak_grpc_testbed::Note;
 use lanebreak_grpc_testbed::talk_client::TalkClient;
+use lanebreak_grpc_testbed::{Ending, Note, Record, Witness, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -16,7 +16,7 @@ use tonic::{Code, Status};
 use tower::Service;
 
 use crate::raw::{DATA, END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS, frame};
-use crate::support::{Frames, answering, listener, plain, post, proxy_in, serve, soon};
+use crate::support::{Frames, Process, answering, listener, plain, post, proxy_in, serve, soon};
 
 #[tokio::test]
 async fn a_failure_in_a_message_of_40_mib_reaches_the_client_as_it_is() {
@@ -122,4 +122,19 @@ async fn a_cancelled_calls_connection_stays_however_long_a_c_core_is_frozen() {
     tokio::time::pause();
     sleep(Duration::from_secs(3_600)).await;
     assert!(!is_closed(&socket));
+}
+
+/// On a runtime with several workers the connection's task can outlive the upload's by chance. Here it is on another runtime.
+#[tokio::test]
+async fn an_upload_whose_runtime_shuts_down_does_not_look_complete() {
+    let (server, proxy, witness) = (Process::start(), Process::start(), Witness::default());
+    let mut client = TalkClient::new(plain(server.serve(&witness, tonic::transport::Server::builder())));
+    client.say(Witness::request(1, Note::default())).await.unwrap();
+
+    let upload = stream::iter([Note::new(2, 0, 10)]).chain(stream::pending());
+    proxy.runtime.spawn(async move { client.gather(Witness::request(2, upload)).await });
+    let has_read = |record: &Record| record.call == 2 && record.notes_read == 1;
+    eventually("the handler reads", async || witness.records().iter().any(has_read)).await;
+    drop(proxy);
+    assert_ne!(witness.ending(2).await, Ending::Finished);
 }

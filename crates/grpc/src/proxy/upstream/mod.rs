@@ -38,6 +38,7 @@ use tower::BoxError;
 use self::c_core::Reservation;
 use self::peeked::Peeked;
 use self::pool::{Lease, Pool};
+use self::socket::Tap;
 pub use self::standby::stand_by;
 use self::standby::{NoStandby, Standby};
 use super::data::{self, Received};
@@ -135,20 +136,22 @@ impl Upstream {
         let ((response, requests), lease, is_c_core, whole) = starting.await.map_err(not_reached)?;
         let ((wanted, keeping), probing) = (watch::channel(()), lease.connection().probing.clone());
         let (id, is_answered) = (requests.stream_id().as_u32(), Arc::<AtomicBool>::default());
-        if let Some(whole) = whole {
+        let future = if let Some(whole) = whole {
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
             let sending =
                 c_core::send_whole(whole, requests, wanted, is_answered.clone(), tap, probing.clone());
-            tokio::spawn(sending.map(|()| drop(upload)));
+            sending.map(|()| drop(upload)).boxed()
         } else if is_c_core {
             let body = WholeMessages::new(Some(body), &self.long_messages);
             let (tap, upload) = (lease.connection().tap.clone(), self.uploads.subscribe());
             let sending =
                 c_core::send_or_cut(body, requests, wanted, is_answered.clone(), tap, probing.clone());
-            tokio::spawn(sending.map(|()| drop(upload)));
+            sending.map(|()| drop(upload)).boxed()
         } else {
-            tokio::spawn(send_or_reset(body, requests, wanted));
-        }
+            send_or_reset(body, requests, wanted).boxed()
+        };
+        let tap = Some(lease.connection().tap.clone());
+        tokio::spawn(Sending { future, tap, is_answered: is_answered.clone() }.run());
         match probing.or_give_up(response).await {
             Ok(response) => Ok(response.map(|stream| {
                 let (received, filler) = data::receive(stream);
@@ -185,6 +188,31 @@ impl tower::Service<Request<Body>> for Upstream {
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
         Box::pin(self.clone().forward(request))
+    }
+}
+
+/// The task that holds a request's stream. If its runtime shuts down, h2 could still send `CANCEL` from another thread. So the
+/// connection first falls silent, as at the death of this process, and any standby cuts the upload.
+struct Sending {
+    future: BoxFuture<'static, ()>,
+    /// Until `future` has ended.
+    tap: Option<Arc<Tap>>,
+    is_answered: Arc<AtomicBool>,
+}
+
+impl Sending {
+    async fn run(mut self) {
+        (&mut self.future).await;
+        self.tap = None;
+    }
+}
+
+impl Drop for Sending {
+    fn drop(&mut self) {
+        // The connection of a call that was answered may have gone to another.
+        if let Some(tap) = self.tap.take_if(|_| !self.is_answered.load(Relaxed)) {
+            tap.abandon();
+        }
     }
 }
 

@@ -137,6 +137,11 @@ impl Tap {
         }
     }
 
+    /// Fails every write from now on.
+    pub fn abandon(&self) {
+        self.tcp.upgrade().inspect(|tcp| lock(tcp).is_abandoned = true);
+    }
+
     pub fn is_handed_over(&self) -> bool {
         self.tcp.upgrade().is_some_and(|tcp| lock(&tcp).written.is_handed_over())
     }
@@ -186,11 +191,15 @@ struct Tcp {
     written: Written,
     /// The writer, while there is a [`Hold`].
     held: Option<Waker>,
+    is_abandoned: bool,
 }
 
 impl Tcp {
     fn poll_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let Self { socket, written, held } = self;
+        let Self { socket, written, held, is_abandoned } = self;
+        if *is_abandoned {
+            return Poll::Ready(Err(io::Error::other("the proxy is shutting down")));
+        }
         if let Some(writer) = held {
             writer.clone_from(context.waker());
             return Poll::Pending;
@@ -226,7 +235,8 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(socket: TcpStream) -> Self {
-        let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None }));
+        let tcp =
+            Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None, is_abandoned: false }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
         let tap = Arc::new(Tap {
             reads: reads.subscribe(),

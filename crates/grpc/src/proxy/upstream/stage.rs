@@ -55,6 +55,7 @@ pub struct Staged {
     stage: Arc<Stage>,
     /// Those that the socket has yet to take.
     bytes: usize,
+    is_left: bool,
 }
 
 impl Stage {
@@ -86,13 +87,18 @@ impl Stage {
         }
         let mark = mark.to_bits().to_be_bytes();
         let written = rustix::io::writev(&self.writer, &[slices, &[IoSlice::new(&mark)]].concat()).ok()?;
-        Some(Staged { stage: self.clone(), bytes }).filter(|_| written == bytes + MARK_BYTES)
+        Some(Staged { stage: self.clone(), bytes, is_left: false }).filter(|_| written == bytes + MARK_BYTES)
     }
 }
 
 impl Staged {
     pub fn is_written(&self) -> bool {
         self.bytes == 0
+    }
+
+    /// Leaves the rest to the standby, as a death would.
+    pub fn leave(mut self) {
+        self.is_left = true;
     }
 
     /// Writes up to `most` bytes more.
@@ -109,6 +115,9 @@ impl Staged {
 /// In one read, so that no death leaves part of the rest.
 impl Drop for Staged {
     fn drop(&mut self) {
+        if self.is_left {
+            return;
+        }
         let left = rustix::io::read(&self.stage.reader, &mut vec![0; self.bytes + MARK_BYTES][..]);
         self.stage.is_taken.fetch_or(left.is_err(), Relaxed);
     }

@@ -152,6 +152,13 @@ impl Written {
     }
 }
 
+/// A connection that is dropped in a write, as with its runtime, has yet to have its upload cut.
+impl Drop for Written {
+    fn drop(&mut self) {
+        self.staged.take().into_iter().for_each(Staged::leave);
+    }
+}
+
 /// `slices` begin with a frame.
 fn frames_within(room: usize, slices: &[IoSlice]) -> Vec<u8> {
     let (mut bytes, mut end) = (Vec::new(), 0);

@@ -64,3 +64,20 @@ fn of_a_write_that_is_too_long_for_the_pipe_the_frames_that_fit_are_staged() {
     let (rest, _) = take_rest(written.handover_of(UPLOAD).unwrap().stage.reader()).unwrap();
     assert!(frames.starts_with(&rest) && rest.len() % frame.len() == 0);
 }
+
+#[test]
+fn a_write_in_which_a_connection_is_dropped_is_left_to_the_standby() {
+    let (_server, socket) = io::pipe().unwrap();
+    let (mut written, descriptors) =
+        (Written::new(), Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
+    written.hand_over(UPLOAD, Handover::new(&socket, descriptors).unwrap());
+    assert!(
+        written.write(&[IoSlice::new(&[0; PREFACE_BYTES])], || Poll::Ready(Ok(PREFACE_BYTES))).is_ready()
+    );
+
+    let frame = data_frame(UPLOAD, b"\0\0\0\0\x01a");
+    written.staged = written.stage(&[IoSlice::new(&frame)]);
+    let standbys = written.handover_of(UPLOAD).unwrap().stage.reader().try_clone_to_owned().unwrap();
+    drop(written);
+    assert_eq!(take_rest(standbys).expect("it was discarded").0, frame);
+}
