@@ -35,10 +35,7 @@ In those that were traced, the client's task got the answer 1.3 s after it had l
 - Each `Open` gave its turn back as soon as its thread had slept for 20 ms, which is free of that. All 16 runs failed.
 - Refusing streams once calls are late would come too late, since the whole burst has been sent by then.
 
-## One that was not explained
-
-The review's test of streams-4 keeps a quiet stream open through `proxy out` for 30 s, beside 80 that flood it with empty messages. At 4485740, on a machine that was building and running the lab, that stream once ended *unknown*, for want of an answer.
-No plain timer ran beside it, so it is not known whether the process was held up for over 0.9 s, which would excuse it. It was then run 117 times to find the cause, on one to ten cores and beside up to twenty busy loops a core, and never failed. It has no test of its own.
+A quiet stream that once ended beside a flood at `proxy out` has [an entry of its own](bug-a-backlog-of-short-messages-held-up-proxy-out.md).
 
 ## Test
 

@@ -155,7 +155,7 @@ Two settings were added as ways round the refusals above: `weights_tag` and `pro
 ## The original reproductions
 
 The reviews' own tests, 97 of them, ran once and unchanged at 4485740: **93 hold, and four fail.** Two of those speak to a stream in the old envelope, and hold once they use the new one, with no assertion changed. The other two are open bugs.
-In the run with that envelope, **streams-4 failed once, for no known cause**: [see its note](bug-streams-end-on-a-saturated-thread.md#one-that-was-not-explained).
+In the run with that envelope, **streams-4 failed once**. [A cause that gives the same failure](bug-a-backlog-of-short-messages-held-up-proxy-out.md) has since been found, and mended.
 The remaining eight are commands, and scenes of [the last audit](the-last-audit.md). A reproduction can hold while its bug stays open for a neighbouring case: 95 findings are mended, and 10 have an open entry.
 
 | Finding | Its reproduction | Its entries |
@@ -177,7 +177,7 @@ The remaining eight are commands, and scenes of [the last audit](the-last-audit.
 | streams-1 | holds | [`proxy in` dropped a client's connection, and a retry ran a handler twice](bug-proxy-in-dropped-a-connection-and-a-handler-ran-twice.md): mended |
 | streams-2 | holds | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md): mended |
 | streams-3 | holds | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md): mended |
-| streams-4 | holds, but **failed in one run** of 119 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md): mended |
+| streams-4 | holds, but **failed in one run** of 119 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md): mended; [A backlog of short messages held up all of `proxy out`](bug-a-backlog-of-short-messages-held-up-proxy-out.md): mended |
 | streams-5 | holds | [A cut item was delivered as whole when a `Receiver` was passed on](bug-a-cut-item-was-passed-on-as-whole.md): mended |
 | streams-6 | holds | [A handler that called `finish()` was dropped, and its client was told that all went well](bug-a-handler-that-finished-its-responses-was-dropped.md): mended |
 | streams-7 | holds | [One call made a gRPC server allocate 73 times its length, and another made it panic](bug-one-call-made-a-grpc-server-allocate-or-panic.md): mended |

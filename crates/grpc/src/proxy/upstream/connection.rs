@@ -122,7 +122,7 @@ impl Connection {
         })
         .await?;
         let probing = Arc::<Probing>::default();
-        tokio::spawn(drive(driver, probing.clone()).map(|()| drop(descriptor)));
+        tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
         Ok(Self { sender, probing, tap, encoding: Arc::default() })
     }
 
@@ -143,13 +143,16 @@ impl Connection {
     }
 }
 
-async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>) {
+async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>, tap: Arc<Tap>) {
     let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
     while unanswered < MAX_UNANSWERED_INTERVALS {
+        // An interval lasts while there is more to read, which may have the answer.
+        let interval_ends =
+            poll_fn(|context| if tap.take_yield() { Poll::Pending } else { interval.as_mut().poll(context) });
         let is_asked_for = tokio::select! {
             biased;
             _ = &mut driver => return,
-            () = &mut interval => false,
+            () = interval_ends => false,
             () = probing.asked_for.notified() => true,
         };
         let needs_none = !is_asked_for && unanswered == 0 && probing.is_idle.load(Relaxed);
@@ -173,3 +176,7 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
         }
     }
 }
+
+#[cfg(test)]
+#[path = "connection_tests.rs"]
+mod tests;

@@ -4,8 +4,8 @@
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
@@ -24,6 +24,9 @@ use crate::proxy::whole_messages::ALLOWANCE_BYTES;
 const SETTING_BYTES: usize = 6;
 /// A server's first frame is its settings, and none has sixteen.
 const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
+/// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
+/// tasks before it looks at its timers and sockets. So other tasks have their turn after this much.
+const BYTES_PER_TURN: usize = 8 << 10;
 
 /// What the calls on a connection have of its socket.
 #[derive(Debug)]
@@ -35,6 +38,7 @@ pub struct Tap {
     pinged_reset: Mutex<Option<Vec<u8>>>,
     /// The latest stream with a message that was refused, since the standby got no copy.
     uncopied: AtomicU32,
+    has_yielded: AtomicBool,
     tcp: Weak<Mutex<Tcp>>,
 }
 
@@ -52,6 +56,11 @@ impl Tap {
         let mut reads = self.reads.clone();
         reads.mark_unchanged();
         let _ = reads.changed().await;
+    }
+
+    /// Whether a turn of reading has been cut short since this was last asked. The reader has then been woken for the next.
+    pub fn take_yield(&self) -> bool {
+        self.has_yielded.swap(false, Relaxed)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -231,6 +240,7 @@ pub struct Socket {
     unwritten: Vec<u8>,
     /// Only a connection that calls share has more than one cut.
     has_cut: bool,
+    bytes_in_turn: usize,
 }
 
 impl Socket {
@@ -244,9 +254,10 @@ impl Socket {
             resets,
             pinged_reset: Mutex::default(),
             uncopied: AtomicU32::default(),
+            has_yielded: AtomicBool::default(),
             tcp: Arc::downgrade(&tcp),
         });
-        Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false }
+        Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false, bytes_in_turn: 0 }
     }
 
     /// The reset that a ping is to follow, after the frames that come before it. Data may have the same bytes.
@@ -273,9 +284,15 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let filled_before = out.filled().len();
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (filled_before, bytes_in_turn) = (out.filled().len(), std::mem::take(&mut self.bytes_in_turn));
+        if bytes_in_turn >= BYTES_PER_TURN {
+            self.tap.has_yielded.store(true, Relaxed);
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         ready!(Pin::new(&mut lock(&self.tcp).socket).poll_read(context, out))?;
+        self.bytes_in_turn = bytes_in_turn + out.filled().len() - filled_before;
         self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();

@@ -1,0 +1,34 @@
+# A backlog of short messages held up all of `proxy out`, and ended a quiet stream
+
+Found as: streams-4, in one run of 119
+
+Status: mended
+
+## How it showed
+
+The review's test of streams-4 keeps a quiet stream open through `proxy out` for 30 s, beside 80 that flood it with empty messages. The proxy and the client share a runtime of four workers.
+At 4485740, on a crowded machine, the quiet stream once ended *unknown*, for want of an answer (P81, P84). It did not in 117 more runs, beside up to twenty busy loops a core.
+
+An independent review then paused only those workers, for 0.8 s, while the server went on writing. The stream ended in 11 of 48 runs, mostly with that error, and a plain timer of the runtime was up to 2.7 s late.
+Busy loops slow the server as much as the proxy, which may be why they never showed it. Nothing was recorded that could prove this of the first failure.
+
+## Cause
+
+h2 reads for as long as there are bytes, up to Tokio's limit of 128 reads. After a pause that is tens of thousands of frames in one poll, for each connection, and a worker runs 61 tasks before it looks at its timers and sockets.
+So a pause that a stream must ride out was followed by a second or more in which no ping was made and no other call moved.
+
+## Fix
+
+A connection to the server yields to other tasks after each 8 KiB that it reads. `proxy in` already read in turns. Then the stream ended in none of 24 such runs, and the timer was at most 1.06 s late.
+
+A backlog now takes many turns, and the answer to a probe may lie behind it. So a probe's interval does not end while there is more to read, or the flood's own calls would be given up.
+
+## Test
+
+Two in `crates/grpc/src/proxy/upstream/connection_tests.rs`. They count the messages of a turn, on a paused clock:
+
+    cargo test -p lanebreak-grpc --lib backlog
+
+## Cost
+
+One response of 16 KB messages moved 480 to 590 MB/s, against 510 to 580 (a test build on four shared cores, four runs each in turn).
