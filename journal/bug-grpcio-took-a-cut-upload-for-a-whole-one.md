@@ -162,3 +162,7 @@ A tenth sent healthy uploads with `ulimit -f 0`, a small or full `/dev/shm`, no 
 `test_messages_of_up_to_16_mib_pass_though_the_standby_can_get_no_copy` failed before.
 A refused upload also kept its room until the server had read the cut, so the others were refused too: of 5 messages of 400 MiB at once, 0 or 1 passed in three runs. It now gives that back at once, and 2 or 3 did.
 `an_upload_is_cut_before_a_message_that_finds_no_room` checks that. Messages of up to 16 MiB all passed beside those, and one of 1,030 MiB did after six cancelled calls.
+
+An eleventh saw both of those tests fail without their fixes. It sent 5,931 uploads with messages of up to 17 MiB, with `ulimit -f` at 0, at 1,024 and unlimited, while each process was now and then paused for 0.6 s. It cancelled two in five.
+No cancelled or refused upload looked complete, no handler got a false message, and every healthy upload with none over 16 MiB passed. After 12 of 300 MiB, of which 7 were refused, one of 1,000 MiB passed.
+By reading it found that the 16 MiB counted a message's prefix, so one within four bytes of that length could still be refused, by where its pieces were cut. `a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut` failed before.

@@ -53,3 +53,15 @@ fn a_failure_in_a_long_message_that_finds_no_room_leaves_its_client_no_part_of_i
         assert!(first.flatten().unwrap().unwrap().is_trailers(), "a part was passed on");
     });
 }
+
+/// An upload is cut before a message that cannot be held, and its prefix is held with it.
+#[test]
+fn a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut() {
+    let message = Bytes::from([&[0, 1, 0, 0, 0][..], &vec![0; 16 << 20]].concat());
+    let (mut sender, items) = lanebreak_stream::channel();
+    sender.write(message[..message.len() - 1].chunks(1 << 15).map(|part| message.slice_ref(part)), None);
+    let used_up = Budget::new(whole_messages::ALLOWANCE_BYTES, 0);
+    let mut body = WholeMessages::new(Some(Incoming::new(items, |error| panic!("{error}"))), &used_up);
+    let first = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).now_or_never();
+    assert!(first.is_none(), "it found no room");
+}

@@ -15,8 +15,8 @@ use tonic::Status;
 use crate::budget::{Budget, Charge};
 use crate::wire;
 
-/// What any call may hold back: four times the largest message that gRPC's clients take by default.
-pub const ALLOWANCE_BYTES: usize = 16 << 20;
+/// What any call may hold back: four times the largest message that gRPC's clients take by default, with its prefix.
+pub const ALLOWANCE_BYTES: usize = PREFIX_BYTES + (16 << 20);
 /// What longer messages share. One that finds no room passes as it comes.
 const SHARED_BYTES: usize = 1 << 30;
 /// Shorter parts of a message are joined while they are held, so that they pin and cost no more than their length.
