@@ -411,6 +411,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A store that was given up undid a later one in the cache](bug-a-late-value-undid-a-later-store.md) | an independent review |
 | [The upload of a tonic call that had been dropped could look whole](bug-a-dropped-calls-upload-looked-whole.md) | an independent review |
 | [A handler could end its responses cleanly while its stream was being broken off](bug-a-handler-could-end-broken-responses-cleanly.md) | an independent review |
+| [A stream whose sender was dropped could end cleanly at its client](bug-a-stream-whose-sender-was-dropped-could-end-cleanly.md) | an independent review |
 | [A runtime's shutdown could make a cut stream look complete](bug-a-runtimes-shutdown-made-a-cut-stream-look-complete.md) | an independent review |
 | [The shutdown of an `Upstream`'s runtime could make a cut upload look complete](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md) | an independent review |
 | [A cache's hash table never shrank, and took it beyond its memory](bug-cache-table-never-shrank.md) | an independent review |

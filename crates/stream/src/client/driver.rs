@@ -77,10 +77,13 @@ impl Driver {
                 requests.readable().await;
                 chunk = requests.take(Outgoing::room_in(pace.part_bytes()));
             }
-            let (mut offset, last) = (outgoing.end(), chunk.end.is_some());
-            if last && is_shutting_down() {
-                return Err(Failure::Unknown(Doubt::Closed));
-            }
+            let last = match chunk.end {
+                // If this were pushed, a handler that stops with its requests could end the stream cleanly.
+                Some(Err(_)) => return Err(Failure::Unknown(Doubt::BrokenOff)),
+                Some(Ok(_)) if is_shutting_down() => return Err(Failure::Unknown(Doubt::Closed)),
+                ref end => end.is_some(),
+            };
+            let mut offset = outgoing.end();
             outgoing.replace(&{ chunk });
             room = loop {
                 let part = outgoing.part(offset, pace.part_bytes()).expect("it lies within the chunk");

@@ -83,3 +83,17 @@ async fn a_call_that_fails_between_the_deadline_and_its_timer_is_a_timeout() {
         assert_eq!(responses.take(1).end.unwrap().unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
     }
 }
+
+/// A sender that is dropped on another thread wakes the push first. A handler that stops with its requests could then answer
+/// with a clean end before the driver hears that the stream is cancelled.
+#[tokio::test]
+async fn the_failure_of_the_requests_ends_the_stream_at_its_client_and_is_not_pushed() {
+    let server = Handler::inline(|_| Ok(wire::encode_room(true)));
+    let builder = Endpoint::builder().keys(Key::generate()).handle("talk", server.for_streams());
+    let endpoint = builder.bind("127.0.0.1:0").unwrap();
+    let (client, opened_at) = (Client::new(&endpoint, endpoint.address(), "talk"), Instant::now());
+    let driver = Driver::new(Opened { client, id: StreamId(1), ended: true }, opened_at, Deadline(None));
+    let (sender, requests) = crate::channel();
+    drop(sender);
+    assert_eq!(driver.push_all(Some(&requests.pipe)).await, Err(Failure::Unknown(Doubt::BrokenOff)));
+}
