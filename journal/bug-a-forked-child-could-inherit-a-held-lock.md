@@ -50,3 +50,5 @@ Both tests need root, and failed without the count:
     scripts/test-python -k very_id
 
 A later review saw the first of those fail without the count. It also had five threads make 2,500 children, by `posix_spawn`, `system`, `fork`, and `clone` with shared memory as in `vfork`. The parent never took itself for another process.
+
+Another saw the four tests of transfers, and that of Python's warnings, fail with statics that processes share. It forked 286 times from Python beside four threads that pushed, pulled and streamed. Each child did all three itself, with the right bytes, and none hung.

@@ -26,3 +26,8 @@ In `crates/stream/src/server/table_tests.rs`, a handler returns in the instant w
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix, and looked for other ways in which requests fail while responses can still end. It found [one at the client](bug-a-stream-whose-sender-was-dropped-could-end-cleanly.md),
+and [one in a runtime's shutdown](bug-a-runtimes-shutdown-made-a-cut-stream-look-complete.md). Both are mended.
