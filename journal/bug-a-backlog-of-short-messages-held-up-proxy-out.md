@@ -23,11 +23,14 @@ A connection to the server yields to other tasks after each 8 KiB that it reads.
 
 A backlog now takes many turns, and the answer to a probe may lie behind it. So a probe's interval does not end while there is more to read, or the flood's own calls would be given up.
 
+That brought a bug, which a second review found. h2 now writes between turns, as to answer a ping, and fails every call if a write fails. So a response of 40 KB that had all come before its server closed the connection
+ended *unknown* after 16 KB, where it had been whole. A write to a connection that the server has closed is now dropped, and h2 learns of the end from a read, after all that came.
+
 ## Test
 
-Two in `crates/grpc/src/proxy/upstream/connection_tests.rs`. They count the messages of a turn, on a paused clock:
+Three in `crates/grpc/src/proxy/upstream/connection_tests.rs`. The second review saw each fail without its part of the fix:
 
-    cargo test -p lanebreak-grpc --lib backlog
+    cargo test -p lanebreak-grpc --lib connection::tests
 
 ## Cost
 

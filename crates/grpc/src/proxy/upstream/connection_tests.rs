@@ -4,7 +4,7 @@ use tokio::sync::Semaphore;
 use tokio::time::advance;
 
 use super::*;
-use crate::proxy::frame::{ACK, END_HEADERS, HEADERS, Head, SETTINGS};
+use crate::proxy::frame::{ACK, DATA, END_HEADERS, END_STREAM, HEADERS, Head, PING, SETTINGS};
 use crate::proxy::upstream::socket::data_frame;
 
 const STATUS_200: &[u8] = b"\x88";
@@ -12,30 +12,34 @@ const EMPTY_MESSAGE: &[u8] = &[0; 5];
 /// With their frames they are 420 KB.
 const MESSAGES: usize = 30_000;
 
+/// A call whose response has begun, and the server's end of its connection.
+async fn answered_call() -> (Connection, TcpStream, SendStream<Bytes>, h2::RecvStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let greeting = async {
+        let (mut server, _) = listener.accept().await.unwrap();
+        server
+            .write_all(&[0, ACK].map(|flags| [0, 0, 0, SETTINGS, flags, 0, 0, 0, 0]).concat())
+            .await
+            .unwrap();
+        server
+    };
+    let descriptor = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+    let (connection, mut server) = tokio::join!(Connection::open(&address, descriptor), greeting);
+    let (connection, mut head) = (connection.unwrap(), Vec::new());
+    let (response, request) = connection.start(Request::post("http://a/b").body(()).unwrap()).unwrap();
+    tokio::task::yield_now().await;
+    Head { length: 1, kind: HEADERS, flags: END_HEADERS, stream: 1 }.put(STATUS_200, &mut head);
+    server.write_all(&head).await.unwrap();
+    (connection, server, request, response.await.unwrap().into_body())
+}
+
 /// Reads a response that has waited in the socket, as after a pause of this process, and ahead of any answer to a probe.
 /// Other tasks take `between_turns`. Returns the most messages of one turn, and whether the server was given up.
 fn read_backlog(between_turns: Duration) -> (usize, bool) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().event_interval(1).build();
     runtime.unwrap().block_on(async {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let greeting = async {
-            let (mut server, _) = listener.accept().await.unwrap();
-            server
-                .write_all(&[0, ACK].map(|flags| [0, 0, 0, SETTINGS, flags, 0, 0, 0, 0]).concat())
-                .await
-                .unwrap();
-            server
-        };
-        let descriptor = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let (connection, mut server) = tokio::join!(Connection::open(&address, descriptor), greeting);
-        let (connection, mut head) = (connection.unwrap(), Vec::new());
-        let (response, _request) = connection.start(Request::post("http://a/b").body(()).unwrap()).unwrap();
-        tokio::task::yield_now().await;
-        Head { length: 1, kind: HEADERS, flags: END_HEADERS, stream: 1 }.put(STATUS_200, &mut head);
-        server.write_all(&head).await.unwrap();
-        let mut body = response.await.unwrap().into_body();
-
+        let (connection, mut server, _request, mut body) = answered_call().await;
         server.write_all(&data_frame(1, EMPTY_MESSAGE).repeat(MESSAGES)).await.unwrap();
         tokio::time::pause();
         let (mut left, mut most) = (MESSAGES, 0);
@@ -57,4 +61,23 @@ fn a_backlog_of_short_messages_does_not_keep_other_tasks_from_their_turns() {
 #[test]
 fn a_server_whose_backlog_is_still_being_read_is_not_given_up() {
     assert!(!read_backlog(PROBE_INTERVAL).1);
+}
+
+/// The ping's answer is written after the first turn, and the server's kernel refuses it.
+#[tokio::test]
+async fn a_response_that_had_all_come_when_its_server_closed_the_connection_is_whole() {
+    let (_connection, mut server, _request, mut body) = answered_call().await;
+    let (data, mut frames) = ([0; 1_000], Vec::new());
+    Head { length: 8, kind: PING, flags: 0, stream: 0 }.put(&[0; 8], &mut frames);
+    frames.extend(data_frame(1, &data).repeat(30));
+    Head { length: 0, kind: DATA, flags: END_STREAM, stream: 1 }.put(&[], &mut frames);
+    server.set_nodelay(true).unwrap();
+    server.write_all(&frames).await.unwrap();
+    drop(server);
+
+    let mut bytes = 0;
+    while let Some(piece) = body.data().await {
+        bytes += piece.unwrap().len();
+    }
+    assert_eq!(bytes, 30 * data.len());
 }

@@ -1,6 +1,7 @@
 //! The socket under a connection to the server, with what [`c_core`](super::c_core) needs and h2 lacks: a look at the
 //! server's settings, word of each read, a reset in the same write as the frame before it, and a standby.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
@@ -228,7 +229,13 @@ impl Tcp {
             }
         });
         written.staged = staged.filter(|staged| !staged.is_written());
-        taken
+        match taken {
+            // h2 would fail the calls at once, though their whole responses may be unread. It is told by a read, after those.
+            Poll::Ready(Err(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                Poll::Ready(Ok(bytes))
+            }
+            taken => taken,
+        }
     }
 }
 
