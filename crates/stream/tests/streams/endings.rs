@@ -171,11 +171,16 @@ async fn requests_that_stop_because_their_runtime_shuts_down_do_not_look_complet
         let ends = ends.clone();
         // On a task, which outlives the handler.
         tokio::spawn(async move { ends.send(stream.requests.recv().await) });
-        std::future::pending()
+        async move {
+            stream.responses.send("begun").await?;
+            std::future::pending().await
+        }
     });
     let ((runtime, shut_down), (sender, requests)) = (doomed_runtime(), channel());
     runtime.spawn(async move {
-        let _responses = client.open(requests).await.unwrap();
+        let mut responses = client.open(requests).await.unwrap();
+        // A stream that is closed before its handler has begun never starts it.
+        responses.recv().await.unwrap();
         sleep(Duration::from_millis(20)).await;
         shut_down();
         sender.finish();
