@@ -350,7 +350,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A call whose handler ran was labelled `not-executed`](bug-a-handler-that-ran-was-labelled-not-executed.md) | streams-2 |
 | [Streams stopped for good, with no error, when 1 MiB could not cross in 1.9 s](bug-streams-stopped-for-good-on-a-slow-link.md) | streams-3 |
 | [One client stalled or ended every other client's calls at `proxy out`](bug-one-client-stalled-all-others-at-proxy-out.md) | streams-4 |
-| [A backlog of short messages held up all of `proxy out`, and ended a quiet stream](bug-a-backlog-of-short-messages-held-up-proxy-out.md) | streams-4 |
+| [A backlog of short messages held up all of `proxy out`, and ended a quiet stream](bug-a-backlog-of-short-messages-held-up-proxy-out.md) | an independent review, after streams-4 |
 | [A cut item was delivered as whole when a `Receiver` was passed on](bug-a-cut-item-was-passed-on-as-whole.md) | streams-5 |
 | [A handler that called `finish()` was dropped, and its client was told that all went well](bug-a-handler-that-finished-its-responses-was-dropped.md) | streams-6 |
 | [One call made a gRPC server allocate 73 times its length, and another made it panic](bug-one-call-made-a-grpc-server-allocate-or-panic.md) | streams-7 |

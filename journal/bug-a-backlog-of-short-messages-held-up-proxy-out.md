@@ -1,6 +1,6 @@
 # A backlog of short messages held up all of `proxy out`, and ended a quiet stream
 
-Found as: streams-4, in one run of 119
+Found as: an independent review, in search of why streams-4 failed in one run of 119
 
 Status: mended
 
@@ -10,7 +10,7 @@ The review's test of streams-4 keeps a quiet stream open through `proxy out` for
 At 4485740, on a crowded machine, the quiet stream once ended *unknown*, for want of an answer (P81, P84). It did not in 117 more runs, beside up to twenty busy loops a core.
 
 An independent review then paused only those workers, for 0.8 s, while the server went on writing. The stream ended in 11 of 48 runs, mostly with that error, and a plain timer of the runtime was up to 2.7 s late.
-Busy loops slow the server as much as the proxy, which may be why they never showed it. Nothing was recorded that could prove this of the first failure.
+Busy loops slow the server as much as the proxy, which may be why they never showed it. Nothing was recorded that could prove this of the first failure, which a hold-up of the whole process for over 0.9 s would explain too.
 
 ## Cause
 

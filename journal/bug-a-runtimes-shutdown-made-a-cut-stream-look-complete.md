@@ -30,3 +30,8 @@ Three in `crates/stream/tests/streams/endings.rs`, which stall a shutdown after 
 
 An empty task at each end of a stream. Sixteen tonic callers made 34,000 to 43,000 small calls a second, against 33,000 to 48,000 (a test build on four shared cores, four runs each in turn).
 A stream that was finishing just as its runtime shut down now fails.
+
+## Review
+
+An independent review saw the three tests fail without the fix. By reading, it found no way for the check to hold in a runtime that lives, and its *not executed* comes before anything is sent.
+One test would have hung if its stream was closed before its handler began, so it now waits for that. It still fails without the fix.

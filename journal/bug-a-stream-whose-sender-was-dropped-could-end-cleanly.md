@@ -27,3 +27,7 @@ A failure of the requests is never pushed. It ends the stream at the client, who
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix. It read the other ways in which the driver ends, and found no harm.

@@ -166,3 +166,5 @@ A refused upload also kept its room until the server had read the cut, so the ot
 An eleventh saw both of those tests fail without their fixes. It sent 5,931 uploads with messages of up to 17 MiB, with `ulimit -f` at 0, at 1,024 and unlimited, while each process was now and then paused for 0.6 s. It cancelled two in five.
 No cancelled or refused upload looked complete, no handler got a false message, and every healthy upload with none over 16 MiB passed. After 12 of 300 MiB, of which 7 were refused, one of 1,000 MiB passed.
 By reading it found that the 16 MiB counted a message's prefix, so one within four bytes of that length could still be refused, by where its pieces were cut. `a_message_of_16_mib_needs_no_shared_room_wherever_it_is_cut` failed before.
+
+A twelfth saw that test fail without its fix too. An `Upstream` with no standby [shows the bug when its runtime shuts down](bug-an-upstreams-shutdown-made-a-cut-upload-look-complete.md#review), as at a death.

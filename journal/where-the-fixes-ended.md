@@ -155,7 +155,7 @@ Two settings were added as ways round the refusals above: `weights_tag` and `pro
 ## The original reproductions
 
 The reviews' own tests, 97 of them, ran once and unchanged at 4485740: **93 hold, and four fail.** Two of those speak to a stream in the old envelope, and hold once they use the new one, with no assertion changed. The other two are open bugs.
-In the run with that envelope, **streams-4 failed once**. [A cause that gives the same failure](bug-a-backlog-of-short-messages-held-up-proxy-out.md) has since been found, and mended.
+In the run with that envelope, **streams-4 failed once**. [A cause that gives the same failure](bug-a-backlog-of-short-messages-held-up-proxy-out.md) has since been found, and mended. Whether it was that run's is not known.
 The remaining eight are commands, and scenes of [the last audit](the-last-audit.md). A reproduction can hold while its bug stays open for a neighbouring case: 95 findings are mended, and 10 have an open entry.
 
 | Finding | Its reproduction | Its entries |
