@@ -17,6 +17,7 @@ use super::{Client, Opened, pinger, retry_after};
 use crate::Receiver;
 use crate::parts::{Incoming, Outgoing};
 use crate::pipe::Pipe;
+use crate::task::is_shutting_down;
 use crate::timing::{Deadline, HOLD, SILENCE};
 use crate::wire::{self, Ask, Chunk, Wanted};
 
@@ -76,7 +77,13 @@ impl Driver {
                 requests.readable().await;
                 chunk = requests.take(Outgoing::room_in(pace.part_bytes()));
             }
-            let (mut offset, last) = (outgoing.end(), chunk.end.is_some());
+            let last = match chunk.end {
+                // If this were pushed, a handler that stops with its requests could end the stream cleanly.
+                Some(Err(_)) => return Err(Failure::Unknown(Doubt::BrokenOff)),
+                Some(Ok(_)) if is_shutting_down() => return Err(Failure::Unknown(Doubt::Closed)),
+                ref end => end.is_some(),
+            };
+            let mut offset = outgoing.end();
             outgoing.replace(&{ chunk });
             room = loop {
                 let part = outgoing.part(offset, pace.part_bytes()).expect("it lies within the chunk");

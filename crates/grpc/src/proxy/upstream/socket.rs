@@ -1,11 +1,12 @@
 //! The socket under a connection to the server, with what [`c_core`](super::c_core) needs and h2 lacks: a look at the
 //! server's settings, word of each read, a reset in the same write as the frame before it, and a standby.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
@@ -24,6 +25,9 @@ use crate::proxy::whole_messages::ALLOWANCE_BYTES;
 const SETTING_BYTES: usize = 6;
 /// A server's first frame is its settings, and none has sixteen.
 const GREETING_BYTES: usize = HEAD_BYTES + 16 * SETTING_BYTES;
+/// h2 reads for as long as there are bytes. A megabyte of the shortest frames takes it tens of milliseconds, and Tokio runs 61
+/// tasks before it looks at its timers and sockets. So other tasks have their turn after this much.
+const BYTES_PER_TURN: usize = 8 << 10;
 
 /// What the calls on a connection have of its socket.
 #[derive(Debug)]
@@ -35,6 +39,7 @@ pub struct Tap {
     pinged_reset: Mutex<Option<Vec<u8>>>,
     /// The latest stream with a message that was refused, since the standby got no copy.
     uncopied: AtomicU32,
+    has_yielded: AtomicBool,
     tcp: Weak<Mutex<Tcp>>,
 }
 
@@ -52,6 +57,11 @@ impl Tap {
         let mut reads = self.reads.clone();
         reads.mark_unchanged();
         let _ = reads.changed().await;
+    }
+
+    /// Whether a turn of reading has been cut short since this was last asked. The reader has then been woken for the next.
+    pub fn take_yield(&self) -> bool {
+        self.has_yielded.swap(false, Relaxed)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -137,6 +147,11 @@ impl Tap {
         }
     }
 
+    /// Fails every write from now on.
+    pub fn abandon(&self) {
+        self.tcp.upgrade().inspect(|tcp| lock(tcp).is_abandoned = true);
+    }
+
     pub fn is_handed_over(&self) -> bool {
         self.tcp.upgrade().is_some_and(|tcp| lock(&tcp).written.is_handed_over())
     }
@@ -186,11 +201,15 @@ struct Tcp {
     written: Written,
     /// The writer, while there is a [`Hold`].
     held: Option<Waker>,
+    is_abandoned: bool,
 }
 
 impl Tcp {
     fn poll_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let Self { socket, written, held } = self;
+        let Self { socket, written, held, is_abandoned } = self;
+        if *is_abandoned {
+            return Poll::Ready(Err(io::Error::other("the proxy is shutting down")));
+        }
         if let Some(writer) = held {
             writer.clone_from(context.waker());
             return Poll::Pending;
@@ -210,7 +229,13 @@ impl Tcp {
             }
         });
         written.staged = staged.filter(|staged| !staged.is_written());
-        taken
+        match taken {
+            // h2 would fail the calls at once, though their whole responses may be unread. It is told by a read, after those.
+            Poll::Ready(Err(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                Poll::Ready(Ok(bytes))
+            }
+            taken => taken,
+        }
     }
 }
 
@@ -222,11 +247,13 @@ pub struct Socket {
     unwritten: Vec<u8>,
     /// Only a connection that calls share has more than one cut.
     has_cut: bool,
+    bytes_in_turn: usize,
 }
 
 impl Socket {
     pub fn new(socket: TcpStream) -> Self {
-        let tcp = Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None }));
+        let tcp =
+            Arc::new(Mutex::new(Tcp { socket, written: Written::new(), held: None, is_abandoned: false }));
         let (reads, greeting, resets) = (watch::Sender::new(()), Mutex::default(), Mutex::default());
         let tap = Arc::new(Tap {
             reads: reads.subscribe(),
@@ -234,9 +261,10 @@ impl Socket {
             resets,
             pinged_reset: Mutex::default(),
             uncopied: AtomicU32::default(),
+            has_yielded: AtomicBool::default(),
             tcp: Arc::downgrade(&tcp),
         });
-        Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false }
+        Self { tcp, tap, reads, unwritten: Vec::new(), has_cut: false, bytes_in_turn: 0 }
     }
 
     /// The reset that a ping is to follow, after the frames that come before it. Data may have the same bytes.
@@ -263,9 +291,15 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let filled_before = out.filled().len();
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (filled_before, bytes_in_turn) = (out.filled().len(), std::mem::take(&mut self.bytes_in_turn));
+        if bytes_in_turn >= BYTES_PER_TURN {
+            self.tap.has_yielded.store(true, Relaxed);
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         ready!(Pin::new(&mut lock(&self.tcp).socket).poll_read(context, out))?;
+        self.bytes_in_turn = bytes_in_turn + out.filled().len() - filled_before;
         self.reads.send_replace(());
         let mut greeting = lock(&self.tap.greeting);
         let missing = GREETING_BYTES - greeting.len();
