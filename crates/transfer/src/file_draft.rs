@@ -6,6 +6,7 @@
 //!
 //! A commit first gives the draft a [name that belongs to its folder](finished_name), and then renames it by its whole path.
 //! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
+//! Where other hosts may share the folder, [locks are not enough](crate::shared_drafts).
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -20,12 +21,14 @@ use rustix::io::Errno;
 
 use crate::commit::{is_withdrawn, publish, start_again};
 use crate::descriptors::{Allowance, is_shortage, patiently};
+use crate::file_systems::FileSystem;
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::locked::Locked;
 use crate::message::Ticket;
 use crate::name_cache::refresh_name;
 use crate::place::{Place, version_of};
 use crate::same_folder::within_one_folder;
+use crate::shared_drafts::{Gate, remove_others};
 use crate::store::if_found;
 use crate::workload::as_a_commit;
 use crate::{Draft, Version};
@@ -36,6 +39,8 @@ pub(crate) struct FileDraft {
     place: Place,
     hidden_name: String,
     file: Locked,
+    /// Only where other hosts may share the folder.
+    gate: Option<Gate>,
     held: u64,
     /// What had the name as this was opened. In a served folder it replaces nothing else, since the fence has seen nothing newer.
     replaces: Option<Version>,
@@ -52,23 +57,15 @@ impl FileDraft {
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
             format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
-        let mut file = match left_over(&folder, &hidden_name)? {
-            Some(file) => file,
-            None => locked(&folder, &hidden_name, create(&folder, &hidden_name)?)?,
+        let is_shared = FileSystem::of(&folder) == FileSystem::Other;
+        let gate = is_shared.then(|| Gate::lock(&folder, &hidden_name)).transpose()?;
+        let (hidden_name, file) = match &gate {
+            Some(gate) => open_among_hosts(&folder, gate, length)?,
+            None => open_on_own_disk(&folder, &hidden_name).map(|file| (hidden_name, file))?,
         };
-        // Only now, since no draft can get that name while this one is locked.
-        let finished_name = finished_name(&folder, &hidden_name)?;
-        let finished = left_over(&folder, &finished_name);
-        if finished.is_err() && file.metadata()?.len() == 0 {
-            folder.remove_file(&hidden_name)?;
-        }
-        if let Some(finished) = finished? {
-            folder.rename(&finished_name, &folder, &hidden_name)?;
-            file = finished;
-        }
         let held = file.metadata()?.len().min(length);
         file.set_len(held)?;
-        Ok(Self { place, hidden_name, file, held, replaces, has_failed: false, _allowance })
+        Ok(Self { place, hidden_name, file, gate, held, replaces, has_failed: false, _allowance })
     }
 
     /// The folder to which the path leads now, if this draft is still in it.
@@ -103,7 +100,10 @@ impl FileDraft {
                     | Errno::XDEV
                     | Errno::ACCESS
                     | Errno::NAMETOOLONG,
-                ) => drop(patiently(|| self.folder())?),
+                ) => {
+                    refresh_name(folder, &self.hidden_name)?;
+                    patiently(|| self.folder())?;
+                }
                 result => return Ok(result?),
             }
         }
@@ -162,9 +162,15 @@ impl Draft for FileDraft {
             return Err(start_again());
         }
         let folder = patiently(|| self.folder())?;
-        let finished_name = finished_name(&folder, &self.hidden_name)?;
+        let finished_name = match &self.gate {
+            Some(gate) => gate.unique_name(),
+            None => finished_name(&folder, &self.hidden_name)?,
+        };
         if_found(folder.rename(&self.hidden_name, &folder, &finished_name))?.ok_or_else(start_again)?;
         self.hidden_name = finished_name;
+        if let Some(gate) = &mut self.gate {
+            patiently(|| gate.shut_out_rivals(&folder, &self.hidden_name))?;
+        }
         drop(folder);
 
         // The syncs may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
@@ -177,8 +183,47 @@ impl Draft for FileDraft {
             return Err(start_again());
         }
         publish(|| self.rename(&folder).map(|()| version_of(&new)))?;
+        if let Some(gate) = self.gate.take() {
+            gate.remove(&folder);
+        }
         sync(&folder_to_sync)
     }
+}
+
+fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
+    // One of another owner is gone after `left_over`, and one may also be made just before it.
+    let was_empty = if_found(folder.symlink_metadata(hidden_name))?.is_some_and(|named| named.len() == 0);
+    let left = left_over(folder, hidden_name)?;
+    let may_be_a_gate =
+        was_empty || left.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.len() == 0));
+    let mut file = match left {
+        Some(file) => file,
+        None => locked(folder, hidden_name, create(folder, hidden_name)?)?,
+    };
+    // Only now, since no draft can get that name while this one is locked.
+    let finished_name = finished_name(folder, hidden_name)?;
+    let finished = left_over(folder, &finished_name);
+    if finished.is_err() && file.metadata()?.len() == 0 {
+        folder.remove_file(hidden_name)?;
+    }
+    if let Some(finished) = finished? {
+        folder.rename(&finished_name, folder, hidden_name)?;
+        file = finished;
+    }
+    if may_be_a_gate {
+        remove_others(folder, hidden_name, hidden_name)?;
+    }
+    Ok(file)
+}
+
+fn open_among_hosts(folder: &Dir, gate: &Gate, length: u64) -> io::Result<(String, Locked)> {
+    let name = gate.name_for_this_host(folder)?;
+    if let Some(file) = left_over(folder, &name)? {
+        return Ok((name, file));
+    }
+    let file = locked(folder, &name, create(folder, &name)?)?;
+    gate.resume(folder, &name, &file, length)?;
+    Ok((name, file))
 }
 
 /// No draft in another folder has this name. A draft does not have it from the start, since it could then not be resumed
@@ -196,16 +241,8 @@ fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
     refresh_name(folder, name)?;
     let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
     if named.is_file() {
-        let open = |to_write| {
-            let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-            folder.open_with(name, OpenOptions::new().read(true).write(to_write).custom_flags(flags))
-        };
-        let (opened, is_writable) = match open(true) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (open(false), false),
-            opened => (opened, true),
-        };
-        let Some(file) = if_found(opened).map_err(in_the_way(name))? else { return Ok(None) };
-        let file = locked(folder, name, file.into_std())?;
+        let Some((file, is_writable)) = open_plain(folder, name)? else { return Ok(None) };
+        let file = locked(folder, name, file)?;
         if is_writable && is_ours(folder, &file.metadata()?)? && forget_cached_pages(&file).is_ok() {
             return Ok(Some(file));
         }
@@ -214,7 +251,20 @@ fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
     if_found(folder.remove_file(name)).map(|_| None).map_err(in_the_way(name))
 }
 
-fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
+/// Opens a file without following a link, and says whether it can be written to.
+pub(crate) fn open_plain(folder: &Dir, name: &str) -> io::Result<Option<(File, bool)>> {
+    let open = |to_write| {
+        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+        folder.open_with(name, OpenOptions::new().read(true).write(to_write).custom_flags(flags))
+    };
+    let (opened, is_writable) = match open(true) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (open(false), false),
+        opened => (opened, true),
+    };
+    Ok(if_found(opened).map_err(in_the_way(name))?.map(|file| (file.into_std(), is_writable)))
+}
+
+pub(crate) fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
     move |error| match error.kind() {
         io::ErrorKind::PermissionDenied | io::ErrorKind::IsADirectory => {
             io::Error::new(error.kind(), format!("{name} is in the way of its draft; remove that ({error})"))
@@ -225,7 +275,7 @@ fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
 
 /// Whether a file has no other name, and the owner and permissions that a new one would get. Only making one tells:
 /// they depend on the mount and on the folder too.
-fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
+pub(crate) fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
     let name = format!("{DRAFT_PREFIX}{:016x}", Ticket::random().0);
     let new = create(folder, &name)?.metadata();
     if_found(folder.remove_file(&name))?;
@@ -234,12 +284,12 @@ fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
 }
 
 /// Makes reads come from the disk. A write-back may have failed, and been reported to somebody else.
-fn forget_cached_pages(file: &File) -> io::Result<()> {
+pub(crate) fn forget_cached_pages(file: &File) -> io::Result<()> {
     as_a_commit(|| sync(file))?;
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
-fn create(folder: &Dir, name: &str) -> io::Result<File> {
+pub(crate) fn create(folder: &Dir, name: &str) -> io::Result<File> {
     match folder.open_with(name, OpenOptions::new().read(true).write(true).create_new(true)) {
         // A rival was quicker.
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(io::ErrorKind::WouldBlock.into()),
@@ -247,14 +297,14 @@ fn create(folder: &Dir, name: &str) -> io::Result<File> {
     }
 }
 
-fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
+pub(crate) fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
     let file = Locked::new(file)?;
     // Whoever had the lock until now may have made this file the object.
     refresh_name(folder, name)?;
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
+pub(crate) fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
     let (named, ours) = (if_found(folder.symlink_metadata(name))?, file.metadata()?);
     Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (ours.dev(), ours.ino())))
 }

@@ -53,6 +53,7 @@ mod quota;
 mod root;
 mod same_folder;
 mod service;
+mod shared_drafts;
 mod source;
 mod stand_in;
 mod store;

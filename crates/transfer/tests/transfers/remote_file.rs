@@ -1,4 +1,4 @@
-//! A stand-in for a network file system: one file or one flat folder, served by FUSE. As with NFS, the client's kernel keeps
+//! A stand-in for a network file system: one file or one folder, served by FUSE. As with NFS, the client's kernel keeps
 //! names, times and pages, drops the pages when it learns of new times, and sends no sync for a reader. It shares no locks.
 
 #![allow(unsafe_code)]
@@ -27,6 +27,7 @@ const READ: u32 = 15;
 const WRITE: u32 = 16;
 const INIT: u32 = 26;
 const OPENDIR: u32 = 27;
+const READDIR: u32 = 28;
 const CREATE: u32 = 35;
 const ROOT: u64 = 1;
 const SET_SIZE: u32 = 1 << 3;
@@ -42,6 +43,11 @@ pub struct RemoteFile(CString, TempDir);
 impl RemoteFile {
     /// Use it in a mount namespace of the test's own. If there is no FUSE, it says that the test is skipped.
     pub fn mount(at_server: File) -> Option<Self> {
+        Self::mount_with(at_server, |_| ())
+    }
+
+    /// The server calls `before_rename` with the new name of each file.
+    pub fn mount_with(at_server: File, before_rename: impl FnMut(&CStr) + Send + 'static) -> Option<Self> {
         let folder = TempDir::new().unwrap();
         let this = Self(CString::new(folder.path().join("a").to_str().unwrap()).unwrap(), folder);
         let kind = at_server.metadata().unwrap().mode() & libc::S_IFMT;
@@ -62,7 +68,7 @@ impl RemoteFile {
             skip("it needs FUSE");
             return None;
         };
-        std::thread::spawn(move || serve(device, at_server));
+        std::thread::spawn(move || serve(device, at_server, before_rename));
         // The kernel learns that a close needs no answer, so the process can end after that thread.
         drop(File::open(this.path()).unwrap());
         Some(this)
@@ -81,12 +87,17 @@ impl Drop for RemoteFile {
     }
 }
 
-fn serve(mut device: File, root: File) {
+fn serve(mut device: File, root: File, mut before_rename: impl FnMut(&CStr)) {
     let (mut request, mut nodes) = (vec![0; 1 << 20], HashMap::from([(ROOT, root)]));
     while let Ok(length) = device.read(&mut request) {
         let (opcode, node) = ((&request[4..]).get_u32_ne(), (&request[16..]).get_u64_ne());
-        let answer = answer(opcode, node, &request[REQUEST_HEADER_BYTES..length], &mut nodes);
-        let (error, body) = answer.map_or((-libc::ENOSYS, Vec::new()), |body| (0, body));
+        let arguments = &request[REQUEST_HEADER_BYTES..length];
+        if opcode == RENAME {
+            before_rename(names_of_a_rename(arguments).1);
+        }
+        let failure = if matches!(opcode, RENAME | UNLINK) { libc::ENOENT } else { libc::ENOSYS };
+        let answer = answer(opcode, node, arguments, &mut nodes);
+        let (error, body) = answer.map_or((-failure, Vec::new()), |body| (0, body));
         let header = short_words(&[16 + body.len() as u32, error as u32]);
         let _ = device.write(&[&header, &request[8..16], &body].concat());
     }
@@ -97,8 +108,8 @@ fn answer(opcode: u32, node: u64, mut arguments: &[u8], nodes: &mut HashMap<u64,
     let opened = short_words(&[0, 0, KEEP_CACHE, 0]);
     Some(match opcode {
         INIT => [short_words(&[7, 31, 128 << 10, AUTO_INVAL_DATA]), vec![0; 48]].concat(),
-        LOOKUP => entry(name(arguments), OFlags::empty(), nodes),
-        CREATE => [entry(name(&arguments[16..]), OFlags::CREATE, nodes), opened].concat(),
+        LOOKUP => entry(node, name(arguments), OFlags::empty(), nodes),
+        CREATE => [entry(node, name(&arguments[16..]), OFlags::CREATE, nodes), opened].concat(),
         OPEN | OPENDIR => opened,
         GETATTR | SETATTR => {
             if opcode == SETATTR && arguments.get_u32_ne() & SET_SIZE != 0 {
@@ -119,21 +130,37 @@ fn answer(opcode: u32, node: u64, mut arguments: &[u8], nodes: &mut HashMap<u64,
             short_words(&[bytes.len() as u32, 0])
         }
         RENAME => {
-            let (from, folder) = (name(&arguments[8..]), &nodes[&ROOT]);
-            rustix::fs::renameat(folder, from, folder, name(&arguments[9 + from.count_bytes()..])).ok()?;
+            let ((from, to), folder) = (names_of_a_rename(arguments), &nodes[&node]);
+            rustix::fs::renameat(folder, from, folder, to).ok()?;
             Vec::new()
         }
         UNLINK => {
-            rustix::fs::unlinkat(&nodes[&ROOT], name(arguments), rustix::fs::AtFlags::empty()).ok()?;
+            rustix::fs::unlinkat(&nodes[&node], name(arguments), rustix::fs::AtFlags::empty()).ok()?;
             Vec::new()
+        }
+        // All come in the first answer.
+        READDIR if (&arguments[8..]).get_u64_ne() > 0 => Vec::new(),
+        READDIR => {
+            Vec::from_iter(rustix::fs::Dir::read_from(&nodes[&node]).unwrap().flatten().flat_map(|entry| {
+                let name = entry.file_name().to_bytes();
+                let padding = vec![0; name.len().next_multiple_of(8) - name.len()];
+                [long_words(&[entry.ino(), 1]), short_words(&[name.len() as u32, 0]), name.into(), padding]
+                    .concat()
+            }))
         }
         _ => return None,
     })
 }
 
+fn names_of_a_rename(arguments: &[u8]) -> (&CStr, &CStr) {
+    let from = CStr::from_bytes_until_nul(&arguments[8..]).unwrap();
+    (from, CStr::from_bytes_until_nul(&arguments[9 + from.count_bytes()..]).unwrap())
+}
+
 /// The node 0 says that there is no such file, which the kernel keeps too.
-fn entry(name: &CStr, flags: OFlags, nodes: &mut HashMap<u64, File>) -> Vec<u8> {
-    let file = rustix::fs::openat(&nodes[&ROOT], name, flags | OFlags::RDWR, Mode::from(0o666));
+fn entry(folder: u64, name: &CStr, flags: OFlags, nodes: &mut HashMap<u64, File>) -> Vec<u8> {
+    let open = |flags| rustix::fs::openat(&nodes[&folder], name, flags, Mode::from(0o666));
+    let file = open(flags | OFlags::RDWR).or_else(|_| open(OFlags::DIRECTORY));
     let (node, attributes) = file.map(File::from).map_or((0, vec![0; 88]), |file| {
         let node = ROOT + file.metadata().unwrap().ino();
         (node, attributes(nodes.entry(node).or_insert(file)))

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanebreak_test_support::{expect_failure, in_own_network};
+use lanebreak_test_support::in_own_network;
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
@@ -334,14 +334,75 @@ fn hosts_of_a_shared_folder_that_keep_their_locks_to_themselves_commit_no_mix() 
         with_a_shared_folder(|here, mounted| {
             let [near, far] = [here, mounted].map(|path| Folder::open(path).unwrap());
             let mut earlier = far.draft("a", 2).unwrap();
-            expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
-                let Ok(mut later) = near.draft("a", 2) else { return };
-                later.write_at(0, b"22").unwrap();
-                let _ = earlier.write_at(0, b"1");
-                if later.commit().is_ok() {
-                    assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
-                }
+            let Ok(mut later) = near.draft("a", 2) else { return };
+            later.write_at(0, b"22").unwrap();
+            let _ = earlier.write_at(0, b"1");
+            if later.commit().is_ok() {
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+            }
+        });
+    });
+}
+
+fn written(folder: &Folder, name: &str, bytes: &[u8]) -> Box<dyn Draft> {
+    let mut draft = folder.draft(name, bytes.len() as u64).unwrap();
+    draft.write_at(0, bytes).unwrap();
+    draft
+}
+
+#[test]
+fn of_two_hosts_that_mount_a_shared_folder_without_locks_the_first_to_commit_wins_and_no_draft_is_left() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            let (winner, loser) = (written(&one, "a", b"11"), written(&other, "a", b"22"));
+            winner.commit().unwrap();
+            assert_eq!(loser.commit().unwrap_err().kind(), io::ErrorKind::StaleNetworkFileHandle);
+            assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "11");
+            assert_eq!(fs::read_dir(here).unwrap().count(), 1);
+        });
+    });
+}
+
+/// The rival has the folder by a mount or on its own disk, and opens its draft before the commit or during it.
+#[test]
+fn a_commit_to_a_shared_folder_that_is_held_at_its_rename_does_not_replace_another_hosts() {
+    in_own_network(|| {
+        for (is_mounted, is_early) in [(true, true), (true, false), (false, true), (false, false)] {
+            with_a_shared_folder(|here, mounted| {
+                let rival = Folder::open(if is_mounted { mounted } else { here }).unwrap();
+                let mut early = is_early.then(|| written(&rival, "a", b"22"));
+                let (tell, told) = std::sync::mpsc::channel();
+                let held = RemoteFile::mount_with(File::open(here).unwrap(), move |name| {
+                    if name == c"a" {
+                        let draft = early.take().unwrap_or_else(|| written(&rival, "a", b"22"));
+                        tell.send(draft.commit().is_ok()).unwrap();
+                    }
+                })
+                .unwrap();
+                let has_won = written(&Folder::open(held.path()).unwrap(), "a", b"11").commit().is_ok();
+                assert_ne!(has_won, told.try_recv().unwrap(), "mounted: {is_mounted}, early: {is_early}");
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), if has_won { "11" } else { "22" });
             });
+        }
+    });
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            let first = written(&one, "a", b"begun");
+            assert_eq!(one.draft("a", 9).err().unwrap().kind(), io::ErrorKind::WouldBlock);
+            drop(first);
+            for folder in [&one, &other, &one] {
+                let (mut draft, mut held) = (folder.draft("a", 9).unwrap(), [0; 5]);
+                draft.read_at(0, &mut held).unwrap();
+                assert_eq!((draft.held(), &held), (5, b"begun"));
+            }
         });
     });
 }

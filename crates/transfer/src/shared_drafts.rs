@@ -1,0 +1,124 @@
+//! Drafts in a folder that other hosts may share. A lock there may keep out only those on this host, and nothing says so.
+//!
+//! So each host writes to a draft of its own, and resumes from another's by copying it. The usual name is only a *gate*,
+//! which is locked and never written to. Where locks are shared, it makes rivals wait. Where they are not, rivals go on
+//! side by side. Each gives its finished draft a name that nobody else uses, removes all other drafts, looks at the object,
+//! and renames. So of two at once, either one finds its draft gone, or it sees the other's object.
+//!
+//! A host that has the folder on its own disk takes the gate for its draft. It [removes the others](remove_others) as it
+//! does so, and loses its own when [the gate is replaced](Gate::shut_out_rivals).
+
+use std::fs::File;
+use std::io;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use cap_std::fs::{Dir, MetadataExt};
+use lanebreak::internal::PerProcess;
+
+use crate::commit::start_again;
+use crate::file_draft::{create, forget_cached_pages, in_the_way, is_named, is_ours, locked, open_plain};
+use crate::locked::Locked;
+use crate::message::Ticket;
+use crate::name_cache::refresh_name;
+use crate::store::if_found;
+use crate::workload::as_a_commit;
+
+/// Twice as long as a server keeps a push that it does not hear from. To remove a draft too soon only makes it start again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+pub(crate) struct Gate {
+    name: String,
+    file: Locked,
+}
+
+impl Gate {
+    pub fn lock(folder: &Dir, name: &str) -> io::Result<Self> {
+        refresh_name(folder, name)?;
+        let file = match if_found(folder.symlink_metadata(name))? {
+            Some(named) if named.is_file() => open_plain(folder, name)?.map(|(file, _)| file),
+            Some(_) => if_found(folder.remove_file(name)).map(|_| None).map_err(in_the_way(name))?,
+            None => None,
+        };
+        let file = locked(folder, name, file.map_or_else(|| create(folder, name), Ok)?)?;
+        Ok(Self { name: name.into(), file })
+    }
+
+    /// Only those use it who have the folder by this mount of this kernel, and so see each other's locks.
+    pub fn name_for_this_host(&self, folder: &Dir) -> io::Result<String> {
+        static THIS_PROCESS: PerProcess<OnceLock<Ticket>> = PerProcess::new();
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty());
+        let boot =
+            boot.unwrap_or_else(|| THIS_PROCESS.get().get_or_init(Ticket::random).0.to_le_bytes().into());
+        let host = blake3::hash(&[&boot[..], &folder.dir_metadata()?.dev().to_le_bytes()].concat());
+        Ok(format!("{}.{}", self.name, &host.to_hex()[..16]))
+    }
+
+    pub fn unique_name(&self) -> String {
+        format!("{}.{:016x}", self.name, Ticket::random().0)
+    }
+
+    /// Fills an empty draft from the longest of the others, and removes those that are abandoned.
+    pub fn resume(&self, folder: &Dir, own_name: &str, mut own: &File, length: u64) -> io::Result<()> {
+        let mut others = Vec::new();
+        for name in drafts(folder, &self.name)?.into_iter().filter(|name| name != own_name) {
+            refresh_name(folder, &name)?;
+            others.extend(if_found(folder.symlink_metadata(&name))?.map(|facts| (name, facts)));
+        }
+        others.retain(|(_, facts)| facts.is_file() && facts.len() > 0);
+        // By the file system's clock, as the others' times are.
+        let now = own.metadata()?.modified()?;
+        if let Some((name, _)) = others.iter().max_by_key(|(_, facts)| facts.len())
+            && let Ok(Some((other, _))) = open_plain(folder, name)
+            && is_ours(folder, &other.metadata()?)?
+        {
+            let copied = as_a_commit(|| io::copy(&mut io::Read::take(&other, length), &mut own).map(drop));
+            if copied.and_then(|()| forget_cached_pages(own)).is_err() {
+                own.set_len(0)?;
+            }
+        }
+        for (name, facts) in others {
+            if name != self.name && facts.modified()?.into_std() + ABANDONED_AFTER < now {
+                let _ = folder.remove_file(name);
+            }
+        }
+        Ok(())
+    }
+
+    /// After this, no draft that has been opened until now can be committed, but for the one that is `finished`.
+    pub fn shut_out_rivals(&mut self, folder: &Dir, finished: &str) -> io::Result<()> {
+        let new_name = self.unique_name();
+        let new = Locked::new(create(folder, &new_name)?)?;
+        refresh_name(folder, &self.name)?;
+        let replaced = if_found(folder.rename(&new_name, folder, &self.name));
+        replaced.map_err(in_the_way(&self.name))?.ok_or_else(start_again)?;
+        self.file = new;
+        remove_others(folder, &self.name, finished)
+    }
+
+    pub fn remove(self, folder: &Dir) {
+        if refresh_name(folder, &self.name).is_ok()
+            && is_named(folder, &self.name, &self.file).unwrap_or(false)
+        {
+            let _ = folder.remove_file(&self.name);
+        }
+    }
+}
+
+/// Removes the drafts of an object, but for the one with its usual name, and `own`.
+pub(crate) fn remove_others(folder: &Dir, usual_name: &str, own: &str) -> io::Result<()> {
+    for name in drafts(folder, usual_name)?.iter().filter(|name| *name != usual_name && *name != own) {
+        refresh_name(folder, name)?;
+        if_found(folder.remove_file(name)).map_err(in_the_way(name))?;
+    }
+    Ok(())
+}
+
+fn drafts(folder: &Dir, usual_name: &str) -> io::Result<Vec<String>> {
+    refresh_name(folder, usual_name)?;
+    let mut names = Vec::new();
+    for entry in folder.entries()? {
+        names.extend(entry?.file_name().into_string().ok().filter(|name| name.starts_with(usual_name)));
+    }
+    Ok(names)
+}
