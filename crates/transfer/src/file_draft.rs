@@ -51,7 +51,7 @@ pub(crate) struct FileDraft {
 
 impl FileDraft {
     pub fn open(place: Place, length: u64) -> io::Result<Self> {
-        let folder = place.folder()?;
+        let folder = place.fresh_folder()?;
         let _allowance = Allowance::take(&folder)?;
         let replaces = version_if_any(&place.replaceable_occupant(&folder)?)?;
         // A hash, since the name itself may already be as long as a name can be.
@@ -70,7 +70,11 @@ impl FileDraft {
 
     /// The folder to which the path leads now, if this draft is still in it.
     fn folder(&self) -> io::Result<Dir> {
-        match if_found(self.place.folder())? {
+        self.if_still_in(self.place.folder())
+    }
+
+    fn if_still_in(&self, folder: io::Result<Dir>) -> io::Result<Dir> {
+        match if_found(folder)? {
             Some(folder) if is_named(&folder, &self.hidden_name, &self.file)? => Ok(folder),
             _ => Err(start_again()),
         }
@@ -175,7 +179,7 @@ impl Draft for FileDraft {
 
         // The syncs may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
         let (folder_to_sync, old, folder) = patiently(|| {
-            let folder = self.folder()?;
+            let folder = self.if_still_in(self.place.fresh_folder())?;
             // While the old file is held, the rename does not have to free its blocks, and so is quick.
             Ok((folder.open(".")?.into_std(), self.place.replaceable_occupant(&folder)?, folder))
         })?;

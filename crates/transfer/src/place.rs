@@ -15,7 +15,7 @@ use lanebreak::internal::PerProcess;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use crate::descriptors::is_shortage;
-use crate::name_cache::refresh_name;
+use crate::name_cache::{open_afresh, refresh_name, refresh_path};
 use crate::root::Root;
 use crate::store::if_found;
 use crate::{Version, lock};
@@ -73,11 +73,24 @@ impl Place {
 
     /// The folder to which the path leads now.
     pub fn folder(&self) -> io::Result<Dir> {
+        self.folder_at(&self.path)
+    }
+
+    /// The same, even if another host has only just changed the path.
+    pub fn fresh_folder(&self) -> io::Result<Dir> {
+        let refresh = || match &self.base {
+            Base::Served(root) => root.refresh(&self.path),
+            Base::Local(_) => refresh_path(&self.path, |path| self.folder_at(path)),
+        };
+        open_afresh(|| self.folder(), refresh)
+    }
+
+    fn folder_at(&self, path: &Path) -> io::Result<Dir> {
         let (flags, mode) = (ONLY_TO_LOOK | OFlags::DIRECTORY, Mode::empty());
         Ok(match &self.base {
-            Base::Served(root) => root.folder()?.open_dir(&self.path)?,
-            Base::Local(Some(here)) => rustix::fs::openat(&**here, &self.path, flags, mode)?.into(),
-            Base::Local(None) => rustix::fs::open(&self.path, flags, mode)?.into(),
+            Base::Served(root) => root.folder()?.open_dir(path)?,
+            Base::Local(Some(here)) => rustix::fs::openat(&**here, path, flags, mode)?.into(),
+            Base::Local(None) => rustix::fs::open(path, flags, mode)?.into(),
         })
     }
 

@@ -11,6 +11,8 @@ use rustix::io::Errno;
 
 use crate::clues::{Clues, real_path};
 use crate::descriptors::is_shortage;
+use crate::file_systems::FileSystem;
+use crate::name_cache::refresh_path;
 
 #[derive(Debug)]
 pub(crate) struct Root {
@@ -55,6 +57,15 @@ impl Root {
                  or start it with /proc mounted, and call chroot before the folder is opened"
             }
         }))
+    }
+
+    /// Has the folder's own path looked up again, and then a path within it.
+    pub fn refresh(&self, path: &Path) -> io::Result<()> {
+        if FileSystem::of(&self.folder) == FileSystem::Other {
+            refresh_path(&self.opened_as, |path| Dir::open_ambient_dir(path, cap_std::ambient_authority()))?;
+        }
+        let folder = self.folder()?;
+        refresh_path(path, |path| folder.open_dir(path))
     }
 
     /// Paths to the folder, each with where it starts. The later ones are for a server that may not take the first.

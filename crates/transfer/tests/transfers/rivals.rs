@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{expect_failure, in_own_network};
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
@@ -404,6 +404,71 @@ fn a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host(
                 assert_eq!((draft.held(), &held), (5, b"begun"));
             }
         });
+    });
+}
+
+/// The object is replaced, is new, or is in a new folder.
+#[test]
+fn a_pull_from_a_shared_folder_gets_what_was_just_pushed_through_another_host() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            fs::write(here.join("old"), "old").unwrap();
+            let [near, far] = [here, mounted].map(|path| serve(Folder::open(path).unwrap()));
+            let client = bind(builder());
+            for name in ["old", "new", "inner/new"] {
+                let _ = client.pull(far.address(), name).wait();
+                client.push(near.address(), name, "pushed").wait().unwrap();
+                assert_eq!(client.pull(far.address(), name).wait().unwrap(), "pushed", "{name}");
+            }
+        });
+    });
+}
+
+#[test]
+fn a_folder_that_another_host_of_a_shared_folder_has_renamed_keeps_its_file() {
+    in_own_network(|| {
+        for (served, name) in [(".", "step/a"), ("step", "a")] {
+            for is_during in [false, true] {
+                with_a_shared_folder(|here, mounted| {
+                    fs::create_dir(here.join("step")).unwrap();
+                    fs::write(here.join("step/a"), "archived").unwrap();
+                    let far = Folder::open(mounted.join(served)).unwrap();
+                    far.version(name).unwrap();
+                    let early = is_during.then(|| written(&far, name, b"new"));
+                    fs::rename(here.join("step"), here.join("archive")).unwrap();
+                    fs::create_dir(here.join("step")).unwrap();
+                    let _ = early.map_or_else(|| far.draft(name, 0), Ok).and_then(|draft| draft.commit());
+                    let kept = fs::read_to_string(here.join("archive/a")).unwrap();
+                    assert_eq!(kept, "archived", "{name}, during: {is_during}");
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let [step, archive] = ["step", "archive"].map(|name| there.path().join(name));
+        fs::create_dir(&step).unwrap();
+        fs::write(step.join("a"), "archived").unwrap();
+        let archived = archive.join("a");
+        let Some(mounted) = RemoteFile::mount_with(File::open(&there).unwrap(), move |name| {
+            if name == c"a" {
+                fs::rename(&step, &archive).unwrap();
+            }
+        }) else {
+            return;
+        };
+        let _ = written(&Folder::open(mounted.path()).unwrap(), "step/a", b"new").commit();
+        expect_failure(
+            "bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file",
+            "it is replaced",
+            || {
+                assert_eq!(fs::read_to_string(&archived).unwrap(), "archived", "it is replaced");
+            },
+        );
     });
 }
 
