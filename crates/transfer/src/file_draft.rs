@@ -29,7 +29,7 @@ use crate::name_cache::refresh_name;
 use crate::place::{Place, version_of};
 use crate::same_folder::within_one_folder;
 use crate::shared_drafts::{Gate, remove_others};
-use crate::store::if_found;
+use crate::store::{again_if_gone, if_found};
 use crate::workload::as_a_commit;
 use crate::{Draft, Version};
 
@@ -57,14 +57,21 @@ impl FileDraft {
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
             format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
-        let is_shared = FileSystem::of(&folder) == FileSystem::Other;
-        let gate = is_shared.then(|| Gate::lock(&folder, &hidden_name)).transpose()?;
-        let (hidden_name, file) = match &gate {
-            Some(gate) => open_among_hosts(&folder, gate, length)?,
-            None => open_on_own_disk(&folder, &hidden_name).map(|file| (hidden_name, file))?,
+        let cut = |file: &File| {
+            let held = file.metadata()?.len().min(length);
+            file.set_len(held).map(|()| held)
         };
-        let held = file.metadata()?.len().min(length);
-        file.set_len(held)?;
+        let (held, hidden_name, file, gate) = if FileSystem::of(&folder) == FileSystem::Other {
+            let opened = Gate::lock(&folder, &hidden_name).and_then(|gate| {
+                let (name, file) = open_among_hosts(&folder, &gate, length)?;
+                Ok((cut(&file)?, name, file, Some(gate)))
+            });
+            // A rival that commits removes both.
+            if_found(opened)?.ok_or(io::ErrorKind::WouldBlock)?
+        } else {
+            let file = open_on_own_disk(&folder, &hidden_name)?;
+            (cut(&file)?, hidden_name, file, None)
+        };
         Ok(Self { place, hidden_name, file, gate, held, replaces, has_failed: false, _allowance })
     }
 
@@ -74,10 +81,9 @@ impl FileDraft {
     }
 
     fn if_still_in(&self, folder: io::Result<Dir>) -> io::Result<Dir> {
-        match if_found(folder)? {
-            Some(folder) if is_named(&folder, &self.hidden_name, &self.file)? => Ok(folder),
-            _ => Err(start_again()),
-        }
+        let folder = again_if_gone(folder)?;
+        let is_there = again_if_gone(is_named(&folder, &self.hidden_name, &self.file))?;
+        if is_there { Ok(folder) } else { Err(start_again()) }
     }
 
     /// Makes this the object. The destination is never a path, which a switched link could lead anywhere.
@@ -141,7 +147,7 @@ impl Draft for FileDraft {
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
         patiently(|| self.folder())
             .map_err(|error| if is_shortage(&error) { start_again() } else { error })?;
-        self.file.write_all_at(piece, offset).inspect_err(|_| self.has_failed = true)?;
+        again_if_gone(self.file.write_all_at(piece, offset)).inspect_err(|_| self.has_failed = true)?;
         self.held = self.held.max(offset + piece.len() as u64);
         Ok(())
     }
@@ -154,9 +160,9 @@ impl Draft for FileDraft {
         // The kernel's own times are coarse. Only the file's owner may set a finer one.
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
-        sync(&self.file).inspect_err(|_| self.discard())?;
+        again_if_gone(sync(&self.file)).inspect_err(|_| self.discard())?;
         if_found(patiently(|| self.place.sync_folders_above(sync)))?.ok_or_else(start_again)?;
-        let new = self.file.metadata()?;
+        let new = again_if_gone(self.file.metadata())?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
             wait_out_tick(&*self.file, new.mtime(), new.mtime_nsec());
         }
@@ -173,7 +179,7 @@ impl Draft for FileDraft {
         if_found(folder.rename(&self.hidden_name, &folder, &finished_name))?.ok_or_else(start_again)?;
         self.hidden_name = finished_name;
         if let Some(gate) = &mut self.gate {
-            patiently(|| gate.shut_out_rivals(&folder, &self.hidden_name))?;
+            again_if_gone(patiently(|| gate.shut_out_rivals(&folder, &self.hidden_name)))?;
         }
         drop(folder);
 
@@ -181,9 +187,13 @@ impl Draft for FileDraft {
         let (folder_to_sync, old, folder) = patiently(|| {
             let folder = self.if_still_in(self.place.fresh_folder())?;
             // While the old file is held, the rename does not have to free its blocks, and so is quick.
-            Ok((folder.open(".")?.into_std(), self.place.replaceable_occupant(&folder)?, folder))
+            Ok((
+                folder.open(".")?.into_std(),
+                again_if_gone(self.place.replaceable_occupant(&folder))?,
+                folder,
+            ))
         })?;
-        if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
+        if self.place.is_served() && old.is_some() && again_if_gone(version_if_any(&old))? != self.replaces {
             return Err(start_again());
         }
         publish(|| self.rename(&folder).map(|()| version_of(&new)))?;

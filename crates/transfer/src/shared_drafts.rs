@@ -16,7 +16,6 @@ use std::time::Duration;
 use cap_std::fs::{Dir, MetadataExt};
 use lanebreak::internal::PerProcess;
 
-use crate::commit::start_again;
 use crate::file_draft::{create, forget_cached_pages, in_the_way, is_named, is_ours, locked, open_plain};
 use crate::locked::Locked;
 use crate::message::Ticket;
@@ -90,8 +89,7 @@ impl Gate {
         let new_name = self.unique_name();
         let new = Locked::new(create(folder, &new_name)?)?;
         refresh_name(folder, &self.name)?;
-        let replaced = if_found(folder.rename(&new_name, folder, &self.name));
-        replaced.map_err(in_the_way(&self.name))?.ok_or_else(start_again)?;
+        folder.rename(&new_name, folder, &self.name).map_err(in_the_way(&self.name))?;
         self.file = new;
         remove_others(folder, &self.name, finished)
     }

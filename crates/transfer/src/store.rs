@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::Source;
+use crate::commit::start_again;
 use crate::message::hash_by_reading;
 
 /// Objects by name. [`Folder`](crate::Folder) and [`MemoryStore`](crate::MemoryStore) are the usual ones.
@@ -53,6 +54,11 @@ impl dyn Draft + '_ {
     pub(crate) fn hash(&mut self, piece: &Range<u64>) -> io::Result<Bytes> {
         hash_by_reading(piece, |offset, into| self.read_at(offset, into))
     }
+}
+
+/// A FUSE daemon that works by paths cannot find even an open file, once another host has removed or replaced it.
+pub(crate) fn again_if_gone<T>(result: io::Result<T>) -> io::Result<T> {
+    if_found(result)?.ok_or_else(start_again)
 }
 
 pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
