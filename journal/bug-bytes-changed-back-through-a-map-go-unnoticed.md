@@ -83,7 +83,8 @@ A second review tried to refute the argument for tmpfs. A read lease fails alike
 
 A third review took out each part of the later fixes in turn. A test failed for each but `FIEMAP`, for which the direct read stood in, so that has a test of its own now.
 It found that the second open went by `/proc/self`, which is another file for a thread with descriptors of its own. A file at rest then failed as changed. That is mended, and
-`a_thread_with_descriptors_of_its_own_reads_no_other_file_the_second_time` shows it.
+`a_thread_with_descriptors_of_its_own_reads_no_other_file_the_second_time` shows it. A fourth review found no fault in that fix, but on six cores the test passed without it:
+the endpoints had taken all of the 100 numbers that it sets aside. It now sets 800 aside, and fails.
 
 It pushed, pulled and resumed nine files of 0 to 9 MB, one of them sparse, each open to a writer where that was possible. All arrived from ramfs, squashfs, a read-only mount, three overlays (one on tmpfs),
 `squashfuse`, `fuse2fs`, `fuse-overlayfs` and `bindfs`, the last also with direct I/O, without `/proc`, and with `statx` or `fstatfs` refused.

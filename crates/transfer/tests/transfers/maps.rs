@@ -286,7 +286,8 @@ fn a_thread_with_descriptors_of_its_own_reads_no_other_file_the_second_time() {
     with_a_remote_file(|at_server, at_client| {
         at_server.write_all_at(b"not empty", 0).unwrap();
         let other = file_in(Path::new("/dev/shm"));
-        let copies = Vec::from_iter((0..100).map(|_| other.reopen().unwrap()));
+        // More than the endpoints take, which grows with the cores.
+        let copies = Vec::from_iter((0..800).map(|_| other.reopen().unwrap()));
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 // SAFETY: it takes no pointer.
