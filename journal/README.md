@@ -426,6 +426,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
 | [A push replaced what its server's own host had written after the fence looked](bug-a-push-replaced-what-its-servers-host-had-just-written.md) | an independent review |
 | [Two hosts whose file system shares no locks wrote to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
+| [On a shared folder, a pull gave an old object, and a commit replaced an archived one](bug-a-shared-folder-was-found-by-remembered-names.md) | an independent review |
 | [A push replaced a later, confirmed one that had gone through another host of a shared folder](bug-a-push-replaced-a-later-one-on-a-shared-folder.md) | reading the code |
 | [A push that had failed in its commit, and was then dropped, still replaced its object](bug-a-dropped-push-that-had-failed-still-committed.md) | an independent review |
 | [A pull to `out/` replaced the file `out`](bug-a-pull-to-a-folders-path-replaced-a-file.md) | an independent review |

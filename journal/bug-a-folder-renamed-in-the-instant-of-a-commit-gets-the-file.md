@@ -40,6 +40,10 @@ Whoever may switch a link on the path could plant such a copy on purpose.
 
 A plain `rename` checks names alone, and a copy has the same names. Giving its destination by path too would let a switched link send the file to any folder.
 
+On a network file system, a folder that another host renames in that instant has its file replaced too, and the transfer is confirmed. The client finds the folder by the names that it remembers, and gives its server only the folder's handle.
+[Looking the path up again](bug-a-shared-folder-was-found-by-remembered-names.md) narrowed that from a minute to the time since the last look. `a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file`
+in `crates/transfer/tests/transfers/rivals.rs` is expected to fail.
+
 ## Tried: putting the old file back
 
 A commit still has the old file open. So one that found its folder gone after the rename copied that file back, or removed the new one if there had been none, and failed.

@@ -36,3 +36,8 @@ In `crates/transfer/tests/transfers/rivals.rs`, by `cargo test -p lanebreak-tran
 
 On other file systems a push has a name looked up again about eight times, each with about four requests to that file system's server, and none for a piece. It was not timed.
 `linkat` is one more call there that a filter may kill the process for.
+
+## Review
+
+An independent review found that it left [the folders on a path, and a pull's source](bug-a-shared-folder-was-found-by-remembered-names.md), as the client remembered them.
+With processes on several `bindfs` mounts that pass locks on, no commit was lost or mixed. [Where locks are not passed on](bug-hosts-that-share-no-locks-share-a-draft.md) some were. Both are mended.

@@ -36,8 +36,12 @@ In `crates/transfer/tests/transfers/rivals.rs`, by `cargo test -p lanebreak-tran
 
 `a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host` shows what must not be lost by it.
 
+Four or five processes also added one to a counter in a file, by a draft each time, through two `bindfs` mounts and the folder itself. Before, one run of 8 s had 156 readings of a mix and lost two commits, and in another the file was once empty.
+After, none of 9,744 commits was mixed or lost, and no draft was left. `bindfs` says that an open file is not found once a rival has removed it, so that error now makes a transfer start again.
+With locks passed on, 1,036 commits took the time of 1,449.
+
 ## Cost
 
-On those file systems, which include local ones such as ZFS, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. That was not timed, and grows with the folder.
+On those file systems, which include local ones such as ZFS, a transfer lists its folder twice, makes two empty files, and keeps a second descriptor. The listings grow with the folder, and no large one was timed.
 To resume on another host, after a reboot, or after a commit that failed late, it copies the draft, and needs room for both. Until the object arrives, each host that has tried may leave a draft.
 A host that has the folder on its own disk does not resume from the others' drafts, and lists the folder when it finds an empty draft.
