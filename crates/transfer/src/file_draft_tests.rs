@@ -503,6 +503,11 @@ fn a_draft_keeps_rivals_out_until_it_is_the_object_and_they_leave_nothing_behind
     assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
 }
 
+/// The name of the first draft of "file".
+fn usual_name() -> String {
+    format!("{DRAFT_PREFIX}{}", &blake3::hash(b"file").to_hex()[..32])
+}
+
 #[test]
 fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
     let root = TempDir::new().unwrap();

@@ -37,6 +37,13 @@ const REQUEST_HEADER_BYTES: usize = 40;
 
 const KEEP_SECONDS: u64 = 3_600;
 
+/// What a test's server may refuse.
+pub enum Request<'a> {
+    RenameTo(&'a CStr),
+    /// Of a file's bytes or attributes.
+    Use(&'a File),
+}
+
 /// The mount, and the folder that it is in.
 pub struct RemoteFile(CString, TempDir);
 
@@ -47,7 +54,23 @@ impl RemoteFile {
     }
 
     /// The server calls `before_rename` with the new name of each file.
-    pub fn mount_with(at_server: File, before_rename: impl FnMut(&CStr) + Send + 'static) -> Option<Self> {
+    pub fn mount_with(
+        at_server: File,
+        mut before_rename: impl FnMut(&CStr) + Send + 'static,
+    ) -> Option<Self> {
+        Self::mount_refusing(at_server, move |request| {
+            if let Request::RenameTo(name) = request {
+                before_rename(name);
+            }
+            None
+        })
+    }
+
+    /// The server answers with the error that `refusal` gives, if any.
+    pub fn mount_refusing(
+        at_server: File,
+        refusal: impl FnMut(Request<'_>) -> Option<i32> + Send + 'static,
+    ) -> Option<Self> {
         let folder = TempDir::new().unwrap();
         let this = Self(CString::new(folder.path().join("a").to_str().unwrap()).unwrap(), folder);
         let kind = at_server.metadata().unwrap().mode() & libc::S_IFMT;
@@ -68,7 +91,7 @@ impl RemoteFile {
             skip("it needs FUSE");
             return None;
         };
-        std::thread::spawn(move || serve(device, at_server, before_rename));
+        std::thread::spawn(move || serve(device, at_server, refusal));
         // The kernel learns that a close needs no answer, so the process can end after that thread.
         drop(File::open(this.path()).unwrap());
         Some(this)
@@ -87,16 +110,22 @@ impl Drop for RemoteFile {
     }
 }
 
-fn serve(mut device: File, root: File, mut before_rename: impl FnMut(&CStr)) {
+fn serve(mut device: File, root: File, mut refusal: impl FnMut(Request<'_>) -> Option<i32>) {
     let (mut request, mut nodes) = (vec![0; 1 << 20], HashMap::from([(ROOT, root)]));
     while let Ok(length) = device.read(&mut request) {
         let (opcode, node) = ((&request[4..]).get_u32_ne(), (&request[16..]).get_u64_ne());
         let arguments = &request[REQUEST_HEADER_BYTES..length];
-        if opcode == RENAME {
-            before_rename(names_of_a_rename(arguments).1);
-        }
-        let failure = if matches!(opcode, RENAME | UNLINK) { libc::ENOENT } else { libc::ENOSYS };
-        let answer = answer(opcode, node, arguments, &mut nodes);
+        let refused = match opcode {
+            RENAME => refusal(Request::RenameTo(names_of_a_rename(arguments).1)),
+            GETATTR | SETATTR | WRITE => refusal(Request::Use(&nodes[&node])),
+            _ => None,
+        };
+        let failure = refused.unwrap_or(match opcode {
+            RENAME | UNLINK => libc::ENOENT,
+            WRITE => libc::ENOSPC,
+            _ => libc::ENOSYS,
+        });
+        let answer = if refused.is_some() { None } else { answer(opcode, node, arguments, &mut nodes) };
         let (error, body) = answer.map_or((-failure, Vec::new()), |body| (0, body));
         let header = short_words(&[16 + body.len() as u32, error as u32]);
         let _ = device.write(&[&header, &request[8..16], &body].concat());
@@ -126,7 +155,7 @@ fn answer(opcode: u32, node: u64, mut arguments: &[u8], nodes: &mut HashMap<u64,
         }
         WRITE => {
             let (offset, bytes) = ((&arguments[8..]).get_u64_ne(), &arguments[40..]);
-            nodes[&node].write_all_at(bytes, offset).unwrap();
+            nodes[&node].write_all_at(bytes, offset).ok()?;
             short_words(&[bytes.len() as u32, 0])
         }
         RENAME => {

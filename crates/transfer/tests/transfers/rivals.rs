@@ -3,14 +3,17 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
-use crate::remote_file::RemoteFile;
+use crate::remote_file::{RemoteFile, Request};
 use crate::*;
 
 const LENGTH: usize = 40 * MB;
@@ -404,6 +407,65 @@ fn a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host(
                 assert_eq!((draft.held(), &held), (5, b"begun"));
             }
         });
+    });
+}
+
+/// Those of hosts that mount the folder. The gate has no dot but its first.
+fn drafts_of_hosts(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some()).collect()
+}
+
+/// Runs a test with a new file system. Use it in a mount namespace of the test's own.
+fn with_a_mount(kind: &str, options: &str, test: impl FnOnce(&Path)) {
+    let there = TempDir::new().unwrap();
+    let mount = Command::new("mount").args(["-t", kind, "-o", options, kind]).arg(there.path()).status();
+    if !mount.is_ok_and(|status| status.success()) {
+        return lanebreak_test_support::skip("it needs to mount");
+    }
+    test(there.path());
+    Command::new("umount").arg("--lazy").arg(there.path()).status().unwrap();
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_starts_again_if_a_daemon_that_works_by_paths_cannot_find_it() {
+    in_own_network(|| {
+        for is_at_its_commit in [false, true] {
+            let there = TempDir::new().unwrap();
+            let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), |request| {
+                matches!(request, Request::Use(file) if file.metadata().unwrap().nlink() == 0)
+                    .then_some(libc::ENOENT)
+            }) else {
+                return;
+            };
+            let mut loser = written(&Folder::open(mounted.path()).unwrap(), "a", b"11");
+            written(&folder(&there), "a", b"22").commit().unwrap();
+            let result = if is_at_its_commit { loser.commit() } else { loser.write_at(0, b"1") };
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StaleNetworkFileHandle);
+        }
+    });
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_is_removed_once_it_has_lain_for_a_minute_and_its_writer_resumes_from_the_copy()
+{
+    in_own_network(|| {
+        for (seconds, drafts) in [(0, 2), (120, 1)] {
+            with_a_shared_folder(|here, mounted| {
+                let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+                let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+                let slow = written(&one, "a", b"begun");
+                let written_at = SystemTime::now() - Duration::from_secs(seconds);
+                File::open(&drafts_of_hosts(here)[0]).unwrap().set_modified(written_at).unwrap();
+                drop(other.draft("a", 5).unwrap());
+                assert_eq!(drafts_of_hosts(here).len(), drafts);
+                if let Err(error) = slow.commit() {
+                    assert_eq!(error.kind(), io::ErrorKind::StaleNetworkFileHandle);
+                    one.draft("a", 5).unwrap().commit().unwrap();
+                }
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "begun");
+            });
+        }
     });
 }
 
