@@ -21,7 +21,7 @@ use rustix::io::Errno;
 
 use crate::commit::{is_withdrawn, publish, start_again};
 use crate::descriptors::{Allowance, is_shortage, patiently};
-use crate::file_systems::FileSystem;
+use crate::file_systems::may_be_shared;
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::locked::Locked;
 use crate::message::Ticket;
@@ -61,7 +61,7 @@ impl FileDraft {
             let held = file.metadata()?.len().min(length);
             file.set_len(held).map(|()| held)
         };
-        let (held, hidden_name, file, gate) = if FileSystem::of(&folder) == FileSystem::Other {
+        let (held, hidden_name, file, gate) = if may_be_shared(&folder) {
             let opened = Gate::lock(&folder, &hidden_name).and_then(|gate| {
                 let (name, file) = open_among_hosts(&folder, &gate, length)?;
                 Ok((cut(&file)?, name, file, Some(gate)))

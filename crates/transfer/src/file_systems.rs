@@ -6,6 +6,8 @@ use std::os::fd::AsFd;
 const STRICT: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 const TMPFS: u32 = 0x0102_1994;
 const OVERLAY: u32 = 0x794c_7630;
+/// ZFS, f2fs, bcachefs, ramfs, FAT and exFAT.
+const OTHER_LOCAL: [u32; 6] = [0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x8584_58f6, 0x4d44, 0x2011_bab0];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum FileSystem {
@@ -13,7 +15,7 @@ pub(crate) enum FileSystem {
     Strict,
     Tmpfs,
     Overlay,
-    /// Other hosts may share it.
+    /// Other hosts [may share it](may_be_shared).
     Other,
 }
 
@@ -26,4 +28,11 @@ impl FileSystem {
             _ => Self::Other,
         }
     }
+}
+
+/// Whether its names and locks may be those of a client of a network file system.
+pub(crate) fn may_be_shared(file: impl AsFd) -> bool {
+    let is_local =
+        |kind| STRICT.iter().chain(&[TMPFS, OVERLAY]).chain(&OTHER_LOCAL).any(|local| *local == kind);
+    !rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type as u32))
 }

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 
 use crate::clues::{Clues, real_path};
 use crate::descriptors::is_shortage;
-use crate::file_systems::FileSystem;
+use crate::file_systems::may_be_shared;
 use crate::name_cache::refresh_path;
 
 #[derive(Debug)]
@@ -61,7 +61,7 @@ impl Root {
 
     /// Has the folder's own path looked up again, and then a path within it.
     pub fn refresh(&self, path: &Path) -> io::Result<()> {
-        if FileSystem::of(&self.folder) == FileSystem::Other {
+        if may_be_shared(&self.folder) {
             refresh_path(&self.opened_as, |path| Dir::open_ambient_dir(path, cap_std::ambient_authority()))?;
         }
         let folder = self.folder()?;

@@ -469,6 +469,16 @@ fn a_draft_in_a_shared_folder_is_removed_once_it_has_lain_for_a_minute_and_its_w
     });
 }
 
+#[test]
+fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
+    in_own_network(|| {
+        with_a_mount("ramfs", "rw", |here| {
+            let _draft = written(&Folder::open(here).unwrap(), "a", b"new");
+            assert_eq!(fs::read_dir(here).unwrap().count(), 1, "it has a gate, and lists its folder");
+        });
+    });
+}
+
 /// The object is replaced, is new, or is in a new folder.
 #[test]
 fn a_pull_from_a_shared_folder_gets_what_was_just_pushed_through_another_host() {
