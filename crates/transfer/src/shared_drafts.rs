@@ -86,12 +86,19 @@ impl Gate {
 
     /// After this, no draft that has been opened until now can be committed, but for the one that is `finished`.
     pub fn shut_out_rivals(&mut self, folder: &Dir, finished: &str) -> io::Result<()> {
+        self.replace(folder)?;
+        remove_others(folder, &self.name, finished)
+    }
+
+    fn replace(&mut self, folder: &Dir) -> io::Result<()> {
         let new_name = self.unique_name();
         let new = Locked::new(create(folder, &new_name)?)?;
-        refresh_name(folder, &self.name)?;
-        folder.rename(&new_name, folder, &self.name).map_err(in_the_way(&self.name))?;
+        let rename =
+            || refresh_name(folder, &self.name).and_then(|()| folder.rename(&new_name, folder, &self.name));
+        let renamed = rename();
         self.file = new;
-        remove_others(folder, &self.name, finished)
+        // SMB replaces no file that is open, as the old gate was until now.
+        renamed.or_else(|_| rename()).map_err(in_the_way(&self.name))
     }
 
     pub fn remove(self, folder: &Dir) {

@@ -446,6 +446,27 @@ fn a_draft_in_a_shared_folder_starts_again_if_a_daemon_that_works_by_paths_canno
     });
 }
 
+/// As SMB does.
+#[test]
+fn a_push_arrives_in_a_shared_folder_whose_server_replaces_no_file_that_is_open() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let at_server = there.path().canonicalize().unwrap();
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+            let Request::RenameTo(name) = request else { return None };
+            let name = name.to_str().unwrap();
+            let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let mut open = descriptors.flat_map(|descriptor| fs::read_link(descriptor.path()));
+            open.any(|path| path.ends_with(name) && !path.starts_with(&at_server)).then_some(libc::EACCES)
+        }) else {
+            return;
+        };
+        written(&Folder::open(mounted.path()).unwrap(), "file", b"new").commit().unwrap();
+        assert_eq!(fs::read_to_string(there.path().join("file")).unwrap(), "new");
+        assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+    });
+}
+
 #[test]
 fn a_draft_in_a_shared_folder_is_removed_once_it_has_lain_for_a_minute_and_its_writer_resumes_from_the_copy()
 {
