@@ -62,9 +62,11 @@ impl FileDraft {
             file.set_len(held).map(|()| held)
         };
         let (held, hidden_name, file, gate) = if may_be_shared(&folder) {
-            let opened = Gate::lock(&folder, &hidden_name).and_then(|gate| {
+            let opened = Gate::lock(&folder, &hidden_name).and_then(|mut gate| {
                 let (name, file) = open_among_hosts(&folder, &gate, length)?;
-                Ok((cut(&file)?, name, file, Some(gate)))
+                let held = cut(&file)?;
+                gate.opened_at = file.metadata()?.modified()?;
+                Ok((held, name, file, Some(gate)))
             });
             // A rival that commits removes both.
             if_found(opened)?.ok_or(io::ErrorKind::WouldBlock)?
@@ -120,6 +122,14 @@ impl FileDraft {
         Ok(rename(folder.as_fd(), Path::new(""))?)
     }
 
+    /// A disk that is full of other hosts' drafts is no reason to give up.
+    fn again_if_room_is_made(&mut self, error: io::Error) -> io::Error {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let Some(gate) = self.gate.as_mut().filter(|_| is_full) else { return error };
+        let is_made = self.place.folder().and_then(|folder| gate.make_room(&folder, &self.hidden_name));
+        if is_made.unwrap_or(false) { start_again() } else { error }
+    }
+
     /// Leaves nothing to resume from.
     fn discard(&self) {
         let _ = self.file.set_len(0);
@@ -147,7 +157,9 @@ impl Draft for FileDraft {
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
         patiently(|| self.folder())
             .map_err(|error| if is_shortage(&error) { start_again() } else { error })?;
-        again_if_gone(self.file.write_all_at(piece, offset)).inspect_err(|_| self.has_failed = true)?;
+        again_if_gone(self.file.write_all_at(piece, offset))
+            .inspect_err(|_| self.has_failed = true)
+            .map_err(|error| self.again_if_room_is_made(error))?;
         self.held = self.held.max(offset + piece.len() as u64);
         Ok(())
     }
@@ -160,7 +172,9 @@ impl Draft for FileDraft {
         // The kernel's own times are coarse. Only the file's owner may set a finer one.
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
-        again_if_gone(sync(&self.file)).inspect_err(|_| self.discard())?;
+        again_if_gone(sync(&self.file))
+            .inspect_err(|_| self.discard())
+            .map_err(|error| self.again_if_room_is_made(error))?;
         if_found(patiently(|| self.place.sync_folders_above(sync)))?.ok_or_else(start_again)?;
         let new = again_if_gone(self.file.metadata())?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {

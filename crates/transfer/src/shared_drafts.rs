@@ -11,9 +11,9 @@
 use std::fs::File;
 use std::io;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use cap_std::fs::{Dir, MetadataExt};
+use cap_std::fs::{Dir, Metadata, MetadataExt};
 use lanebreak::internal::PerProcess;
 
 use crate::file_draft::{create, forget_cached_pages, in_the_way, is_named, is_ours, locked, open_plain};
@@ -29,6 +29,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct Gate {
     name: String,
     file: Locked,
+    /// When this host's draft was opened, by the file system's clock.
+    pub opened_at: SystemTime,
 }
 
 impl Gate {
@@ -40,7 +42,7 @@ impl Gate {
             None => None,
         };
         let file = locked(folder, name, file.map_or_else(|| create(folder, name), Ok)?)?;
-        Ok(Self { name: name.into(), file })
+        Ok(Self { name: name.into(), file, opened_at: SystemTime::UNIX_EPOCH })
     }
 
     /// Only those use it who have the folder by this mount of this kernel, and so see each other's locks.
@@ -59,12 +61,7 @@ impl Gate {
 
     /// Fills an empty draft from the longest of the others, and removes those that are abandoned.
     pub fn resume(&self, folder: &Dir, own_name: &str, mut own: &File, length: u64) -> io::Result<()> {
-        let mut others = Vec::new();
-        for name in drafts(folder, &self.name)?.into_iter().filter(|name| name != own_name) {
-            refresh_name(folder, &name)?;
-            others.extend(if_found(folder.symlink_metadata(&name))?.map(|facts| (name, facts)));
-        }
-        others.retain(|(_, facts)| facts.is_file() && facts.len() > 0);
+        let others = self.others(folder, own_name)?;
         // By the file system's clock, as the others' times are.
         let now = own.metadata()?.modified()?;
         if let Some((name, _)) = others.iter().max_by_key(|(_, facts)| facts.len())
@@ -82,6 +79,27 @@ impl Gate {
             }
         }
         Ok(())
+    }
+
+    /// Removes the drafts that nobody has written to since this host's was opened. Returns whether there were any.
+    pub fn make_room(&mut self, folder: &Dir, own_name: &str) -> io::Result<bool> {
+        let mut idle = self.others(folder, own_name)?;
+        idle.retain(|(_, facts)| facts.modified().is_ok_and(|at| at.into_std() <= self.opened_at));
+        for (name, _) in &idle {
+            if *name == self.name { self.replace(folder) } else { folder.remove_file(name) }?;
+        }
+        Ok(!idle.is_empty())
+    }
+
+    /// The other drafts that hold anything.
+    fn others(&self, folder: &Dir, own_name: &str) -> io::Result<Vec<(String, Metadata)>> {
+        let mut others = Vec::new();
+        for name in drafts(folder, &self.name)?.into_iter().filter(|name| name != own_name) {
+            refresh_name(folder, &name)?;
+            others.extend(if_found(folder.symlink_metadata(&name))?.map(|facts| (name, facts)));
+        }
+        others.retain(|(_, facts)| facts.is_file() && facts.len() > 0);
+        Ok(others)
     }
 
     /// After this, no draft that has been opened until now can be committed, but for the one that is `finished`.

@@ -490,6 +490,38 @@ fn a_draft_in_a_shared_folder_is_removed_once_it_has_lain_for_a_minute_and_its_w
     });
 }
 
+/// The first draft is too long to be copied, or is copied. Its host mounts the folder, or has it on its own disk.
+#[test]
+fn a_push_that_moves_to_another_host_of_a_shared_folder_needs_room_for_one_draft_only() {
+    in_own_network(|| {
+        for (begun, is_mounted) in [(700_000, true), (400_000, true), (700_000, false)] {
+            with_a_mount("tmpfs", "size=1m", |here| {
+                // The stand-in keeps every file open, so it frees those that have no name.
+                let mount = || {
+                    let (mut seen, pool) = (Vec::new(), here.to_owned());
+                    RemoteFile::mount_refusing(File::open(here).unwrap(), move |_| {
+                        seen.retain(|file: &File| {
+                            file.metadata().unwrap().nlink() > 0 || file.set_len(0).is_err()
+                        });
+                        let paths = fs::read_dir(&pool).unwrap().map(|entry| entry.unwrap().path());
+                        seen.extend(paths.flat_map(|path| File::options().write(true).open(path)));
+                        seen.sort_by_key(|file| file.metadata().unwrap().ino());
+                        seen.dedup_by_key(|file| file.metadata().unwrap().ino());
+                        None
+                    })
+                };
+                let (Some(one), Some(other)) = (mount(), mount()) else { return };
+                let whole = object(800_000, 1);
+                let first = Folder::open(if is_mounted { one.path() } else { here.into() }).unwrap();
+                drop(written(&first, "a", &whole[..begun]));
+                let (server, client) = (serve(Folder::open(other.path()).unwrap()), bind(builder()));
+                client.push(server.address(), "a", whole.clone()).wait().unwrap();
+                assert!(fs::read(here.join("a")).unwrap() == whole);
+            });
+        }
+    });
+}
+
 #[test]
 fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
     in_own_network(|| {
