@@ -219,18 +219,18 @@ impl Draft for FileDraft {
 }
 
 fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
-    // One of another owner is gone after `left_over`, and one may also be made just before it.
-    let was_empty = if_found(folder.symlink_metadata(hidden_name))?.is_some_and(|named| named.len() == 0);
-    let left = left_over(folder, hidden_name)?;
-    let may_be_a_gate =
-        was_empty || left.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.len() == 0));
-    let mut file = match left {
+    let finished_name = finished_name(folder, hidden_name)?;
+    // An empty one may be another host's gate, without which nobody would know of that host's draft.
+    let before_it_goes = |file: &File| match file.metadata()?.len() {
+        0 => remove_others(folder, hidden_name, &finished_name),
+        _ => Ok(()),
+    };
+    let mut file = match left_over(folder, hidden_name, before_it_goes)? {
         Some(file) => file,
         None => locked(folder, hidden_name, create(folder, hidden_name)?)?,
     };
     // Only now, since no draft can get that name while this one is locked.
-    let finished_name = finished_name(folder, hidden_name)?;
-    let finished = left_over(folder, &finished_name);
+    let finished = left_over(folder, &finished_name, before_it_goes);
     if finished.is_err() && file.metadata()?.len() == 0 {
         folder.remove_file(hidden_name)?;
     }
@@ -238,15 +238,12 @@ fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
         folder.rename(&finished_name, folder, hidden_name)?;
         file = finished;
     }
-    if may_be_a_gate {
-        remove_others(folder, hidden_name, hidden_name)?;
-    }
     Ok(file)
 }
 
 fn open_among_hosts(folder: &Dir, gate: &Gate, length: u64) -> io::Result<(String, Locked)> {
     let name = gate.name_for_this_host(folder)?;
-    if let Some(file) = left_over(folder, &name)? {
+    if let Some(file) = left_over(folder, &name, |_| Ok(()))? {
         return Ok((name, file));
     }
     let file = locked(folder, &name, create(folder, &name)?)?;
@@ -265,12 +262,17 @@ fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {
 }
 
 /// The draft that an earlier attempt left, locked. Anything else that has its name is removed, and never written to.
-fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
+fn left_over(
+    folder: &Dir,
+    name: &str,
+    once_locked: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<Option<Locked>> {
     refresh_name(folder, name)?;
     let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
     if named.is_file() {
         let Some((file, is_writable)) = open_plain(folder, name)? else { return Ok(None) };
         let file = locked(folder, name, file)?;
+        once_locked(&file)?;
         if is_writable && is_ours(folder, &file.metadata()?)? && forget_cached_pages(&file).is_ok() {
             return Ok(Some(file));
         }

@@ -508,6 +508,22 @@ fn usual_name() -> String {
     format!("{DRAFT_PREFIX}{}", &blake3::hash(b"file").to_hex()[..32])
 }
 
+/// Otherwise the next to open one finds no gate, and the other host's commit replaces its object.
+#[test]
+fn whoever_takes_another_hosts_gate_removes_that_hosts_draft_even_if_it_must_then_wait() {
+    let root = TempDir::new().unwrap();
+    let (rival, gate) = (Folder::open(&root).unwrap(), root.path().join(usual_name()));
+    before_the_next_rename(move || {
+        let draft = gate.with_extension("0123456789abcdef");
+        fs::write(&draft, "the other host's")?;
+        fs::write(&gate, "")?;
+        assert_eq!(rival.draft("file", 3).err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
+        assert!(gate.exists() || !draft.exists());
+        Ok(())
+    });
+    filled_draft(&Folder::open(&root).unwrap()).commit().unwrap();
+}
+
 #[test]
 fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
     let root = TempDir::new().unwrap();
