@@ -525,6 +525,16 @@ fn whoever_takes_another_hosts_gate_removes_that_hosts_draft_even_if_it_must_the
 }
 
 #[test]
+fn a_file_whose_name_only_begins_as_a_drafts_does_is_not_removed() {
+    let root = TempDir::new().unwrap();
+    let (folder, copy) = (Folder::open(&root).unwrap(), root.path().join(usual_name() + ".bak"));
+    fs::write(&copy, "kept").unwrap();
+    drop(folder.draft("file", 3).unwrap());
+    filled_draft(&folder).commit().unwrap();
+    assert!(copy.exists());
+}
+
+#[test]
 fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
     let root = TempDir::new().unwrap();
     let folder = Folder::open(&root).unwrap();

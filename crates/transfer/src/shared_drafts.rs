@@ -139,9 +139,15 @@ pub(crate) fn remove_others(folder: &Dir, usual_name: &str, own: &str) -> io::Re
 
 fn drafts(folder: &Dir, usual_name: &str) -> io::Result<Vec<String>> {
     refresh_name(folder, usual_name)?;
+    let is_a_draft = |name: &String| match name.strip_prefix(usual_name).map(str::as_bytes) {
+        Some([]) => true,
+        Some([b'.', number @ ..]) if number.len() != 16 => false,
+        Some([b'.' | b'-', number @ ..]) => number.iter().all(u8::is_ascii_hexdigit),
+        _ => false,
+    };
     let mut names = Vec::new();
     for entry in folder.entries()? {
-        names.extend(entry?.file_name().into_string().ok().filter(|name| name.starts_with(usual_name)));
+        names.extend(entry?.file_name().into_string().ok().filter(is_a_draft));
     }
     Ok(names)
 }
