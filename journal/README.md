@@ -241,6 +241,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Amid jitter, an overloaded port with a shallow buffer sheds some calls to other hosts](bug-a-shallow-overloaded-port-amid-jitter-sheds-other-calls.md) | an independent review |
 | [A folder that is renamed in the instant of a commit can still get the new file](bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file.md) | an independent review |
 | [A server that may not look at its folder's path misses some changes of it](bug-a-server-that-cannot-look-misses-a-mount.md) | an independent review |
+| [Hosts whose file system shares no locks can still meet in one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
 | [The child of a killed process can keep its draft locked](bug-an-orphan-keeps-a-draft-locked.md) | an independent review |
 | [A crowd of transfers wastes most of a slow link whose rate is not known](bug-a-crowd-of-transfers-wastes-a-slow-link.md) | an independent review |
 | [Behind a lasting backlog a waiting message gets a packet far less often than promised](bug-turns-are-rare-behind-a-lasting-backlog.md) | an independent review |
@@ -425,7 +426,6 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [Under LMCache, engines that computed different KV for one model's name shared it](bug-lmcache-shares-kv-between-unlike-engines.md) | reading the code |
 | [Behind a backlog, a message whose turns are lost waits over 500 ms](bug-lost-turns-made-a-message-wait-a-second-round.md) | an independent review |
 | [A push replaced what its server's own host had written after the fence looked](bug-a-push-replaced-what-its-servers-host-had-just-written.md) | an independent review |
-| [Two hosts whose file system shares no locks wrote to one draft](bug-hosts-that-share-no-locks-share-a-draft.md) | an independent review |
 | [On a shared folder, a pull gave an old object, and a commit replaced an archived one](bug-a-shared-folder-was-found-by-remembered-names.md) | an independent review |
 | [A push replaced a later, confirmed one that had gone through another host of a shared folder](bug-a-push-replaced-a-later-one-on-a-shared-folder.md) | reading the code |
 | [A push that had failed in its commit, and was then dropped, still replaced its object](bug-a-dropped-push-that-had-failed-still-committed.md) | an independent review |

@@ -20,7 +20,7 @@ and the draft's name still led to the file that had become the object.
 
 `refresh_name` in `name_cache.rs` has a name looked up again: before each of the fence's looks, before a draft that was left over is looked for, and once a draft is locked.
 FUSE does so for a name that is to be made, so it tries a link that cannot succeed. For NFS it asks for the folder's times and the file's with `AT_STATX_FORCE_SYNC`.
-Nothing is done on ext4, XFS, btrfs, tmpfs or an overlay.
+Nothing is done on a file system that is known to be local.
 
 **It has run only on FUSE**: the tests' own stand-in, and `bindfs` with timeouts of a minute. The kernel that it was tried on has no NFS or SMB, so the two calls for NFS have no test.
 A FUSE daemon with a cache of its own can still give an old answer, which no program can get past.
@@ -40,4 +40,4 @@ On other file systems a push has a name looked up again about eight times, each 
 ## Review
 
 An independent review found that it left [the folders on a path, and a pull's source](bug-a-shared-folder-was-found-by-remembered-names.md), as the client remembered them.
-With processes on several `bindfs` mounts that pass locks on, no commit was lost or mixed. [Where locks are not passed on](bug-hosts-that-share-no-locks-share-a-draft.md) some were. Both are mended.
+With processes on several `bindfs` mounts that pass locks on, no commit was lost or mixed. [Where locks are not passed on](bug-hosts-that-share-no-locks-share-a-draft.md) some were. The first is mended, and the second in part.

@@ -534,6 +534,33 @@ fn a_file_whose_name_only_begins_as_a_drafts_does_is_not_removed() {
     assert!(copy.exists());
 }
 
+/// Another host removes its finished draft and commits. Then a second transfer here gives its own draft that name.
+#[test]
+fn a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft() {
+    let root = TempDir::new().unwrap();
+    let (third, here) = (Folder::open(&root).unwrap(), root.path().to_owned());
+    before_the_next_rename(move || {
+        let folder = Dir::open_ambient_dir(&here, cap_std::ambient_authority())?;
+        let mut gate = Gate::lock(&folder, &usual_name())?;
+        gate.shut_out_rivals(&folder, "")?;
+        fs::write(here.join("file"), "the other host's")?;
+        gate.remove(&folder);
+        let mut draft = third.draft("file", 5)?;
+        draft.write_at(0, b"third")?;
+        before_the_next_rename(fail);
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| draft.commit())).unwrap_err();
+        Ok(())
+    });
+    let _ = filled_draft(&Folder::open(&root).unwrap()).commit();
+    expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "was replaced", || {
+        assert_eq!(
+            fs::read_to_string(root.path().join("file")).unwrap(),
+            "the other host's",
+            "it was replaced"
+        );
+    });
+}
+
 #[test]
 fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
     let root = TempDir::new().unwrap();

@@ -532,6 +532,28 @@ fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
     });
 }
 
+/// Their drafts have one name. Here two names are given to one file instead.
+#[test]
+fn hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, clone] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            drop(clone.draft("a", 2).unwrap());
+            let name_for_the_clone = drafts_of_hosts(here).remove(0);
+            fs::remove_file(&name_for_the_clone).unwrap();
+            let mut earlier = one.draft("a", 2).unwrap();
+            fs::hard_link(&drafts_of_hosts(here)[0], name_for_the_clone).unwrap();
+            let later = written(&clone, "a", b"22");
+            earlier.write_at(0, b"1").unwrap();
+            later.commit().unwrap();
+            expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+            });
+        });
+    });
+}
+
 /// The object is replaced, is new, or is in a new folder.
 #[test]
 fn a_pull_from_a_shared_folder_gets_what_was_just_pushed_through_another_host() {
