@@ -6,6 +6,7 @@
 //!
 //! A commit first gives the draft a [name that belongs to its folder](finished_name), and then renames it by its whole path.
 //! So the call that replaces the object finds nothing once the path leads elsewhere. Rivals keep out while either name is locked.
+//! Where other hosts may share the folder, [locks are not enough](crate::shared_drafts).
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -20,13 +21,15 @@ use rustix::io::Errno;
 
 use crate::commit::{is_withdrawn, publish, start_again};
 use crate::descriptors::{Allowance, is_shortage, patiently};
+use crate::file_systems::may_be_shared;
 use crate::file_times::{is_coarse, wait_out_tick};
 use crate::locked::Locked;
 use crate::message::Ticket;
 use crate::name_cache::refresh_name;
 use crate::place::{Place, version_of};
 use crate::same_folder::within_one_folder;
-use crate::store::if_found;
+use crate::shared_drafts::{Gate, remove_others};
+use crate::store::{again_if_gone, if_found};
 use crate::workload::as_a_commit;
 use crate::{Draft, Version};
 
@@ -36,6 +39,8 @@ pub(crate) struct FileDraft {
     place: Place,
     hidden_name: String,
     file: Locked,
+    /// Only where other hosts may share the folder.
+    gate: Option<Gate>,
     held: u64,
     /// What had the name as this was opened. In a served folder it replaces nothing else, since the fence has seen nothing newer.
     replaces: Option<Version>,
@@ -46,37 +51,41 @@ pub(crate) struct FileDraft {
 
 impl FileDraft {
     pub fn open(place: Place, length: u64) -> io::Result<Self> {
-        let folder = place.folder()?;
+        let folder = place.fresh_folder()?;
         let _allowance = Allowance::take(&folder)?;
         let replaces = version_if_any(&place.replaceable_occupant(&folder)?)?;
         // A hash, since the name itself may already be as long as a name can be.
         let hidden_name =
             format!("{DRAFT_PREFIX}{}", &blake3::hash(place.name.as_encoded_bytes()).to_hex()[..32]);
-        let mut file = match left_over(&folder, &hidden_name)? {
-            Some(file) => file,
-            None => locked(&folder, &hidden_name, create(&folder, &hidden_name)?)?,
+        let cut = |file: &File| {
+            let held = file.metadata()?.len().min(length);
+            file.set_len(held).map(|()| held)
         };
-        // Only now, since no draft can get that name while this one is locked.
-        let finished_name = finished_name(&folder, &hidden_name)?;
-        let finished = left_over(&folder, &finished_name);
-        if finished.is_err() && file.metadata()?.len() == 0 {
-            folder.remove_file(&hidden_name)?;
-        }
-        if let Some(finished) = finished? {
-            folder.rename(&finished_name, &folder, &hidden_name)?;
-            file = finished;
-        }
-        let held = file.metadata()?.len().min(length);
-        file.set_len(held)?;
-        Ok(Self { place, hidden_name, file, held, replaces, has_failed: false, _allowance })
+        let (held, hidden_name, file, gate) = if may_be_shared(&folder) {
+            let opened = Gate::lock(&folder, &hidden_name).and_then(|mut gate| {
+                let (name, file) = open_among_hosts(&folder, &gate, length)?;
+                let held = cut(&file)?;
+                gate.opened_at = file.metadata()?.modified()?;
+                Ok((held, name, file, Some(gate)))
+            });
+            // A rival that commits removes both.
+            if_found(opened)?.ok_or(io::ErrorKind::WouldBlock)?
+        } else {
+            let file = open_on_own_disk(&folder, &hidden_name)?;
+            (cut(&file)?, hidden_name, file, None)
+        };
+        Ok(Self { place, hidden_name, file, gate, held, replaces, has_failed: false, _allowance })
     }
 
     /// The folder to which the path leads now, if this draft is still in it.
     fn folder(&self) -> io::Result<Dir> {
-        match if_found(self.place.folder())? {
-            Some(folder) if is_named(&folder, &self.hidden_name, &self.file)? => Ok(folder),
-            _ => Err(start_again()),
-        }
+        self.if_still_in(self.place.folder())
+    }
+
+    fn if_still_in(&self, folder: io::Result<Dir>) -> io::Result<Dir> {
+        let folder = again_if_gone(folder)?;
+        let is_there = again_if_gone(is_named(&folder, &self.hidden_name, &self.file))?;
+        if is_there { Ok(folder) } else { Err(start_again()) }
     }
 
     /// Makes this the object. The destination is never a path, which a switched link could lead anywhere.
@@ -103,11 +112,22 @@ impl FileDraft {
                     | Errno::XDEV
                     | Errno::ACCESS
                     | Errno::NAMETOOLONG,
-                ) => drop(patiently(|| self.folder())?),
+                ) => {
+                    refresh_name(folder, &self.hidden_name)?;
+                    patiently(|| self.folder())?;
+                }
                 result => return Ok(result?),
             }
         }
         Ok(rename(folder.as_fd(), Path::new(""))?)
+    }
+
+    /// A disk that is full of other hosts' drafts is no reason to give up.
+    fn again_if_room_is_made(&mut self, error: io::Error) -> io::Error {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let Some(gate) = self.gate.as_mut().filter(|_| is_full) else { return error };
+        let is_made = self.place.folder().and_then(|folder| gate.make_room(&folder, &self.hidden_name));
+        if is_made.unwrap_or(false) { start_again() } else { error }
     }
 
     /// Leaves nothing to resume from.
@@ -137,7 +157,9 @@ impl Draft for FileDraft {
     fn write_at(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
         patiently(|| self.folder())
             .map_err(|error| if is_shortage(&error) { start_again() } else { error })?;
-        self.file.write_all_at(piece, offset).inspect_err(|_| self.has_failed = true)?;
+        again_if_gone(self.file.write_all_at(piece, offset))
+            .inspect_err(|_| self.has_failed = true)
+            .map_err(|error| self.again_if_room_is_made(error))?;
         self.held = self.held.max(offset + piece.len() as u64);
         Ok(())
     }
@@ -150,9 +172,11 @@ impl Draft for FileDraft {
         // The kernel's own times are coarse. Only the file's owner may set a finer one.
         let is_stamped = self.file.set_modified(SystemTime::now()).is_ok();
         // The kernel reports a failed write-back once, and keeps the lost pages as if they were on disk.
-        sync(&self.file).inspect_err(|_| self.discard())?;
+        again_if_gone(sync(&self.file))
+            .inspect_err(|_| self.discard())
+            .map_err(|error| self.again_if_room_is_made(error))?;
         if_found(patiently(|| self.place.sync_folders_above(sync)))?.ok_or_else(start_again)?;
-        let new = self.file.metadata()?;
+        let new = again_if_gone(self.file.metadata())?;
         if self.place.is_served() && (!is_stamped || is_coarse(new.mtime_nsec())) {
             wait_out_tick(&*self.file, new.mtime(), new.mtime_nsec());
         }
@@ -162,23 +186,69 @@ impl Draft for FileDraft {
             return Err(start_again());
         }
         let folder = patiently(|| self.folder())?;
-        let finished_name = finished_name(&folder, &self.hidden_name)?;
+        let finished_name = match &self.gate {
+            Some(gate) => gate.unique_name(),
+            None => finished_name(&folder, &self.hidden_name)?,
+        };
         if_found(folder.rename(&self.hidden_name, &folder, &finished_name))?.ok_or_else(start_again)?;
         self.hidden_name = finished_name;
+        if let Some(gate) = &mut self.gate {
+            again_if_gone(patiently(|| gate.shut_out_rivals(&folder, &self.hidden_name)))?;
+        }
         drop(folder);
 
         // The syncs may have taken minutes, so all is looked at again. Whatever can fail, but for one sync, fails now.
         let (folder_to_sync, old, folder) = patiently(|| {
-            let folder = self.folder()?;
+            let folder = self.if_still_in(self.place.fresh_folder())?;
             // While the old file is held, the rename does not have to free its blocks, and so is quick.
-            Ok((folder.open(".")?.into_std(), self.place.replaceable_occupant(&folder)?, folder))
+            Ok((
+                folder.open(".")?.into_std(),
+                again_if_gone(self.place.replaceable_occupant(&folder))?,
+                folder,
+            ))
         })?;
-        if self.place.is_served() && old.is_some() && version_if_any(&old)? != self.replaces {
+        if self.place.is_served() && old.is_some() && again_if_gone(version_if_any(&old))? != self.replaces {
             return Err(start_again());
         }
         publish(|| self.rename(&folder).map(|()| version_of(&new)))?;
+        if let Some(gate) = self.gate.take() {
+            gate.remove(&folder);
+        }
         sync(&folder_to_sync)
     }
+}
+
+fn open_on_own_disk(folder: &Dir, hidden_name: &str) -> io::Result<Locked> {
+    let finished_name = finished_name(folder, hidden_name)?;
+    // An empty one may be another host's gate, without which nobody would know of that host's draft.
+    let before_it_goes = |file: &File| match file.metadata()?.len() {
+        0 => remove_others(folder, hidden_name, &finished_name),
+        _ => Ok(()),
+    };
+    let mut file = match left_over(folder, hidden_name, before_it_goes)? {
+        Some(file) => file,
+        None => locked(folder, hidden_name, create(folder, hidden_name)?)?,
+    };
+    // Only now, since no draft can get that name while this one is locked.
+    let finished = left_over(folder, &finished_name, before_it_goes);
+    if finished.is_err() && file.metadata()?.len() == 0 {
+        folder.remove_file(hidden_name)?;
+    }
+    if let Some(finished) = finished? {
+        folder.rename(&finished_name, folder, hidden_name)?;
+        file = finished;
+    }
+    Ok(file)
+}
+
+fn open_among_hosts(folder: &Dir, gate: &Gate, length: u64) -> io::Result<(String, Locked)> {
+    let name = gate.name_for_this_host(folder)?;
+    if let Some(file) = left_over(folder, &name, |_| Ok(()))? {
+        return Ok((name, file));
+    }
+    let file = locked(folder, &name, create(folder, &name)?)?;
+    gate.resume(folder, &name, &file, length)?;
+    Ok((name, file))
 }
 
 /// No draft in another folder has this name. A draft does not have it from the start, since it could then not be resumed
@@ -192,20 +262,17 @@ fn version_if_any(file: &Option<File>) -> io::Result<Option<Version>> {
 }
 
 /// The draft that an earlier attempt left, locked. Anything else that has its name is removed, and never written to.
-fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
+fn left_over(
+    folder: &Dir,
+    name: &str,
+    once_locked: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<Option<Locked>> {
     refresh_name(folder, name)?;
     let Some(named) = if_found(folder.symlink_metadata(name))? else { return Ok(None) };
     if named.is_file() {
-        let open = |to_write| {
-            let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-            folder.open_with(name, OpenOptions::new().read(true).write(to_write).custom_flags(flags))
-        };
-        let (opened, is_writable) = match open(true) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (open(false), false),
-            opened => (opened, true),
-        };
-        let Some(file) = if_found(opened).map_err(in_the_way(name))? else { return Ok(None) };
-        let file = locked(folder, name, file.into_std())?;
+        let Some((file, is_writable)) = open_plain(folder, name)? else { return Ok(None) };
+        let file = locked(folder, name, file)?;
+        once_locked(&file)?;
         if is_writable && is_ours(folder, &file.metadata()?)? && forget_cached_pages(&file).is_ok() {
             return Ok(Some(file));
         }
@@ -214,7 +281,20 @@ fn left_over(folder: &Dir, name: &str) -> io::Result<Option<Locked>> {
     if_found(folder.remove_file(name)).map(|_| None).map_err(in_the_way(name))
 }
 
-fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
+/// Opens a file without following a link, and says whether it can be written to.
+pub(crate) fn open_plain(folder: &Dir, name: &str) -> io::Result<Option<(File, bool)>> {
+    let open = |to_write| {
+        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+        folder.open_with(name, OpenOptions::new().read(true).write(to_write).custom_flags(flags))
+    };
+    let (opened, is_writable) = match open(true) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (open(false), false),
+        opened => (opened, true),
+    };
+    Ok(if_found(opened).map_err(in_the_way(name))?.map(|file| (file.into_std(), is_writable)))
+}
+
+pub(crate) fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
     move |error| match error.kind() {
         io::ErrorKind::PermissionDenied | io::ErrorKind::IsADirectory => {
             io::Error::new(error.kind(), format!("{name} is in the way of its draft; remove that ({error})"))
@@ -225,7 +305,7 @@ fn in_the_way(name: &str) -> impl Fn(io::Error) -> io::Error {
 
 /// Whether a file has no other name, and the owner and permissions that a new one would get. Only making one tells:
 /// they depend on the mount and on the folder too.
-fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
+pub(crate) fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
     let name = format!("{DRAFT_PREFIX}{:016x}", Ticket::random().0);
     let new = create(folder, &name)?.metadata();
     if_found(folder.remove_file(&name))?;
@@ -234,12 +314,12 @@ fn is_ours(folder: &Dir, file: &Metadata) -> io::Result<bool> {
 }
 
 /// Makes reads come from the disk. A write-back may have failed, and been reported to somebody else.
-fn forget_cached_pages(file: &File) -> io::Result<()> {
+pub(crate) fn forget_cached_pages(file: &File) -> io::Result<()> {
     as_a_commit(|| sync(file))?;
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
-fn create(folder: &Dir, name: &str) -> io::Result<File> {
+pub(crate) fn create(folder: &Dir, name: &str) -> io::Result<File> {
     match folder.open_with(name, OpenOptions::new().read(true).write(true).create_new(true)) {
         // A rival was quicker.
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(io::ErrorKind::WouldBlock.into()),
@@ -247,14 +327,14 @@ fn create(folder: &Dir, name: &str) -> io::Result<File> {
     }
 }
 
-fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
+pub(crate) fn locked(folder: &Dir, name: &str, file: File) -> io::Result<Locked> {
     let file = Locked::new(file)?;
     // Whoever had the lock until now may have made this file the object.
     refresh_name(folder, name)?;
     if is_named(folder, name, &file)? { Ok(file) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
+pub(crate) fn is_named(folder: &Dir, name: &str, file: &File) -> io::Result<bool> {
     let (named, ours) = (if_found(folder.symlink_metadata(name))?, file.metadata()?);
     Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (ours.dev(), ours.ino())))
 }

@@ -503,6 +503,64 @@ fn a_draft_keeps_rivals_out_until_it_is_the_object_and_they_leave_nothing_behind
     assert_eq!(fs::read_dir(&root).unwrap().count(), 1);
 }
 
+/// The name of the first draft of "file".
+fn usual_name() -> String {
+    format!("{DRAFT_PREFIX}{}", &blake3::hash(b"file").to_hex()[..32])
+}
+
+/// Otherwise the next to open one finds no gate, and the other host's commit replaces its object.
+#[test]
+fn whoever_takes_another_hosts_gate_removes_that_hosts_draft_even_if_it_must_then_wait() {
+    let root = TempDir::new().unwrap();
+    let (rival, gate) = (Folder::open(&root).unwrap(), root.path().join(usual_name()));
+    before_the_next_rename(move || {
+        let draft = gate.with_extension("0123456789abcdef");
+        fs::write(&draft, "the other host's")?;
+        fs::write(&gate, "")?;
+        assert_eq!(rival.draft("file", 3).err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
+        assert!(gate.exists() || !draft.exists());
+        Ok(())
+    });
+    filled_draft(&Folder::open(&root).unwrap()).commit().unwrap();
+}
+
+#[test]
+fn a_file_whose_name_only_begins_as_a_drafts_does_is_not_removed() {
+    let root = TempDir::new().unwrap();
+    let (folder, copy) = (Folder::open(&root).unwrap(), root.path().join(usual_name() + ".bak"));
+    fs::write(&copy, "kept").unwrap();
+    drop(folder.draft("file", 3).unwrap());
+    filled_draft(&folder).commit().unwrap();
+    assert!(copy.exists());
+}
+
+/// Another host removes its finished draft and commits. Then a second transfer here gives its own draft that name.
+#[test]
+fn a_commit_that_is_held_while_another_host_commits_does_not_rename_a_third_transfers_draft() {
+    let root = TempDir::new().unwrap();
+    let (third, here) = (Folder::open(&root).unwrap(), root.path().to_owned());
+    before_the_next_rename(move || {
+        let folder = Dir::open_ambient_dir(&here, cap_std::ambient_authority())?;
+        let mut gate = Gate::lock(&folder, &usual_name())?;
+        gate.shut_out_rivals(&folder, "")?;
+        fs::write(here.join("file"), "the other host's")?;
+        gate.remove(&folder);
+        let mut draft = third.draft("file", 5)?;
+        draft.write_at(0, b"third")?;
+        before_the_next_rename(fail);
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| draft.commit())).unwrap_err();
+        Ok(())
+    });
+    let _ = filled_draft(&Folder::open(&root).unwrap()).commit();
+    expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "was replaced", || {
+        assert_eq!(
+            fs::read_to_string(root.path().join("file")).unwrap(),
+            "the other host's",
+            "it was replaced"
+        );
+    });
+}
+
 #[test]
 fn a_commit_that_dies_just_before_its_rename_is_resumed_and_leaves_nothing_behind() {
     let root = TempDir::new().unwrap();

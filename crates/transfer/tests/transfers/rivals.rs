@@ -3,14 +3,17 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use lanebreak_test_support::{expect_failure, in_own_network};
 use lanebreak_transfer::{Draft, Transfer};
 
 use crate::address::own_address;
-use crate::remote_file::RemoteFile;
+use crate::remote_file::{RemoteFile, Request};
 use crate::*;
 
 const LENGTH: usize = 40 * MB;
@@ -334,15 +337,285 @@ fn hosts_of_a_shared_folder_that_keep_their_locks_to_themselves_commit_no_mix() 
         with_a_shared_folder(|here, mounted| {
             let [near, far] = [here, mounted].map(|path| Folder::open(path).unwrap());
             let mut earlier = far.draft("a", 2).unwrap();
-            expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
-                let Ok(mut later) = near.draft("a", 2) else { return };
-                later.write_at(0, b"22").unwrap();
-                let _ = earlier.write_at(0, b"1");
-                if later.commit().is_ok() {
-                    assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+            let Ok(mut later) = near.draft("a", 2) else { return };
+            later.write_at(0, b"22").unwrap();
+            let _ = earlier.write_at(0, b"1");
+            if later.commit().is_ok() {
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
+            }
+        });
+    });
+}
+
+fn written(folder: &Folder, name: &str, bytes: &[u8]) -> Box<dyn Draft> {
+    let mut draft = folder.draft(name, bytes.len() as u64).unwrap();
+    draft.write_at(0, bytes).unwrap();
+    draft
+}
+
+#[test]
+fn of_two_hosts_that_mount_a_shared_folder_without_locks_the_first_to_commit_wins_and_no_draft_is_left() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            let (winner, loser) = (written(&one, "a", b"11"), written(&other, "a", b"22"));
+            winner.commit().unwrap();
+            assert_eq!(loser.commit().unwrap_err().kind(), io::ErrorKind::StaleNetworkFileHandle);
+            assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "11");
+            assert_eq!(fs::read_dir(here).unwrap().count(), 1);
+        });
+    });
+}
+
+/// The rival has the folder by a mount or on its own disk, and opens its draft before the commit or during it.
+#[test]
+fn a_commit_to_a_shared_folder_that_is_held_at_its_rename_does_not_replace_another_hosts() {
+    in_own_network(|| {
+        for (is_mounted, is_early) in [(true, true), (true, false), (false, true), (false, false)] {
+            with_a_shared_folder(|here, mounted| {
+                let rival = Folder::open(if is_mounted { mounted } else { here }).unwrap();
+                let mut early = is_early.then(|| written(&rival, "a", b"22"));
+                let (tell, told) = std::sync::mpsc::channel();
+                let held = RemoteFile::mount_with(File::open(here).unwrap(), move |name| {
+                    if name == c"a" {
+                        let draft = early.take().unwrap_or_else(|| written(&rival, "a", b"22"));
+                        tell.send(draft.commit().is_ok()).unwrap();
+                    }
+                })
+                .unwrap();
+                let has_won = written(&Folder::open(held.path()).unwrap(), "a", b"11").commit().is_ok();
+                assert_ne!(has_won, told.try_recv().unwrap(), "mounted: {is_mounted}, early: {is_early}");
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), if has_won { "11" } else { "22" });
+            });
+        }
+    });
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_keeps_its_own_host_out_and_is_resumed_by_any_host() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            let first = written(&one, "a", b"begun");
+            assert_eq!(one.draft("a", 9).err().unwrap().kind(), io::ErrorKind::WouldBlock);
+            drop(first);
+            for folder in [&one, &other, &one] {
+                let (mut draft, mut held) = (folder.draft("a", 9).unwrap(), [0; 5]);
+                draft.read_at(0, &mut held).unwrap();
+                assert_eq!((draft.held(), &held), (5, b"begun"));
+            }
+        });
+    });
+}
+
+/// Those of hosts that mount the folder. The gate has no dot but its first.
+fn drafts_of_hosts(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some()).collect()
+}
+
+/// Runs a test with a new file system. Use it in a mount namespace of the test's own.
+fn with_a_mount(kind: &str, options: &str, test: impl FnOnce(&Path)) {
+    let there = TempDir::new().unwrap();
+    let mount = Command::new("mount").args(["-t", kind, "-o", options, kind]).arg(there.path()).status();
+    if !mount.is_ok_and(|status| status.success()) {
+        return lanebreak_test_support::skip("it needs to mount");
+    }
+    test(there.path());
+    Command::new("umount").arg("--lazy").arg(there.path()).status().unwrap();
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_starts_again_if_a_daemon_that_works_by_paths_cannot_find_it() {
+    in_own_network(|| {
+        for is_at_its_commit in [false, true] {
+            let there = TempDir::new().unwrap();
+            let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), |request| {
+                matches!(request, Request::Use(file) if file.metadata().unwrap().nlink() == 0)
+                    .then_some(libc::ENOENT)
+            }) else {
+                return;
+            };
+            let mut loser = written(&Folder::open(mounted.path()).unwrap(), "a", b"11");
+            written(&folder(&there), "a", b"22").commit().unwrap();
+            let result = if is_at_its_commit { loser.commit() } else { loser.write_at(0, b"1") };
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StaleNetworkFileHandle);
+        }
+    });
+}
+
+/// As SMB does.
+#[test]
+fn a_push_arrives_in_a_shared_folder_whose_server_replaces_no_file_that_is_open() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let at_server = there.path().canonicalize().unwrap();
+        let Some(mounted) = RemoteFile::mount_refusing(File::open(&there).unwrap(), move |request| {
+            let Request::RenameTo(name) = request else { return None };
+            let name = name.to_str().unwrap();
+            let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let mut open = descriptors.flat_map(|descriptor| fs::read_link(descriptor.path()));
+            open.any(|path| path.ends_with(name) && !path.starts_with(&at_server)).then_some(libc::EACCES)
+        }) else {
+            return;
+        };
+        written(&Folder::open(mounted.path()).unwrap(), "file", b"new").commit().unwrap();
+        assert_eq!(fs::read_to_string(there.path().join("file")).unwrap(), "new");
+        assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn a_draft_in_a_shared_folder_is_removed_once_it_has_lain_for_a_minute_and_its_writer_resumes_from_the_copy()
+{
+    in_own_network(|| {
+        for (seconds, drafts) in [(0, 2), (120, 1)] {
+            with_a_shared_folder(|here, mounted| {
+                let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+                let [one, other] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+                let slow = written(&one, "a", b"begun");
+                let written_at = SystemTime::now() - Duration::from_secs(seconds);
+                File::open(&drafts_of_hosts(here)[0]).unwrap().set_modified(written_at).unwrap();
+                drop(other.draft("a", 5).unwrap());
+                assert_eq!(drafts_of_hosts(here).len(), drafts);
+                if let Err(error) = slow.commit() {
+                    assert_eq!(error.kind(), io::ErrorKind::StaleNetworkFileHandle);
+                    one.draft("a", 5).unwrap().commit().unwrap();
                 }
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "begun");
+            });
+        }
+    });
+}
+
+/// The first draft is too long to be copied, or is copied. Its host mounts the folder, or has it on its own disk.
+#[test]
+fn a_push_that_moves_to_another_host_of_a_shared_folder_needs_room_for_one_draft_only() {
+    in_own_network(|| {
+        for (begun, is_mounted) in [(700_000, true), (400_000, true), (700_000, false)] {
+            with_a_mount("tmpfs", "size=1m", |here| {
+                // The stand-in keeps every file open, so it frees those that have no name.
+                let mount = || {
+                    let (mut seen, pool) = (Vec::new(), here.to_owned());
+                    RemoteFile::mount_refusing(File::open(here).unwrap(), move |_| {
+                        seen.retain(|file: &File| {
+                            file.metadata().unwrap().nlink() > 0 || file.set_len(0).is_err()
+                        });
+                        let paths = fs::read_dir(&pool).unwrap().map(|entry| entry.unwrap().path());
+                        seen.extend(paths.flat_map(|path| File::options().write(true).open(path)));
+                        seen.sort_by_key(|file| file.metadata().unwrap().ino());
+                        seen.dedup_by_key(|file| file.metadata().unwrap().ino());
+                        None
+                    })
+                };
+                let (Some(one), Some(other)) = (mount(), mount()) else { return };
+                let whole = object(800_000, 1);
+                let first = Folder::open(if is_mounted { one.path() } else { here.into() }).unwrap();
+                drop(written(&first, "a", &whole[..begun]));
+                let (server, client) = (serve(Folder::open(other.path()).unwrap()), bind(builder()));
+                client.push(server.address(), "a", whole.clone()).wait().unwrap();
+                assert!(fs::read(here.join("a")).unwrap() == whole);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_file_system_that_is_known_to_be_local_is_not_taken_for_a_shared_folder() {
+    in_own_network(|| {
+        with_a_mount("ramfs", "rw", |here| {
+            let _draft = written(&Folder::open(here).unwrap(), "a", b"new");
+            assert_eq!(fs::read_dir(here).unwrap().count(), 1, "it has a gate, and lists its folder");
+        });
+    });
+}
+
+/// Their drafts have one name. Here two names are given to one file instead.
+#[test]
+fn hosts_of_a_shared_folder_that_have_one_boot_id_commit_no_mix() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            let other_mount = RemoteFile::mount(File::open(here).unwrap()).unwrap();
+            let [one, clone] = [mounted, &other_mount.path()].map(|path| Folder::open(path).unwrap());
+            drop(clone.draft("a", 2).unwrap());
+            let name_for_the_clone = drafts_of_hosts(here).remove(0);
+            fs::remove_file(&name_for_the_clone).unwrap();
+            let mut earlier = one.draft("a", 2).unwrap();
+            fs::hard_link(&drafts_of_hosts(here)[0], name_for_the_clone).unwrap();
+            let later = written(&clone, "a", b"22");
+            earlier.write_at(0, b"1").unwrap();
+            later.commit().unwrap();
+            expect_failure("bug-hosts-that-share-no-locks-share-a-draft", "it is a mix", || {
+                assert_eq!(fs::read_to_string(here.join("a")).unwrap(), "22", "it is a mix");
             });
         });
+    });
+}
+
+/// The object is replaced, is new, or is in a new folder.
+#[test]
+fn a_pull_from_a_shared_folder_gets_what_was_just_pushed_through_another_host() {
+    in_own_network(|| {
+        with_a_shared_folder(|here, mounted| {
+            fs::write(here.join("old"), "old").unwrap();
+            let [near, far] = [here, mounted].map(|path| serve(Folder::open(path).unwrap()));
+            let client = bind(builder());
+            for name in ["old", "new", "inner/new"] {
+                let _ = client.pull(far.address(), name).wait();
+                client.push(near.address(), name, "pushed").wait().unwrap();
+                assert_eq!(client.pull(far.address(), name).wait().unwrap(), "pushed", "{name}");
+            }
+        });
+    });
+}
+
+#[test]
+fn a_folder_that_another_host_of_a_shared_folder_has_renamed_keeps_its_file() {
+    in_own_network(|| {
+        for (served, name) in [(".", "step/a"), ("step", "a")] {
+            for is_during in [false, true] {
+                with_a_shared_folder(|here, mounted| {
+                    fs::create_dir(here.join("step")).unwrap();
+                    fs::write(here.join("step/a"), "archived").unwrap();
+                    let far = Folder::open(mounted.join(served)).unwrap();
+                    far.version(name).unwrap();
+                    let early = is_during.then(|| written(&far, name, b"new"));
+                    fs::rename(here.join("step"), here.join("archive")).unwrap();
+                    fs::create_dir(here.join("step")).unwrap();
+                    let _ = early.map_or_else(|| far.draft(name, 0), Ok).and_then(|draft| draft.commit());
+                    let kept = fs::read_to_string(here.join("archive/a")).unwrap();
+                    assert_eq!(kept, "archived", "{name}, during: {is_during}");
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_folder_that_another_host_of_a_shared_folder_renames_in_the_instant_of_a_commit_keeps_its_file() {
+    in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let [step, archive] = ["step", "archive"].map(|name| there.path().join(name));
+        fs::create_dir(&step).unwrap();
+        fs::write(step.join("a"), "archived").unwrap();
+        let archived = archive.join("a");
+        let Some(mounted) = RemoteFile::mount_with(File::open(&there).unwrap(), move |name| {
+            if name == c"a" {
+                fs::rename(&step, &archive).unwrap();
+            }
+        }) else {
+            return;
+        };
+        let _ = written(&Folder::open(mounted.path()).unwrap(), "step/a", b"new").commit();
+        expect_failure(
+            "bug-a-folder-renamed-in-the-instant-of-a-commit-gets-the-file",
+            "it is replaced",
+            || {
+                assert_eq!(fs::read_to_string(&archived).unwrap(), "archived", "it is replaced");
+            },
+        );
     });
 }
 
