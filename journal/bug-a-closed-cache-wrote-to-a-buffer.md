@@ -14,14 +14,20 @@ One thread of Python was in `get_into`, and another closed the `Cache`. In 4 of 
 
 ## Fix
 
-`close` waits for a poll of a load that is under way, and each later poll fails its batch.
+`close` waits for a poll of a load that is under way, and each later poll fails its key.
 
 ## Test
 
 In `crates/cache/tests/cache.rs`:
 
-    cargo test -p lanebreak-cache --test cache once_the_client_has_closed
+    cargo test -p lanebreak-cache --test cache -- once_the_client_has_closed within_the_poll
 
 ## Cost
 
-Two atomic operations for each poll of a load, not measured. A batch that is cut by `close` loses the hits that it had from that server so far. In Rust, `close` would hang if a buffer's method or a waker called it from within that poll.
+A few atomic operations for each poll of a load, not measured.
+
+## Review
+
+An independent review saw the test fail without the fix, and found that the fix could hang: `close` waited for itself if a buffer's destructor or method called it from within the poll.
+So would a waker, since a poll reads the socket. The wait now covers only each value's call, so a batch keeps the hits that it had, and its buffers are dropped outside the wait.
+A `close` from within such a poll ends the calls, but does not wait for the polls under way. Python runs no code there.

@@ -97,6 +97,37 @@ async fn a_value_that_has_arrived_is_not_written_to_its_buffer_once_the_client_h
 }
 
 #[tokio::test]
+async fn a_client_may_be_closed_from_within_the_poll_of_a_load() {
+    struct Closing([u8; 100], Arc<Client>);
+
+    impl AsMut<[u8]> for Closing {
+        fn as_mut(&mut self) -> &mut [u8] {
+            self.1.close();
+            &mut self.0
+        }
+    }
+
+    impl Drop for Closing {
+        fn drop(&mut self) {
+            self.1.close();
+        }
+    }
+
+    let (server, keys) = (server("127.0.0.1:0", MB), keys(2));
+    store(&client(&[&server]), &keys[..1], 100).await;
+    // The buffer of a hit is used, and that of a miss only dropped.
+    for key in keys {
+        let (client, (ended, end)) = (Arc::new(client(&[&server])), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(client.get([(key, Closing([0; 100], client.clone()))]));
+            ended.send(())
+        });
+        end.recv_timeout(Duration::from_secs(10)).expect("the close waits for itself");
+    }
+}
+
+#[tokio::test]
 async fn one_client_can_load_a_whole_cache_at_once_though_it_has_one_lane_thread() {
     let server = Server::new(100 * MB).serve(builder(), Some(1)).bind("127.0.0.1:0").unwrap();
     let options = Options { timeout: Duration::from_secs(1), streams: Some(1) };

@@ -113,7 +113,7 @@ impl Client {
     }
 
     /// Ends every call under way. When this returns, no buffer is read or written any more.
-    /// So it waits for a [`get`](Self::get) that is being polled, and must not be called from within that poll.
+    /// Only a waker or a buffer that calls this from within the poll of a load cannot wait for the polls under way.
     pub fn close(&self) {
         self.streams.close();
     }

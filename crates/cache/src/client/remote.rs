@@ -70,7 +70,7 @@ impl Remote {
             .into_iter()
             .zip(lengths)
             .map(|((key, buffer), length)| self.fill(Bytes::copy_from_slice(key.as_ref()), buffer, length));
-        Ok(self.streams.unless_closed(in_window(loads.collect(), largest)).await?)
+        Ok(in_window(loads.collect(), largest).await)
     }
 
     pub async fn load<K: AsRef<[u8]>>(&self, batch: Batch<K, ()>) -> Answers<Option<Bytes>> {
@@ -143,19 +143,19 @@ impl Remote {
         mut buffer: B,
         length: usize,
     ) -> Result<Option<B>, Error> {
-        if length == 0 || length != buffer.capacity_bytes() {
+        if length == 0 || length != self.streams.unless_closed(async { buffer.capacity_bytes() }).await? {
             return Ok(None);
         }
         let stream = self.streams.next();
         let load_into = async |buffer| {
             let (lease, returned) = Lease::new(buffer);
-            let loaded = self.attempt(|| stream.call_into(&self.name, wire::GET, key.clone(), lease)).await;
-            let loaded = loaded.map(|(_lease, length)| length);
-            (loaded, returned.await.expect("a lease always returns its buffer"))
+            let load = self.attempt(|| stream.call_into(&self.name, wire::GET, key.clone(), lease));
+            let loaded = self.streams.unless_closed(load).await?.map(|(_lease, length)| length);
+            Ok::<_, CallError>((loaded, returned.await.expect("a lease always returns its buffer")))
         };
-        let (mut loaded, mut buffer) = load_into(buffer).await;
+        let (mut loaded, mut buffer) = load_into(buffer).await?;
         if loaded.as_ref().is_err_and(means_restarted) {
-            (loaded, buffer) = load_into(buffer).await;
+            (loaded, buffer) = load_into(buffer).await?;
         }
         // The value may have been evicted or replaced since it was looked up.
         match loaded {

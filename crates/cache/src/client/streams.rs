@@ -1,12 +1,13 @@
 //! The client's endpoints. One pair of endpoints moves bulk on one thread at each end, so a link that is faster than
 //! a thread needs several. They divide the link's rate, and so together grant no more than one endpoint would.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::pin::pin;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{PoisonError, RwLock};
+use std::sync::RwLock;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -24,8 +25,22 @@ pub(super) struct Streams {
     pub short_calls: Endpoint,
     endpoints: Vec<Endpoint>,
     turn: AtomicUsize,
-    /// Only `close` writes it.
-    is_closed: RwLock<bool>,
+    is_closed: AtomicBool,
+    /// Read during each poll of a load. Only `close` writes it.
+    polls: RwLock<()>,
+}
+
+thread_local! {
+    static IS_POLLING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Marks this thread as polling a load, and holds whether it was before.
+struct Polling(bool);
+
+impl Drop for Polling {
+    fn drop(&mut self) {
+        IS_POLLING.set(self.0);
+    }
 }
 
 impl Streams {
@@ -50,7 +65,8 @@ impl Streams {
         let endpoints: Vec<_> = std::iter::repeat_with(bind).take(count).collect::<Result<_, _>>()?;
         let timeout = options.timeout.min(MAX_TIMEOUT);
         let short_calls = endpoints[0].with_timeout(timeout);
-        Ok(Self { timeout, short_calls, endpoints, turn: AtomicUsize::new(0), is_closed: false.into() })
+        let (turn, is_closed, polls) = Default::default();
+        Ok(Self { timeout, short_calls, endpoints, turn, is_closed, polls })
     }
 
     /// Each in turn.
@@ -60,15 +76,22 @@ impl Streams {
 
     pub fn close(&self) {
         self.endpoints.iter().for_each(Endpoint::close);
-        *self.is_closed.write().unwrap_or_else(PoisonError::into_inner) = true;
+        self.is_closed.store(true, SeqCst);
+        // A poll may read the socket, and so run any waker or destructor. It must not wait for itself.
+        if !IS_POLLING.get() {
+            drop(self.polls.write());
+        }
     }
 
-    /// A short value is copied into its buffer by whoever polls its call. So `close` waits for a poll of `loads`, and
+    /// A short value is copied into its buffer by whoever polls its call. So `close` waits for a poll of `load`, and
     /// allows no other.
-    pub async fn unless_closed<T>(&self, loads: impl Future<Output = T>) -> Result<T, CallError> {
-        let mut loads = pin!(loads);
-        poll_fn(|context| match self.is_closed.try_read() {
-            Ok(is_closed) if !*is_closed => loads.as_mut().poll(context).map(Ok),
+    pub async fn unless_closed<T>(&self, load: impl Future<Output = T>) -> Result<T, CallError> {
+        let mut load = pin!(load);
+        poll_fn(|context| match self.polls.try_read() {
+            Ok(_reading) if !self.is_closed.load(SeqCst) => {
+                let _polling = Polling(IS_POLLING.replace(true));
+                load.as_mut().poll(context).map(Ok)
+            }
             _ => Poll::Ready(Err(CallError { peer: None, failure: Failure::Unknown(Doubt::Closed) })),
         })
         .await
