@@ -31,3 +31,14 @@ In `crates/python/tests/test_handlers.py`:
 ## Cost
 
 One more object for each request to an event loop, and one more frame for a coroutine. Not measured.
+
+## Review
+
+An independent review saw each test fail without its fix, and found two cases that were left.
+
+- A task that is cancelled before it begins holds its request for as long as the program holds that task. Its stream then never went back to the queue, and `drain` hung. The task's end now gives the request up.
+- A generator could begin after `close`, if the thread that ends streams was slow to get a core. Starting a request now checks that its endpoint is open.
+
+Their tests:
+
+    scripts/test-python -k 'keeps_a_task or generator_does_not_begin'

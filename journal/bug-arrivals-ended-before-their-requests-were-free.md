@@ -24,3 +24,8 @@ Everybody who closes a source waits for its buffers.
 ## Cost
 
 None.
+
+## Review
+
+An independent review saw the test fail without the fix, and by reading found no deadlock. A second closer may hold the GIL while it waits for the first, but that one waits only for the lanes, which never take the GIL.
+No lock is held while an export ends or `on_return` runs, and the wait runs no handler of a signal.

@@ -180,16 +180,20 @@ class _Server:
         for _ in range(_REQUESTS_PER_TURN):
             if not (polled := self._inbox.poll(self._reactor.bell, self._token)):
                 return
-            number, taken = polled
-            method, handler = self._handlers[number]
-            # A task may begin long after it was made, or never. So it starts its request itself.
-            if taken.is_stream:
-                _streams.start_task(method, handler, taken)
-            elif self._is_coroutine(number):
-                asyncio.create_task(self._run_in_task(method, handler, taken))
-            else:
-                self._run_now(method, handler, taken)
+            self._dispatch(*polled)
         self._reactor.bell.ring(self._token)
+
+    def _dispatch(self, number: int, taken: _native.Taken) -> None:
+        """A task may begin long after it was made, or never. So it starts its request itself."""
+        method, handler = self._handlers[number]
+        if taken.is_stream:
+            task = _streams.start_task(method, handler, taken)
+        elif self._is_coroutine(number):
+            task = asyncio.create_task(self._run_in_task(method, handler, taken))
+        else:
+            return self._run_now(method, handler, taken)
+        # One that was cancelled before it began would hold its request for as long as anybody holds it.
+        task.add_done_callback(lambda _: taken.give_up())
 
     def _run_now(self, method: Method, handler: Callable[[Request], Any], taken: _native.Taken) -> None:
         if not (started := taken.start()):

@@ -58,10 +58,11 @@ def _pour(method: Method, items: Items, outlet: Outlet) -> None:
         report(method, error, outlet)
 
 
-def start_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:
+def start_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> "asyncio.Task[None]":
     task = asyncio.create_task(_pour_in_task(method, handler, taken))
     _tasks.add(task)
     task.add_done_callback(_tasks.discard)
+    return task
 
 
 async def _pour_in_task(method: Method, handler: Callable[[Request], Any], taken: Taken) -> None:

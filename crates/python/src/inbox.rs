@@ -49,7 +49,7 @@ impl Waiting {
     }
 }
 
-/// A request that an event loop has taken, and not yet started. If this is dropped, a call is "not executed".
+/// A request that an event loop has taken, and not yet started. Dropping this gives it up.
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Taken {
     waiting: ThisProcess<Mutex<Option<Waiting>>>,
@@ -58,12 +58,8 @@ pub struct Taken {
 }
 
 impl Drop for Taken {
-    /// An open stream cannot be refused, and to fail it would say that its generator had run. So it waits again.
     fn drop(&mut self) {
-        let waiting = self.waiting.get().ok().and_then(|waiting| lock(waiting).take());
-        if let (Some(stream @ Waiting::Stream(_)), Some(queue)) = (waiting, self.queue.upgrade()) {
-            queue.put(self.number, stream);
-        }
+        self.give_up();
     }
 }
 
@@ -77,7 +73,18 @@ impl Taken {
     /// `None` if it is too late to.
     fn start(&self, py: Python<'_>) -> PyResult<Option<(Request, Duty)>> {
         let waiting = lock(self.waiting.get()?).take();
-        waiting.and_then(|waiting| waiting.start(py)).transpose()
+        // A stream hears of the close only later, on another thread.
+        let is_open = self.queue.upgrade().is_some_and(|queue| !lock(&queue.state).closed);
+        waiting.filter(|_| is_open).and_then(|waiting| waiting.start(py)).transpose()
+    }
+
+    /// Unless it has started, a call is "not executed". An open stream cannot be refused, and to fail it would say that
+    /// its generator had run. So it waits again.
+    fn give_up(&self) {
+        let waiting = self.waiting.get().ok().and_then(|waiting| lock(waiting).take());
+        if let (Some(stream @ Waiting::Stream(_)), Some(queue)) = (waiting, self.queue.upgrade()) {
+            queue.put(self.number, stream);
+        }
     }
 }
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from support import run_python
+from support import eventually, run_python
 
 import lanebreak
 from lanebreak import errors
@@ -172,6 +172,66 @@ def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
 def test_a_coroutine_does_not_begin_once_its_endpoint_has_closed(client):
     begun, _ = begun_after_one_that(lambda server, _: server.close(), lambda peer: client.call(peer, "work"))
     assert len(begun) == 1
+
+
+def test_a_generator_does_not_begin_once_its_endpoint_has_closed():
+    program = """
+        import asyncio, contextlib, lanebreak, os, time
+
+        async def work(_):
+            begun.append(True)
+            # The thread that ends the streams gets no core for now.
+            core = [min(os.sched_getaffinity(0))]
+            for thread in [0, *streams_threads]:
+                os.sched_setaffinity(thread, core)
+            for thread in streams_threads:
+                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+            streams_threads.clear()
+            server.close()
+            closed.set()
+            yield b""
+
+        async def main():
+            global server
+            server = lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work})
+            while not streams_threads:
+                for thread in os.listdir("/proc/self/task"):
+                    with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/comm") as name:
+                        streams_threads.extend([int(thread)] * (name.read() == "lb-streams\\n"))
+            with lanebreak.Endpoint() as client:
+                streams = [client.stream(server.address, "work") for _ in range(5)]
+                time.sleep(0.2)
+                await closed.wait()
+            print(len(begun), flush=True)
+
+        begun, streams_threads, closed = [], [], asyncio.Event()
+        asyncio.run(main())
+    """
+    assert run_python(program) == "1\n"
+
+
+def test_a_drain_ends_though_the_program_keeps_a_task_that_it_cancelled_before_its_stream_began():
+    cancelled = []
+
+    async def work(_):
+        return b"done"
+
+    def cancel_the_first(loop, coroutine, **keywords):
+        task = asyncio.Task(coroutine, loop=loop, **keywords)
+        if coroutine.__name__ == "_pour_in_task" and not cancelled:
+            cancelled.append(task)
+            task.cancel()
+        return task
+
+    async def main():
+        asyncio.get_running_loop().set_task_factory(cancel_the_first)
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": lanebreak.long_running(work)}) as endpoint:
+            call = asyncio.create_task(endpoint.long_call(endpoint.address, "work"))
+            await asyncio.to_thread(eventually, lambda: cancelled)
+            await asyncio.wait_for(endpoint.drain(), 20)
+            await asyncio.gather(call, return_exceptions=True)
+
+    asyncio.run(main())
 
 
 def test_an_endpoint_serves_though_its_first_handler_was_refused(client):
