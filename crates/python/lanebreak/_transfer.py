@@ -113,7 +113,7 @@ async def _outcome_despite(
     except Unsynced:
         asyncio.get_running_loop().call_soon(cancel_again)
         raise
-    except Error:
+    except (Error, OSError):
         raise cancelled from None
     asyncio.get_running_loop().call_soon(cancel_again)
     return result

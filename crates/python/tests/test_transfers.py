@@ -1,8 +1,10 @@
 """Transfers to and from memory and files, against Python and `lanebreak serve`."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +15,7 @@ from conftest import BINARY
 from support import can_resize, pattern
 
 import lanebreak
-from lanebreak import errors
+from lanebreak import _transfer, errors
 
 OBJECT = pattern(20_000_000)
 
@@ -136,3 +138,33 @@ def test_pushes_go_on_when_a_server_with_a_slow_disk_drains_and_is_back_at_once(
     # Only a server that is back within 1.5 s is no error, and a crowded host may take longer.
     for began, ended in silences:
         assert any(back - went > 1.5 and went < ended and began < back for went, back in absences)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="a cancellation cannot be deferred")
+def test_a_push_is_cancelled_though_its_file_failed_after_it_had_asked_to_commit():
+    class Push(contextlib.nullcontext):
+        """Its commit was turned down, and it is reading its file again."""
+
+        is_cancelled = False
+
+        def __enter__(self):
+            return self
+
+        def poll(self, *_):
+            return self.is_cancelled
+
+        def cancel(self):
+            self.is_cancelled = True
+            return True
+
+        def result(self):
+            raise OSError("the disk has failed")
+
+    async def main():
+        task = asyncio.create_task(_transfer.Transfer(Push).finish())
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    asyncio.run(main())
