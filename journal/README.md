@@ -411,6 +411,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A coroutine began after its deadline, or was said to have run though it never began](bug-a-coroutine-began-late-or-was-said-to-have-run.md) | an independent review |
 | [In Python, arrivals that another thread closed ended before their requests were free](bug-arrivals-ended-before-their-requests-were-free.md) | an independent review |
 | [In Python, a file's error swallowed the cancellation of a push](bug-an-oserror-swallowed-a-cancellation.md) | an independent review |
+| [In Python, a call that was refused for a mistake never returned its `Lent` message](bug-a-refused-call-kept-a-lent-message.md) | an independent review |
 | [A cache's client wrote to a buffer after it had closed](bug-a-closed-cache-wrote-to-a-buffer.md) | an independent review |
 | [In Python, a second reader could pass an item that was then lost, and find the stream complete](bug-a-second-reader-passed-a-lost-item.md) | an independent review |
 | [A draining server committed a push that had been cancelled](bug-a-draining-server-committed-a-cancelled-push.md) | an independent review |

@@ -103,7 +103,7 @@ impl CacheClient {
         #[pyo3(from_py_with = listed)] keys: Vec<String>,
         #[pyo3(from_py_with = listed)] buffers: Vec<Bound<'_, PyAny>>,
     ) -> PyResult<Operation> {
-        let (client, mut loans) = (self.open()?, Loans::default());
+        let (mut loans, client) = (Loans::of(&buffers), self.open()?);
         let values = pair(keys, buffers, |buffer| loans.payload(buffer))?;
         let work = ask(client, values.len(), |client| async move { client.set(values).await });
         Ok(batch(loans, work, |()| true))

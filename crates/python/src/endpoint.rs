@@ -113,7 +113,7 @@ impl Endpoint {
     }
 
     fn call(&self, peer: Target, method: Method, request: Object, terms: Terms) -> PyResult<Operation> {
-        let mut loans = Loans::default();
+        let mut loans = Loans::of([&request]);
         let call = self.on(terms)?.call(peer.hedged(), method.0, loans.payload(&request)?);
         Ok(one(loans, Some(method.1), call, message::view))
     }
@@ -126,7 +126,7 @@ impl Endpoint {
         into: Object,
         terms: Terms,
     ) -> PyResult<Operation> {
-        let mut loans = Loans::default();
+        let mut loans = Loans::of([&request]);
         let (request, room) = (loans.payload(&request)?, loans.scatter(&into)?);
         let call = self.on(terms)?.call_into(&*peer.0, method.0, request, room);
         Ok(one(loans, Some(method.1), async { call.await.map(filled_bytes) }, |py, bytes| {
@@ -160,7 +160,8 @@ impl Endpoint {
     }
 
     fn step_into(&self, calls: Vec<(Peer, Method, Object, Object)>, terms: Terms) -> PyResult<Operation> {
-        let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
+        let mut loans = Loans::of(calls.iter().map(|(.., request, _)| request));
+        let endpoint = self.on(terms)?;
         let buffers =
             calls.iter().map(|(.., request, into)| Ok((loans.payload(request)?, loans.scatter(into)?)));
         let buffers = buffers.collect::<PyResult<Vec<_>>>()?;
@@ -176,7 +177,7 @@ impl Endpoint {
     }
 
     fn send(&self, peer: Peer, method: Method, message: Object, terms: Terms) -> PyResult<Operation> {
-        let mut loans = Loans::default();
+        let mut loans = Loans::of([&message]);
         let call = self.on(terms)?.send(&*peer.0, method.0, loans.payload(&message)?);
         let call = CancelOnDrop(call);
         Ok(one(loans, Some(method.1), async { (&mut { call }.0).await }, nothing))
@@ -251,7 +252,8 @@ impl Endpoint {
     }
 
     fn start_step(&self, calls: Calls, terms: Terms) -> PyResult<(Step, Loans, Vec<Name>)> {
-        let (endpoint, mut loans) = (self.on(terms)?, Loans::default());
+        let mut loans = Loans::of(calls.iter().map(|(.., request)| request));
+        let endpoint = self.on(terms)?;
         // A mistake in any call must stop the step before the first has left.
         let checked = calls
             .iter()

@@ -109,7 +109,7 @@ impl Responder {
 #[pymethods]
 impl Responder {
     fn respond(&self, response: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
-        let response = response.map_or(Ok("".into()), |response| Loans::default().payload(response))?;
+        let response = response.map_or(Ok("".into()), |response| Loans::of([response]).payload(response))?;
         self.answer(|responder| responder.respond_gathered(response))
     }
 

@@ -114,7 +114,7 @@ fn stream_timeout(seconds: f64) -> PyResult<Duration> {
 
 /// A copy, so that a generator may fill the same buffer again. `None` if it is longer than an item may be.
 pub fn copy_of(message: &Bound<'_, PyAny>) -> PyResult<Option<Bytes>> {
-    let mut loans = Loans::default();
+    let mut loans = Loans::of([message]);
     let payload = Some(loans.payload(message)?).filter(|payload| payload.len() <= MAX_MESSAGE_BYTES);
     let copy = payload.map(|payload| payload.pieces().concat().into());
     loans.settle(message.py());

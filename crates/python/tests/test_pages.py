@@ -118,6 +118,26 @@ def test_a_lent_message_comes_back_even_if_it_cannot_be_sent(client):
     eventually(returned.is_set)
 
 
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        lambda client, lent: client.call(client.address, "echo", lent, timeout=3),
+        lambda client, lent: client.send(client.address, "echo", lent, timeout=0),
+        lambda client, lent: client.step([(client.address, "echo", lent)], timeout=-1),
+        lambda client, lent: client.step([(client.address, "echo", each) for each in ["text", lent]]),
+        lambda client, lent: client.step_into([(client.address, "echo", lent, bytearray(1))], timeout=3),
+        lambda client, lent: client.step_into([(client.address, "echo", each, b"") for each in [b"", lent]]),
+        lambda client, lent: lanebreak.Cache([client.address]).set(["a", "b"], ["text", lent]),
+    ],
+)
+def test_a_lent_message_comes_back_from_a_call_that_is_refused_for_another_mistake(client, mistake):
+    returned = threading.Semaphore(0)
+    with pytest.raises((TypeError, ValueError, BufferError)):
+        mistake(client, Lent(b"message", returned.release))
+    assert returned.acquire(timeout=10)
+    assert not returned.acquire(timeout=0.05)
+
+
 def test_a_cycle_through_pages_is_collected():
     class Pool(bytearray):
         pass
