@@ -18,7 +18,7 @@ The loop started up to 64 requests, and made a task for each. Starting is where 
 
 ## Fix
 
-The task of a coroutine function or a generator starts its request itself, just before the handler's first line. A plain function still runs at once, and has then begun, even if it returns an awaitable.
+Each request has a task, which starts it just before the handler's first line.
 
 If the task is cancelled before that, a call is *not executed*. A stream is already open and cannot be refused, so it goes back to the queue, like one that has just arrived.
 
@@ -30,15 +30,17 @@ In `crates/python/tests/test_handlers.py`:
 
 ## Cost
 
-One more object for each request to an event loop, and one more frame for a coroutine. Not measured.
+A plain function now takes a task too, and one more turn of the loop. An endpoint that called itself 2,000 times took 51 to 55 us of its loop's processor time for each call to one, against 39 to 41 before the review.
+For a coroutine it took 53 to 54 us, against 46 to 48. Those are three runs each of a test build, on a busy machine, and not in turn. The guide's figures for asyncio are older.
 
 ## Review
 
-An independent review saw each test fail without its fix, and found two cases that were left.
+An independent review saw each test fail without its fix, and found more cases that were left.
 
 - A task that is cancelled before it begins holds its request for as long as the program holds that task. Its stream then never went back to the queue, and `drain` hung. The task's end now gives the request up.
 - A generator could begin after `close`, if the thread that ends streams was slow to get a core. Starting a request now checks that its endpoint is open.
+- A plain function that returns a coroutine, as a `lambda` or a decorator does, still ran at once, and its coroutine began late or never: four one-way messages of five were lost. Nothing tells such a function from another before it is called, so every handler now runs in a task.
 
 Their tests:
 
-    scripts/test-python -k 'keeps_a_task or generator_does_not_begin'
+    scripts/test-python -k 'keeps_a_task or generator_does_not_begin or behind_a_plain'

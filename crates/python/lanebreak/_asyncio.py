@@ -5,7 +5,7 @@ import contextlib
 import inspect
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping
-from functools import cache, wraps
+from functools import wraps
 from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar
 
 from . import _calls, _native, _streams
@@ -65,8 +65,8 @@ def _as_they_arrive(
 class AsyncEndpoint(BaseEndpoint[AsyncHandler]):
     """`Endpoint` for asyncio: the same methods, as coroutines. Cancelling one cancels its calls.
 
-    Handlers run on the loop that was running when the first was given. A coroutine or a generator gets a task,
-    which is cancelled if its caller gives up. A plain function runs at once, and must not block.
+    Handlers run on the loop that was running when the first was given. Each request gets a task, which is
+    cancelled if its caller gives up. A plain function must not block.
     """
 
     def __init__(
@@ -158,16 +158,11 @@ class _Each(AsyncGenerator[T, None]):
         self._source.close()
 
 
-def _is_coroutine_function(handler: AsyncHandler) -> bool:
-    return inspect.iscoroutinefunction(handler) or inspect.iscoroutinefunction(type(handler).__call__)
-
-
 class _Server:
     """Takes requests from the inbox to their handlers, on the running loop."""
 
     def __init__(self, inbox: _native.Inbox, handlers: dict[int, tuple[Method, AsyncHandler]]) -> None:
         self._inbox, self._handlers = inbox, handlers
-        self._is_coroutine = cache(lambda number: _is_coroutine_function(handlers[number][1]))
         self._reactor = Reactor.running()
         self._token = self._reactor.token()
         self._reactor.listen(self._token, self._take_requests)
@@ -188,38 +183,32 @@ class _Server:
         method, handler = self._handlers[number]
         if taken.is_stream:
             task = _streams.start_task(method, handler, taken)
-        elif self._is_coroutine(number):
-            task = asyncio.create_task(self._run_in_task(method, handler, taken))
         else:
-            return self._run_now(method, handler, taken)
+            task = asyncio.create_task(self._run_in_task(method, handler, taken))
         # One that was cancelled before it began would hold its request for as long as anybody holds it.
         task.add_done_callback(lambda _: taken.give_up())
-
-    def _run_now(self, method: Method, handler: Callable[[Request], Any], taken: _native.Taken) -> None:
-        if not (started := taken.start()):
-            return
-        request, responder = started
-        try:
-            response = handler(request)
-            if inspect.isawaitable(response):
-                self._answer_later(method, asyncio.ensure_future(response), responder)
-            else:
-                responder.respond(response)
-        except BaseException as error:
-            report(method, error, responder)
-            # As in any callback, these stop the loop. If it runs again, the reactor takes requests again.
-            if isinstance(error, INTERRUPTS):
-                raise
 
     async def _run_in_task(
         self, method: Method, handler: Callable[[Request], Any], taken: _native.Taken
     ) -> Any:
+        """A plain function runs here too, so that a coroutine which it returns begins with it."""
         if not (started := taken.start()):
             return None
         (request, responder), task = started, asyncio.current_task()
         assert task
+        try:
+            response = handler(request)
+            if not inspect.isawaitable(response):
+                return responder.respond(response)
+        except BaseException as error:
+            report(method, error, responder)
+            if not isinstance(error, INTERRUPTS):
+                return None
+            # As in any task, these stop the loop. They have been logged already.
+            task.add_done_callback(asyncio.Task.exception)
+            raise
         self._answer_later(method, task, responder)
-        return await handler(request)
+        return await response
 
     def _answer_later(
         self, method: Method, task: "asyncio.Future[Message | None]", responder: _native.Responder
@@ -241,7 +230,7 @@ class _Server:
                 task.cancel()
                 self._reactor.forget(token)
 
-        # Through the bell even if it is cancelled already: the handler counts as run, so its task must begin.
+        # Through the bell even if it is cancelled already: the handler counts as run, so it must begin.
         token = self._reactor.token()
         self._reactor.listen(token, cancel_if_given_up)
         task.add_done_callback(answer)

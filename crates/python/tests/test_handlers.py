@@ -146,7 +146,13 @@ def as_an_object(handler):
     return Service()
 
 
-@pytest.mark.parametrize("shape", [lambda handler: handler, partial, as_an_object, lanebreak.long_running])
+def behind_a_plain_function(handler):
+    return lambda request: handler(request)
+
+
+@pytest.mark.parametrize(
+    "shape", [lambda handler: handler, partial, as_an_object, behind_a_plain_function, lanebreak.long_running]
+)
 def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the_loop(client, shape):
     def compute(_, request):
         time.sleep(request.time_left + 0.3)
@@ -156,15 +162,22 @@ def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the
     assert min(begun) > 0
 
 
-@pytest.mark.parametrize("how", ["send", "call", "long_call"])
-def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
+@pytest.mark.parametrize(
+    ("how", "shape"),
+    [
+        ("send", partial),
+        ("call", partial),
+        ("send", behind_a_plain_function),
+        ("long_call", lanebreak.long_running),
+    ],
+)
+def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how, shape):
     def stop(*_):
         # As a program does that shuts down in its own way.
         for task in asyncio.all_tasks():
             if task.get_coro().__name__ != "main":
                 task.cancel()
 
-    shape = lanebreak.long_running if how == "long_call" else partial
     begun, results = begun_after_one_that(stop, lambda peer: getattr(client, how)(peer, "work", b""), shape)
     assert sum(not isinstance(it, errors.NotExecuted | errors.OutcomeUnknown) for it in results) == len(begun)
 
