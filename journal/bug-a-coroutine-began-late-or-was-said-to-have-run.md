@@ -40,6 +40,7 @@ An independent review saw each test fail without its fix, and found more cases t
 - A task that is cancelled before it begins holds its request for as long as the program holds that task. Its stream then never went back to the queue, and `drain` hung. The task's end now gives the request up.
 - A generator could begin after `close`, if the thread that ends streams was slow to get a core. Starting a request now checks that its endpoint is open.
 - A plain function that returns a coroutine, as a `lambda` or a decorator does, still ran at once, and its coroutine began late or never: four one-way messages of five were lost. Nothing tells such a function from another before it is called, so every handler now runs in a task.
+- A generator could begin just after its deadline, before the timer had ended its stream. Starting a stream now reads the clock, on threads too, and its client times out.
 
 Their tests:
 

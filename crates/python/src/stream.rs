@@ -3,7 +3,7 @@
 //! A stream that a peer opens waits in the inbox like a request. Python then runs its generator into an [`Outlet`].
 
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
@@ -153,9 +153,10 @@ pub struct Pending {
 }
 
 impl Pending {
-    /// What to run its generator with, unless its client has given up.
+    /// What to run its generator with, unless its client has given up or its deadline has passed.
     pub fn start(self, py: Python<'_>) -> Option<PyResult<(Request, Outlet)>> {
-        let ending = Some(self.opening.ending.clone()).filter(|ending| !ending.is_closed())?;
+        let Opening { ending, deadline, .. } = &self.opening;
+        let ending = Some(ending.clone()).filter(|ending| !ending.is_closed() && !has_passed(*deadline))?;
         let outlet = Outlet(ThisProcess::new((Arc::new(self.responses.into()), ending)));
         Some(Request::of_stream(py, self.body, self.opening).map(|request| (request, outlet)))
     }
@@ -171,7 +172,16 @@ async fn hand_over(exchange: Exchange, queue: Arc<Queue>, number: usize) -> Resu
     }
     let opening = Opening { peer, metadata, deadline, ending };
     queue.put(number, Waiting::Stream(Box::new(Pending { body, opening, responses })));
-    Ok(result.recv().await.unwrap_or_else(|| Err("the handler was stopped".into()))?)
+    match result.recv().await {
+        Some(result) => Ok(result?),
+        // It may never have begun, and an error would say that it had. Its timer is about to end it.
+        None if has_passed(deadline) => std::future::pending().await,
+        None => Err("the handler was stopped".into()),
+    }
+}
+
+fn has_passed(deadline: Option<Instant>) -> bool {
+    deadline.is_some_and(|deadline| deadline <= Instant::now())
 }
 
 /// Where a generator's items go.

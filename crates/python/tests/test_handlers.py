@@ -223,6 +223,30 @@ def test_a_generator_does_not_begin_once_its_endpoint_has_closed():
     assert run_python(program) == "1\n"
 
 
+def test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends_it(client):
+    async def work(request):
+        begun.append(request.time_left)
+        time.sleep(max(request.time_left - 0.02, 0))
+        until = time.monotonic() + request.time_left + 0.000_3
+        while time.monotonic() < until:
+            pass
+        yield b""
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work}) as server:
+            streams = [client.stream(server.address, "work", timeout=t) for t in [0.2] + [0.199_5] * 4]
+            time.sleep(0.1)
+            await asyncio.sleep(0.2)
+            for stream in streams:
+                stream.close()
+
+    # By chance a deadline may pass between a start and the first line. If only the timer stops them, a dozen are late.
+    begun = []
+    for _ in range(8):
+        asyncio.run(main())
+    assert begun.count(0) < 6
+
+
 def test_a_drain_ends_though_the_program_keeps_a_task_that_it_cancelled_before_its_stream_began():
     cancelled = []
 
