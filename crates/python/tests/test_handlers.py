@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from support import run_python
+from support import eventually, run_python
 
 import lanebreak
 from lanebreak import errors
@@ -146,7 +146,13 @@ def as_an_object(handler):
     return Service()
 
 
-@pytest.mark.parametrize("shape", [lambda handler: handler, partial, as_an_object, lanebreak.long_running])
+def behind_a_plain_function(handler):
+    return lambda request: handler(request)
+
+
+@pytest.mark.parametrize(
+    "shape", [lambda handler: handler, partial, as_an_object, behind_a_plain_function, lanebreak.long_running]
+)
 def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the_loop(client, shape):
     def compute(_, request):
         time.sleep(request.time_left + 0.3)
@@ -156,15 +162,22 @@ def test_a_coroutine_does_not_begin_after_its_deadline_behind_one_that_holds_the
     assert min(begun) > 0
 
 
-@pytest.mark.parametrize("how", ["send", "call", "long_call"])
-def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
+@pytest.mark.parametrize(
+    ("how", "shape"),
+    [
+        ("send", partial),
+        ("call", partial),
+        ("send", behind_a_plain_function),
+        ("long_call", lanebreak.long_running),
+    ],
+)
+def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how, shape):
     def stop(*_):
         # As a program does that shuts down in its own way.
         for task in asyncio.all_tasks():
             if task.get_coro().__name__ != "main":
                 task.cancel()
 
-    shape = lanebreak.long_running if how == "long_call" else partial
     begun, results = begun_after_one_that(stop, lambda peer: getattr(client, how)(peer, "work", b""), shape)
     assert sum(not isinstance(it, errors.NotExecuted | errors.OutcomeUnknown) for it in results) == len(begun)
 
@@ -172,6 +185,90 @@ def test_a_coroutine_that_never_began_is_not_said_to_have_run(client, how):
 def test_a_coroutine_does_not_begin_once_its_endpoint_has_closed(client):
     begun, _ = begun_after_one_that(lambda server, _: server.close(), lambda peer: client.call(peer, "work"))
     assert len(begun) == 1
+
+
+def test_a_generator_does_not_begin_once_its_endpoint_has_closed():
+    program = """
+        import asyncio, contextlib, lanebreak, os, time
+
+        async def work(_):
+            begun.append(True)
+            # The thread that ends the streams gets no core for now.
+            core = [min(os.sched_getaffinity(0))]
+            for thread in [0, *streams_threads]:
+                os.sched_setaffinity(thread, core)
+            for thread in streams_threads:
+                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+            streams_threads.clear()
+            server.close()
+            closed.set()
+            yield b""
+
+        async def main():
+            global server
+            server = lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work})
+            while not streams_threads:
+                for thread in os.listdir("/proc/self/task"):
+                    with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/comm") as name:
+                        streams_threads.extend([int(thread)] * (name.read() == "lb-streams\\n"))
+            with lanebreak.Endpoint() as client:
+                streams = [client.stream(server.address, "work") for _ in range(5)]
+                time.sleep(0.2)
+                await closed.wait()
+            print(len(begun), flush=True)
+
+        begun, streams_threads, closed = [], [], asyncio.Event()
+        asyncio.run(main())
+    """
+    assert run_python(program) == "1\n"
+
+
+def test_a_generator_does_not_begin_between_its_deadline_and_the_timer_that_ends_it(client):
+    async def work(request):
+        begun.append(request.time_left)
+        time.sleep(max(request.time_left - 0.02, 0))
+        until = time.monotonic() + request.time_left + 0.000_3
+        while time.monotonic() < until:
+            pass
+        yield b""
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": work}) as server:
+            streams = [client.stream(server.address, "work", timeout=t) for t in [0.2] + [0.199_5] * 4]
+            time.sleep(0.1)
+            await asyncio.sleep(0.2)
+            for stream in streams:
+                stream.close()
+
+    # By chance a deadline may pass between a start and the first line. If only the timer stops them, a dozen are late.
+    begun = []
+    for _ in range(8):
+        asyncio.run(main())
+    assert begun.count(0) < 6
+
+
+def test_a_drain_ends_though_the_program_keeps_a_task_that_it_cancelled_before_its_stream_began():
+    cancelled = []
+
+    async def work(_):
+        return b"done"
+
+    def cancel_the_first(loop, coroutine, **keywords):
+        task = asyncio.Task(coroutine, loop=loop, **keywords)
+        if coroutine.__name__ == "_pour_in_task" and not cancelled:
+            cancelled.append(task)
+            task.cancel()
+        return task
+
+    async def main():
+        asyncio.get_running_loop().set_task_factory(cancel_the_first)
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"work": lanebreak.long_running(work)}) as endpoint:
+            call = asyncio.create_task(endpoint.long_call(endpoint.address, "work"))
+            await asyncio.to_thread(eventually, lambda: cancelled)
+            await asyncio.wait_for(endpoint.drain(), 20)
+            await asyncio.gather(call, return_exceptions=True)
+
+    asyncio.run(main())
 
 
 def test_an_endpoint_serves_though_its_first_handler_was_refused(client):
