@@ -29,4 +29,4 @@ From then on the error no longer names the refusal, such as a drain or a wrong k
 ## Review
 
 An independent review undid the fix, and the test failed. It read the streams' client, which says "not executed" only of its first call.
-A cache's client repeats a call whose session was lost, and gives the second call's error, which may be "not executed". That was left, since [its guide](../docs/cache.md) says of any failed store or delete that it may have happened.
+A cache's client made [the same mistake](bug-a-caches-change-that-ran-was-called-not-executed.md), which is mended too.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::maybe_done;
-use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
+use lanebreak::{Builder, Bytes, Endpoint, Handler, Key, Outcome};
 use lanebreak_cache::{Client, Error, Options, Server};
 
 const MB: usize = 1_000_000;
@@ -194,6 +194,32 @@ async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
     assert_eq!(load(&client, &keys, 50_000).await, vec![Ok(false); 9]);
     store(&client, &keys[..2], 50_000).await;
     assert_eq!(load(&client, &keys[..2], 50_000).await, vec![Ok(true); 2]);
+}
+
+#[tokio::test]
+async fn a_change_that_ran_before_a_restart_is_not_called_not_executed() {
+    for change in ["set", "delete", "clear"] {
+        let (sender, jobs) = std::sync::mpsc::channel();
+        let first = (Server::new(MB).serve(builder(), Some(1)))
+            .handle_others(Handler::queued(move |job| sender.send(job).unwrap()))
+            .bind(address::own_address())
+            .unwrap();
+        let client = client(&[&first]);
+        let restart = std::thread::spawn(move || {
+            let running = jobs.recv().unwrap().start().unwrap();
+            first.close();
+            // It has no handlers, and so refuses the second attempt.
+            (running, builder().bind(first.address()).unwrap())
+        });
+        let result = match change {
+            "set" => client.set([("key", "value")]).await.remove(0),
+            "delete" => client.delete(["key"]).await.remove(0).map(drop),
+            _ => client.clear().await,
+        };
+        let is_unknown = matches!(&result, Err(Error::Call(error)) if error.outcome() == Outcome::Unknown);
+        assert!(is_unknown, "{change}: {result:?}");
+        restart.join().unwrap();
+    }
 }
 
 #[tokio::test]

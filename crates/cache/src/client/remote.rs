@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use lanebreak::internal::EndpointExt;
-use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Payload, ReceiveBuffer};
+use lanebreak::{Call, CallError, Doubt, Failure, Fault, Method, Outcome, Payload, ReceiveBuffer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::health::Health;
@@ -110,8 +110,11 @@ impl Remote {
         (list, count): (Bytes, usize),
         read: fn([u8; N]) -> T,
     ) -> Result<Vec<T>, Error> {
-        let response =
-            self.persist(|| self.streams.short_calls.call(&self.name, method, list.clone())).await?;
+        let call = || self.streams.short_calls.call(&self.name, method, list.clone());
+        let response = match method {
+            wire::DELETE | wire::CLEAR => self.change(call).await?,
+            _ => self.persist(call).await?,
+        };
         if response.len() != N * count {
             return Err(Error::NotACache(self.name.clone()));
         }
@@ -123,7 +126,7 @@ impl Remote {
             return Err(Error::EmptyValue);
         }
         let stream = self.streams.next();
-        self.persist(|| stream.call(&self.name, ticket, value.clone())).await?;
+        self.change(|| stream.call(&self.name, ticket, value.clone())).await?;
         Ok(())
     }
 
@@ -169,6 +172,15 @@ impl Remote {
     async fn persist(&self, call: impl Fn() -> Call) -> Result<Bytes, CallError> {
         match self.attempt(&call).await {
             Err(error) if means_restarted(&error) => self.attempt(&call).await,
+            result => result,
+        }
+    }
+
+    /// The same for a call that changes a value. The first attempt may have run, though the second did not.
+    async fn change(&self, call: impl Fn() -> Call) -> Result<Bytes, CallError> {
+        match self.attempt(&call).await {
+            Err(first) if means_restarted(&first) => (self.attempt(&call).await)
+                .map_err(|second| if second.outcome() == Outcome::NotExecuted { first } else { second }),
             result => result,
         }
     }
