@@ -420,6 +420,7 @@ The [README](../README.md#known-issues) ranks them. A name such as `known-3` is 
 | [A cache that was forked anew stored a value under another's key](bug-a-cache-that-was-forked-anew-stored-a-value-under-anothers-key.md) | an independent review |
 | [A push that went on to replace its object was called "not executed"](bug-a-push-that-committed-was-called-not-executed.md) | an independent review |
 | [A store or delete that a cache had run was called "not executed"](bug-a-caches-change-that-ran-was-called-not-executed.md) | an independent review |
+| [A cache that was bound after a fork stored nothing](bug-a-cache-that-was-bound-after-a-fork-stored-nothing.md) | an independent review |
 | [A store that was busy at a push's commit failed the push](bug-a-busy-store-failed-a-push-at-its-commit.md) | an independent review |
 | [A push whose cancellation was lost said nothing when it was dropped](bug-a-push-whose-cancellation-was-lost-said-nothing-when-dropped.md) | an independent review |
 | [The tail of a long request was held back until its handler had no time](bug-the-tail-of-a-long-request-was-held-back.md) | an independent review |

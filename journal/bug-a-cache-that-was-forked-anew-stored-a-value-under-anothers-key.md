@@ -14,7 +14,7 @@ Tickets count up from a random start. [An earlier fix](bug-cache-value-under-ano
 
 ## Fix
 
-`Server::serve` begins the tickets anew if another process drew their start.
+An offer begins the tickets anew if another process drew their start.
 
 ## Test
 
@@ -28,4 +28,4 @@ None.
 
 ## Review
 
-An independent review undid the fix, and the test failed. By its reading, `serve` must itself be called after the fork, since it starts the threads that store. Otherwise the children share their tickets, but store nothing.
+An independent review undid the fix, and the test failed. The check was then in `serve`, which may [itself be called before the fork](bug-a-cache-that-was-bound-after-a-fork-stored-nothing.md).

@@ -341,6 +341,31 @@ fn a_ticket_names_nothing_at_a_server_that_was_forked_anew() {
     });
 }
 
+#[test]
+fn servers_forked_from_one_builder_store_values_and_share_no_tickets() {
+    use std::io::{Read, Write};
+
+    use lanebreak_test_support::{forked_child_finishes, in_own_process};
+    in_own_process(|| {
+        let mut serving = Some(Server::new(MB).serve(builder(), Some(1)));
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        let tickets = [(); 2].map(|()| {
+            assert!(forked_child_finishes(|| {
+                let server = serving.take().unwrap().bind("127.0.0.1:0").unwrap();
+                let ticket = server.call(server.address(), "cache.offer", "\0\x01a").wait().unwrap();
+                writer.write_all(&ticket).unwrap();
+                let ticket = lanebreak::Method(u64::from_be_bytes(ticket[..].try_into().unwrap()));
+                server.call(server.address(), ticket, "value").wait().unwrap();
+                assert_eq!(server.call(server.address(), "cache.get", "a").wait().unwrap(), "value");
+            }));
+            let mut ticket = [0; 8];
+            reader.read_exact(&mut ticket).unwrap();
+            ticket
+        });
+        assert_ne!(tickets[0], tickets[1]);
+    });
+}
+
 #[tokio::test]
 async fn of_a_key_that_a_batch_stores_twice_the_last_value_stays() {
     let server = server("127.0.0.1:0", 100 * MB);

@@ -8,6 +8,7 @@
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
+use lanebreak::internal::Process;
 use memmap2::{Advice, MmapMut};
 
 /// The largest burst that finds all its memory ready.
@@ -20,7 +21,11 @@ const PAGE_BYTES: usize = 4_096;
 const IDLE_AFTER: Duration = Duration::from_millis(200);
 
 /// The thread ends when this is dropped.
-pub(super) struct Headroom(Sender<usize>);
+pub(super) struct Headroom {
+    reports: Sender<usize>,
+    /// The one that has the thread. In a child of `fork`, reports would pile up.
+    process: Process,
+}
 
 impl Headroom {
     pub fn start(capacity_bytes: usize) -> Self {
@@ -29,12 +34,14 @@ impl Headroom {
         let _ = std::thread::Builder::new()
             .name("lb-headroom".into())
             .spawn(move || keep(capacity_bytes, reports));
-        Self(sender)
+        Self { reports: sender, process: Process::current() }
     }
 
     /// Tells how much of the capacity is free now.
     pub fn report(&self, free_bytes: usize) {
-        let _ = self.0.send(free_bytes);
+        if self.process == Process::current() {
+            let _ = self.reports.send(free_bytes);
+        }
     }
 }
 

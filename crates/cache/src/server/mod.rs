@@ -44,7 +44,6 @@ impl Server {
     ///
     /// By default there is a lane thread for every four cores, up to eight. They sleep when they have no work.
     pub fn serve(&self, builder: Builder, lane_threads: Option<usize>) -> Builder {
-        lock(&self.0.tickets).renew_if_forked();
         let serve = |method: fn(&Cache, Request) -> Reply| {
             let cache = self.0.clone();
             move |request| method(&cache, request)
@@ -91,6 +90,7 @@ impl Cache {
     fn offer(&self, request: Request) -> Reply {
         let keys = wire::read_keys(request.body())?;
         let mut tickets = lock(&self.tickets);
+        tickets.renew_if_forked();
         Ok(keys.iter().flat_map(|key| tickets.issue(request.peer(), key).0.to_be_bytes()).collect())
     }
 

@@ -138,3 +138,15 @@ fn a_list_of_keys_that_is_cut_short_is_refused() {
     assert!(wire::read_keys(&list[..list.len() - 1]).is_err());
     assert!(wire::read_keys(&list[..1]).is_err());
 }
+
+#[test]
+fn a_child_of_fork_keeps_no_reports_for_a_thread_that_it_lacks() {
+    lanebreak_test_support::in_own_process(|| {
+        let headroom = Headroom::start(0);
+        assert!(lanebreak_test_support::forked_child_finishes(|| {
+            let region = Region::new(ALLOCATOR);
+            (0..100_000).for_each(|_| headroom.report(0));
+            assert_eq!(region.change().bytes_allocated, 0);
+        }));
+    });
+}

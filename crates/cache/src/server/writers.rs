@@ -4,14 +4,30 @@
 //! request, that could be many times the cache's capacity.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
 
+use lanebreak::internal::Process;
 use lanebreak::{Handler, Job, Request};
 
 use super::{Reply, lock};
 
 /// The threads end when the handler is dropped. If none can be started, every request is refused.
 pub(super) fn handler(threads: usize, write: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Handler {
+    let (write, process) = (Arc::new(write), Process::current());
+    let sender = start(threads, write.clone());
+    // The endpoint may be bound in a child of `fork`, which has none of its parent's threads.
+    let sender = LazyLock::new(move || {
+        if process == Process::current() {
+            return sender;
+        }
+        // One of those may have held the channel's lock.
+        std::mem::forget(sender);
+        start(threads, write)
+    });
+    Handler::queued(move |job| drop(sender.send(job)))
+}
+
+fn start(threads: usize, write: Arc<impl Fn(Request) -> Reply + Send + Sync + 'static>) -> mpsc::Sender<Job> {
     let (sender, jobs) = mpsc::channel::<Job>();
     let shared = Arc::new((Mutex::new(jobs), write));
     for shared in std::iter::repeat_n(shared, threads) {
@@ -23,5 +39,5 @@ pub(super) fn handler(threads: usize, write: impl Fn(Request) -> Reply + Send + 
             }
         });
     }
-    Handler::queued(move |job| drop(sender.send(job)))
+    sender
 }
