@@ -241,11 +241,12 @@ fn a_long_request_that_waited_for_a_successor_and_whose_chunks_are_late_is_not_e
     });
 }
 
-/// Rule O4. It gets no grant, and a round trip of 20 ms brings the verdict too late. Returns how the call ends, if its
+/// Rule O4. It gets no grant, and the round trip brings the verdict too late. Returns how the call ends, if its
 /// server stands still from `alive_ms` on.
-fn run_out_of_time_in_a_long_request(timeout_ms: u32, alive_ms: u32) -> Failure {
+fn run_out_of_time_in_a_long_request(rtt: Duration, timeout_ms: u32, alive_ms: u32) -> Failure {
     let mut network = Network::new(2);
-    network.script = Box::new(|packet| if packet.bytes[0] == kind::GRANT { vec![] } else { vec![10 * MS] });
+    network.script =
+        Box::new(move |packet| if packet.bytes[0] == kind::GRANT { vec![] } else { vec![rtt / 2] });
     (0..10).for_each(|_| network.echo(0, 1, 10));
     let call = NewCall { timeout: timeout_ms * MS, ..network.new_call(1, ECHO, payload(100_000)) };
     let (call, _) = network.start(0, call);
@@ -257,10 +258,21 @@ fn run_out_of_time_in_a_long_request(timeout_ms: u32, alive_ms: u32) -> Failure 
 #[test]
 fn a_long_request_that_runs_out_of_time_blames_its_server_only_if_that_is_silent() {
     for timeout_ms in (500..1_000).step_by(30) {
-        let end = |alive_ms| run_out_of_time_in_a_long_request(timeout_ms, alive_ms);
+        let end = |alive_ms| run_out_of_time_in_a_long_request(20 * MS, timeout_ms, alive_ms);
         assert_eq!(end(timeout_ms), Failure::NotExecuted(Refusal::Expired), "of {timeout_ms} ms");
         assert_eq!(end(0), Failure::NotExecuted(Refusal::Unreachable), "of {timeout_ms} ms");
         assert_eq!(end(timeout_ms - 300), Failure::NotExecuted(Refusal::Unreachable), "of {timeout_ms} ms");
+    }
+}
+
+#[test]
+fn a_long_request_that_runs_out_of_time_does_not_blame_a_server_that_is_far_away() {
+    for rtt in [50, 80, 100, 150, 200, 280].map(|ms| ms * MS) {
+        for timeout_ms in (300..1_900).step_by(37) {
+            let end = |alive_ms| run_out_of_time_in_a_long_request(rtt, timeout_ms, alive_ms);
+            assert_eq!(end(timeout_ms), Failure::NotExecuted(Refusal::Expired), "{rtt:?}, {timeout_ms} ms");
+            assert_eq!(end(0), Failure::NotExecuted(Refusal::Unreachable), "{rtt:?}, {timeout_ms} ms");
+        }
     }
 }
 

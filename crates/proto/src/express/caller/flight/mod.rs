@@ -171,7 +171,9 @@ impl Flight {
     /// How the call ends if its deadline comes before its server's word (rule O4). A server that still answers would have
     /// given the same reason a round trip later.
     pub fn timed_out(&self, session: &Session) -> Failure {
-        let is_answering = session.proven_at >= Some(self.started_at.max(self.deadline - MAX_RTO));
+        // A probe's answer, the longest wait until the next probe, and that one's answer.
+        let proof_lasts = session.rtt + MAX_RTO + session.rtt;
+        let is_answering = session.proven_at >= Some(self.started_at.max(self.deadline - proof_lasts));
         match self.cancelled.clone().filter(|_| self.is_cut_short) {
             Some(why) if is_answering => Failure::NotExecuted(why),
             Some(_) => Failure::NotExecuted(Refusal::Unreachable),
