@@ -23,7 +23,7 @@ A commit that no withdrawal can reach counts as withdrawn. The endpoint sets a f
 
 In `crates/transfer/tests/transfers/cancels.rs` and `crates/proto/src/tests/calls.rs`:
 
-    cargo test -p lanebreak-transfer --test transfers -- a_push_that_is_cancelled_ a_drain_lets withdrawals_do_not
+    cargo test -p lanebreak-transfer --test transfers -- a_push_that_is_cancelled_ a_drain_lets withdrawals_do_not a_push_whose_commit_a
     cargo test -p lanebreak-proto an_exempt_method
 
 ## Cost
@@ -36,3 +36,8 @@ Withdrawals can make a drain last its full two seconds.
 The first fix set the flag as the drain began. An independent review found that this broke P29: a commit that had begun, and that nobody had cancelled, was stopped, and its push failed unless a successor came.
 The review added the two seconds, and replaced the test that expected the stop with `a_drain_lets_a_commit_that_has_begun_finish`.
 It undid the flag, the two seconds, their end and the removal of metadata, one at a time, and a test failed each time.
+
+A second review could not break that. Its unit test failed without the exemption, and the commands' tests of drains pass.
+While four callers sent withdrawals of 8 bytes to 200 KB without a pause, a drain ended after 1.95 s, on one lane thread and on three. It refused all 400 other calls, with metadata or without, and ran no other handler.
+No push replaced its object that was cancelled at one of 40 moments from 0 to 2.3 s into a drain. It added [two tests](tests-that-were-replaced.md#a-commit-in-a-drain) that a stopped push goes on.
+By reading, a member that sends only part of a "withdrawal" of several packets just in time can hold a drain for one more call's time. A push's withdrawal is one packet.

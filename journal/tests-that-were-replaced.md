@@ -83,6 +83,20 @@ Their first replacements took any digest of files after the commit. That was wea
 
 With a digest that depended on where a blob lies, each of these failed, and the first replacements all passed. What they demand of an edit is unchanged.
 
+## A commit in a drain
+
+`a_push_whose_commit_a_drain_stops_goes_on_at_the_next_server` gave way to `a_drain_lets_a_commit_that_has_begun_finish`, with [the second fix](bug-a-draining-server-committed-a-cancelled-push.md#review). An independent review checked that.
+The old test was wrong: it took for right a stop that breaks P29, and hid it behind a successor. It still passes, but only because nothing is stopped. The new one demands success with no successor.
+
+But nothing showed any more that a push goes on after its commit was stopped. With a stop made a lasting error, every test of cancelling passed. Two tests now do:
+
+| Test | Fails if |
+|---|---|
+| `a_push_whose_commit_a_close_stops_goes_on_at_the_next_server` | A close does not stop the commit |
+| `a_push_whose_commit_another_store_stops_goes_on_in_that` | A stop is a lasting error |
+
+In another change, `calls_get_through_beside_a_neighbour_amid_jitter` lost its mark. It has the same seed and assertion, and passes. [Its bug](bug-jitter-beside-a-neighbour-sheds-calls.md) stays open, with a new expected failure on 24 other draws.
+
 ## The guides
 
 | Was added | Now |

@@ -91,6 +91,35 @@ fn a_drain_lets_a_commit_that_has_begun_finish() {
     assert!(store.get("a").is_some());
 }
 
+#[test]
+fn a_push_whose_commit_a_close_stops_goes_on_at_the_next_server() {
+    let (there, gate, client) = (TempDir::new().unwrap(), Gate::shut(), bind(builder()));
+    let server = builder().serve(gate.before(folder(&there))).bind(own_address()).unwrap();
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    let _drain = begin_to_drain(&server);
+    server.close();
+    gate.open();
+    gate.wait_for_commits_under_way(0);
+    assert!(!there.path().join("a").exists());
+    let _server = builder().serve(folder(&there)).bind(server.address()).unwrap();
+    push.wait().unwrap();
+    assert!(there.path().join("a").exists());
+}
+
+#[test]
+fn a_push_whose_commit_another_store_stops_goes_on_in_that() {
+    let (first, second, gate, client) = (store(), store(), Gate::shut(), bind(builder()));
+    let server = serve(gate.before(first.clone()));
+    let mut push = client.push(server.address(), "a", "");
+    gate.wait_for_commits_under_way(1);
+    server.serve(second.clone());
+    client.ping(server.address(), "").wait().unwrap();
+    gate.open();
+    push.wait().unwrap();
+    assert!(first.get("a").is_none() && second.get("a").is_some());
+}
+
 fn nft(rules: &str) -> bool {
     Command::new("nft").arg(rules).status().is_ok_and(|status| status.success())
 }
