@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::maybe_done;
-use lanebreak::{Builder, Bytes, Endpoint, Handler, Key};
+use lanebreak::{Builder, Bytes, Endpoint, Handler, Key, Outcome};
 use lanebreak_cache::{Client, Error, Options, Server};
 
 const MB: usize = 1_000_000;
@@ -228,6 +228,32 @@ async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
 }
 
 #[tokio::test]
+async fn a_change_that_ran_before_a_restart_is_not_called_not_executed() {
+    for change in ["set", "delete", "clear"] {
+        let (sender, jobs) = std::sync::mpsc::channel();
+        let first = (Server::new(MB).serve(builder(), Some(1)))
+            .handle_others(Handler::queued(move |job| sender.send(job).unwrap()))
+            .bind(address::own_address())
+            .unwrap();
+        let client = client(&[&first]);
+        let restart = std::thread::spawn(move || {
+            let running = jobs.recv().unwrap().start().unwrap();
+            first.close();
+            // It has no handlers, and so refuses the second attempt.
+            (running, builder().bind(first.address()).unwrap())
+        });
+        let result = match change {
+            "set" => client.set([("key", "value")]).await.remove(0),
+            "delete" => client.delete(["key"]).await.remove(0).map(drop),
+            _ => client.clear().await,
+        };
+        let is_unknown = matches!(&result, Err(Error::Call(error)) if error.outcome() == Outcome::Unknown);
+        assert!(is_unknown, "{change}: {result:?}");
+        restart.join().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_key_size_or_server_gets_an_error_that_says_how_to_mend_it() {
     let server = server("127.0.0.1:0", 2 * MB);
     let values = [("k".repeat(2_000), 1), ("empty".into(), 0), ("large".into(), 2 * MB), ("fine".into(), 1)];
@@ -343,6 +369,31 @@ fn a_ticket_names_nothing_at_a_server_that_was_forked_anew() {
             assert_eq!(server.call(server.address(), "cache.get", "b").wait().unwrap(), "");
             assert!(stored.is_err());
         }));
+    });
+}
+
+#[test]
+fn servers_forked_from_one_builder_store_values_and_share_no_tickets() {
+    use std::io::{Read, Write};
+
+    use lanebreak_test_support::{forked_child_finishes, in_own_process};
+    in_own_process(|| {
+        let mut serving = Some(Server::new(MB).serve(builder(), Some(1)));
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        let tickets = [(); 2].map(|()| {
+            assert!(forked_child_finishes(|| {
+                let server = serving.take().unwrap().bind("127.0.0.1:0").unwrap();
+                let ticket = server.call(server.address(), "cache.offer", "\0\x01a").wait().unwrap();
+                writer.write_all(&ticket).unwrap();
+                let ticket = lanebreak::Method(u64::from_be_bytes(ticket[..].try_into().unwrap()));
+                server.call(server.address(), ticket, "value").wait().unwrap();
+                assert_eq!(server.call(server.address(), "cache.get", "a").wait().unwrap(), "value");
+            }));
+            let mut ticket = [0; 8];
+            reader.read_exact(&mut ticket).unwrap();
+            ticket
+        });
+        assert_ne!(tickets[0], tickets[1]);
     });
 }
 
